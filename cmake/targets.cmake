@@ -1,0 +1,54 @@
+include(GoogleTest)
+
+# Adds every direct subfolder of the given folders that has a CMakeLists.txt.
+macro(convoy_add_folders)
+  foreach(parent ${ARGN})
+    file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+    foreach(list ${lists})
+      cmake_path(GET list PARENT_PATH folder)
+      add_subdirectory(${folder})
+    endforeach()
+  endforeach()
+endmacro()
+
+# convoy_library(NAME DEPENDENCIES...) makes convoy_NAME from this folder's .cpp and .proto files.
+# FOLDER/x.proto is included as "FOLDER/x.pb.h". A NAME_command.cpp file goes into the program.
+function(convoy_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB commands CONFIGURE_DEPENDS *_command.cpp)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  list(REMOVE_ITEM sources ${commands} "")
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  foreach(proto ${protos})
+    cmake_path(RELATIVE_PATH proto BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
+    cmake_path(REMOVE_EXTENSION stem)
+    add_custom_command(
+      OUTPUT ${generated}/${stem}.pb.cc ${generated}/${stem}.pb.h
+      COMMAND ${CMAKE_COMMAND} -E make_directory ${generated}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto}
+      DEPENDS ${protos})
+    list(APPEND sources ${generated}/${stem}.pb.cc)
+  endforeach()
+  add_library(convoy_${name} STATIC ${sources})
+  target_include_directories(convoy_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(convoy_${name} SYSTEM PUBLIC ${generated})
+  target_link_libraries(convoy_${name} PUBLIC ${ARGN})
+  if(protos)
+    target_link_libraries(convoy_${name} PUBLIC protobuf::libprotobuf)
+  endif()
+  if(commands)
+    add_library(convoy_${name}_commands OBJECT ${commands})
+    target_link_libraries(convoy_${name}_commands PUBLIC convoy_${name})
+    set_property(GLOBAL APPEND PROPERTY CONVOY_COMMANDS convoy_${name}_commands)
+  endif()
+endfunction()
+
+# convoy_test(NAME DEPENDENCIES...) makes NAME_test from this folder's .cpp files.
+function(convoy_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,1 @@
+convoy_library(core fmt::fmt spdlog::spdlog Boost::headers Threads::Threads)
