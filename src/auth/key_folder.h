@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace convoy::auth {
+
+// The secrets of one cluster. Everything here throws std::runtime_error on failure.
+struct KeyFolder {
+  std::filesystem::path path;
+
+  std::filesystem::path cluster_secret() const { return path / "cluster.secret"; }
+  std::filesystem::path token_keys() const { return path / "token.keys"; }
+  std::filesystem::path certificate() const { return path / "tls.crt"; }
+  std::filesystem::path private_key() const { return path / "tls.key"; }
+
+  // Makes the files that are missing, readable by their owner alone. The certificate is self-signed
+  // for `hosts` (names or IP addresses), so clients trust it by being given that same file.
+  void create_missing(const std::vector<std::string>& hosts = {"localhost", "127.0.0.1",
+                                                               "::1"}) const;
+
+  // Adds a key, which signs from now on, and returns its id.
+  std::string add_token_key() const;
+  // Tokens that it signed stop working. The signing key cannot be retired.
+  void retire_token_key(const std::string& id) const;
+};
+
+// Refuses a secret of under 32 bytes.
+std::string read_cluster_secret(const std::filesystem::path& file);
+
+// 256 random bits, in hexadecimal.
+std::string random_secret();
+
+}  // namespace convoy::auth

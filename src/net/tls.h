@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+struct ssl_ctx_st;
+
+namespace convoy::net {
+
+// OpenSSL's settings for one side of many connections. Threads may share it. Null means no TLS.
+using Tls = std::shared_ptr<ssl_ctx_st>;
+
+// Takes PEM files. Throws std::runtime_error if they cannot be read or do not belong together.
+Tls make_server_tls(const std::filesystem::path& certificate_chain,
+                    const std::filesystem::path& private_key);
+
+// Accepts only a server whose certificate names the dialled host and leads to one in the PEM file
+// `trusted`, or to one of the system's if that is empty. Throws std::runtime_error.
+Tls make_client_tls(const std::filesystem::path& trusted = {});
+
+}  // namespace convoy::net
