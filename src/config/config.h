@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/synthetic_library.h"
+#include "core/types.h"
+
+namespace convoy {
+
+// One process of the cluster. Its command line overrides these.
+struct NodeConfig {
+  std::string role;  // stream, edge, store or director.
+  Address listen;
+  Address advertise;
+  Address admin_listen;
+  std::filesystem::path data;
+  bool operator==(const NodeConfig&) const = default;
+};
+
+// The settings of a whole cluster. packaging/convoy.toml explains each. Paths are absolute, or
+// empty for none.
+struct Config {
+  struct Cluster {
+    std::vector<Address> etcd;
+    std::vector<Address> edges;  // Where clients fetch the map.
+  } cluster;
+  struct Keys {
+    std::filesystem::path node_secret;
+    std::filesystem::path tokens;
+  } keys;
+  struct Tls {
+    std::filesystem::path certificate;
+    std::filesystem::path private_key;
+    std::filesystem::path authority;
+  } tls;
+  struct Library {
+    std::filesystem::path folder;
+    std::uint32_t frame_bytes = kSyntheticFrameBytes;
+  } library;
+  struct Stream {
+    std::uint32_t slots = 300;
+  } stream;
+  struct Edge {
+    std::uint32_t capacity = 4500;
+    std::string policy;                      // Empty for the planner's default.
+    std::optional<double> steering_percent;  // Absent for the planner's default.
+  } edge;
+  struct Store {
+    std::vector<std::vector<Address>> shards;  // The first layout: three replicas a shard.
+  } store;
+  std::map<std::string, NodeConfig> nodes;
+};
+
+// The folder in which `convoy up` keeps its cluster, and the name of a config file in a folder.
+inline constexpr const char* kLocalFolder = ".convoy";
+inline constexpr const char* kConfigFileName = "convoy.toml";
+
+// $CONVOY_CONFIG, else the local cluster's file, else /etc/convoy/convoy.toml. Throws if none.
+std::filesystem::path find_config();
+
+// Reads the file, then applies CONVOY_SECTION_KEY variables. Throws std::runtime_error, naming the
+// line or the variable, for an unknown key or a bad value.
+Config load_config(const std::filesystem::path& file);
+
+// Text that load_config reads back. Paths inside `folder`, where the file will be, become relative.
+std::string format_config(const Config& config, const std::filesystem::path& folder);
+
+// Each returns what is wrong with the value, or an empty string.
+std::string check_address(const std::string& address);
+std::string check_node_name(const std::string& name);
+
+}  // namespace convoy

@@ -1,0 +1,3 @@
+convoy_test(config convoy_config)
+target_compile_definitions(config_test PRIVATE
+                           PACKAGED_CONFIG="${PROJECT_SOURCE_DIR}/packaging/convoy.toml")
