@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace convoy::media {
+
+// An open file or folder. Every failure throws an error that names it.
+class File {
+ public:
+  // `flags` as for open(2).
+  File(std::filesystem::path path, int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  std::string read(std::uint64_t offset, std::size_t size) const;
+  void append(std::string_view bytes);
+  void sync() const;
+  // `operation` as for flock(2). False if it has LOCK_NB and somebody else holds the lock.
+  bool lock(int operation) const;
+
+ private:
+  [[noreturn]] void fail(const char* action) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+std::string read_file(const std::filesystem::path& path);
+void write_file(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace convoy::media
