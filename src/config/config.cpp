@@ -35,8 +35,7 @@ std::string check_role(const std::string& role) {
 void for_each_setting(auto& config, auto&& setting) {
   setting("cluster", "etcd", config.cluster.etcd, check_address);
   setting("cluster", "edges", config.cluster.edges, check_address);
-  setting("keys", "node_secret", config.keys.node_secret);
-  setting("keys", "tokens", config.keys.tokens);
+  setting("keys", "folder", config.keys.folder);
   setting("tls", "certificate", config.tls.certificate);
   setting("tls", "private_key", config.tls.private_key);
   setting("tls", "authority", config.tls.authority);

@@ -31,8 +31,7 @@ struct Config {
     std::vector<Address> edges;  // Where clients fetch the map.
   } cluster;
   struct Keys {
-    std::filesystem::path node_secret;
-    std::filesystem::path tokens;
+    std::filesystem::path folder;  // An auth::KeyFolder.
   } keys;
   struct Tls {
     std::filesystem::path certificate;

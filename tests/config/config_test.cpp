@@ -79,7 +79,7 @@ TEST_F(ConfigTest, VariablesOverrideTheFile) {
 
 TEST_F(ConfigTest, WhatIsWrittenReadsBackAndCanMoveWithItsFolder) {
   Config config;
-  config.keys.node_secret = folder_ / "keys/a \"b\".key";
+  config.keys.folder = folder_ / "keys/a \"b\".key";
   config.library.folder = "/srv/library";
   config.edge.steering_percent = 4.5;
   config.store.shards = {{"a:1", "b:1", "c:1"}};
@@ -88,7 +88,7 @@ TEST_F(ConfigTest, WhatIsWrittenReadsBackAndCanMoveWithItsFolder) {
   EXPECT_THAT(text, testing::Not(HasSubstr(folder_.string())));
 
   const Config read = load(text);
-  EXPECT_EQ(read.keys.node_secret, config.keys.node_secret);
+  EXPECT_EQ(read.keys.folder, config.keys.folder);
   EXPECT_EQ(read.library.folder, config.library.folder);
   EXPECT_EQ(read.edge.steering_percent, 4.5);
   EXPECT_EQ(read.store.shards, config.store.shards);
