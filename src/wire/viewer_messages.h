@@ -149,10 +149,17 @@ struct Frames {
 template <typename Message>
 using Decoded = std::variant<Message, Error>;
 
+// As the protocol spells them.
+std::string_view name_of(PlayReason reason);
+std::string_view name_of(RefusalReason reason);
+std::string_view name_of(UnsavedReason reason);
+std::string_view name_of(DetachReason reason);
+
 std::string encode(const PlayerMessage& message);
 std::string encode(const EdgeMessage& message);
 std::string encode(const Frames& frames);
 Decoded<PlayerMessage> decode_player_message(std::string_view text);
+// Nothing if malformed or of an unknown type.
 std::optional<EdgeMessage> decode_edge_message(std::string_view text);
 // Reuses the memory of `frames`. False if malformed.
 bool decode_frames(std::string_view binary, Frames& frames);
