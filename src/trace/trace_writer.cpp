@@ -1,0 +1,42 @@
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/algorithm/string/replace.hpp>
+#include <ostream>
+
+#include "trace/trace.h"
+
+namespace convoy {
+namespace {
+
+std::string quoted_if_needed(const std::string& field) {
+  if (field.find_first_of(",\"\r\n") == std::string::npos) return field;
+  return '"' + boost::replace_all_copy(field, "\"", "\"\"") + '"';
+}
+
+}  // namespace
+
+std::string_view name_of(Action action) {
+  constexpr std::array<std::string_view, 7> kNames{"play",  "seek",   "skip", "speed",
+                                                   "pause", "resume", "stop"};
+  return kNames.at(static_cast<std::size_t>(action));
+}
+
+void write_trace(const Trace& trace, std::ostream& output) {
+  output << "time,student,action,lecture,value\n";
+  fmt::memory_buffer line;
+  for (const TraceRow& row : trace.rows) {
+    line.clear();
+    fmt::format_to(fmt::appender(line), FMT_COMPILE("{},{},{},{},"), to_seconds(row.time),
+                   quoted_if_needed(trace.students[row.student]), name_of(row.action), row.lecture);
+    if (row.value != TraceRow::kNoValue) {
+      const double per_unit = row.action == Action::kSpeed ? kNormalSpeed : kFramesPerSecond;
+      fmt::format_to(fmt::appender(line), FMT_COMPILE("{}"), row.value / per_unit);
+    }
+    line.push_back('\n');
+    output.write(line.data(), static_cast<std::streamsize>(line.size()));
+  }
+}
+
+}  // namespace convoy

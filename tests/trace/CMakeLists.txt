@@ -1,0 +1,1 @@
+convoy_test(trace convoy_trace)
