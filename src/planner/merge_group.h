@@ -2,20 +2,14 @@
 
 #include <memory>
 #include <optional>
-#include <string>
 #include <variant>
 #include <vector>
 
 #include "core/time.h"
 #include "core/types.h"
+#include "planner/settings.h"
 
 namespace convoy {
-
-struct PlannerSettings {
-  std::string policy = "snapshot";
-  double steering_limit = 0.04;  // The largest drift from nominal, as a fraction of it.
-  Duration max_lead{};           // The most that Steer::lead may be.
-};
 
 // From `at`, when it stands at `position`, the stream runs at nominal × (1 + drift).
 // The edge may send, together with a frame that is due, those due within `lead` after it.
@@ -48,6 +42,7 @@ class MergeGroup {
 
   // The stream runs at nominal with no lead until a Steer says otherwise.
   void add(Time now, StreamId stream, double position, std::size_t viewers);
+  // Does nothing for a stream that is not in the group.
   void remove(Time now, StreamId stream);
   void set_viewers(StreamId stream, std::size_t viewers);
 

@@ -1,0 +1,1 @@
+convoy_library(planner convoy_core)

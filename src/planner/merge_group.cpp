@@ -1,0 +1,185 @@
+#include "planner/merge_group.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "planner/lineup.h"
+#include "planner/policy.h"
+
+namespace convoy {
+namespace {
+
+using planner::Stream;
+
+// Places this close are the same: it is one tick of the clock.
+constexpr double kSamePlace = 1e-6;
+
+struct Arrival {
+  Time at;
+  StreamId stream;
+  double place;
+  std::size_t viewers;
+};
+
+}  // namespace
+
+// Only `advance` moves the clock or merges streams, so the caller never names a stream that has
+// gone without its knowing. Arrivals therefore wait here for their turn among the other events.
+struct MergeGroup::State {
+  State(const PlannerSettings& settings, Frame lecture_frames, SpeedPercent speed)
+      : frame_rate(nominal_frames_per_second(speed)),
+        lineup(lecture_frames / frame_rate, settings.steering_limit),
+        policy(planner::make_policy(settings, lineup)) {}
+
+  Time next_event() {
+    const Stream* first = lineup.first_due();
+    return std::min({first != nullptr ? first->due : kNever, policy->next_plan(), settle_at,
+                     admitted < arrivals.size() ? arrivals[admitted].at : kNever});
+  }
+
+  // Handles everything that is due at the lineup's time, then gives each stream one new course.
+  void step(std::vector<MergeOrder>& orders) {
+    const Time now = lineup.now();
+    if (settle_at <= now) settle_at = kNever;
+    for (Stream* due = lineup.first_due(); due != nullptr && due->due <= now;
+         due = lineup.first_due()) {
+      handle(*due, orders);
+    }
+    for (; admitted < arrivals.size() && arrivals[admitted].at <= now; ++admitted) {
+      const Arrival& arrival = arrivals[admitted];
+      const double place = arrival.place + to_seconds(now - arrival.at);
+      policy->on_added(lineup.insert(arrival.stream, place, arrival.viewers));
+    }
+    if (policy->next_plan() <= now) policy->plan();
+    settle(orders);
+  }
+
+  void handle(Stream& stream, std::vector<MergeOrder>& orders) {
+    lineup.set_due(stream, kNever);
+    lineup.touch(stream);
+    if (meeting_time(stream) <= lineup.now()) return merge(stream, *stream.ahead, orders);
+    if (stream.alarm > lineup.now()) return;
+    stream.alarm = kNever;
+    policy->on_alarm(stream);
+  }
+
+  // The stream with more viewers is kept, so that fewer have to move.
+  void merge(Stream& rear, Stream& front, std::vector<MergeOrder>& orders) {
+    Stream& kept = rear.viewers > front.viewers ? rear : front;
+    Stream& dropped = &kept == &rear ? front : rear;
+    orders.emplace_back(Merge{kept.id, dropped.id});
+    kept.viewers += dropped.viewers;
+    kept.planned_meeting = front.planned_meeting;
+    lineup.erase(dropped);
+    lineup.touch(kept);
+    policy->on_merged(kept);
+  }
+
+  void settle(std::vector<MergeOrder>& orders) {
+    std::vector<Stream*>& touched = lineup.touched();
+    for (Stream* stream : touched) set_course(*stream, orders);
+    for (Stream* stream : touched) {
+      stream->touched = false;
+      schedule(*stream);
+      if (stream->behind != nullptr) schedule(*stream->behind);
+    }
+    touched.clear();
+  }
+
+  void set_course(Stream& stream, std::vector<MergeOrder>& orders) {
+    const double drift = static_cast<int>(stream.heading) * lineup.limit();
+    if (drift == stream.drift) return;
+    stream.place = lineup.place(stream);
+    stream.since = lineup.now();
+    stream.drift = drift;
+    orders.emplace_back(Steer{stream.id, stream.since, stream.place * frame_rate, drift});
+  }
+
+  void schedule(Stream& stream) {
+    lineup.set_due(stream, std::min(meeting_time(stream), stream.alarm));
+  }
+
+  // When the stream reaches the one ahead, at their present drifts.
+  Time meeting_time(const Stream& stream) const {
+    if (stream.ahead == nullptr || !policy->merges()) return kNever;
+    const double gap = lineup.gap_ahead(stream);
+    if (gap < kSamePlace) return lineup.now();
+    const double closing = stream.drift - stream.ahead->drift;
+    if (gap >= closing * 2 * lineup.length()) return kNever;
+    return lineup.now() + from_seconds(gap / closing);
+  }
+
+  auto find_arrival(StreamId stream) {
+    return std::ranges::find(arrivals, stream, &Arrival::stream);
+  }
+
+  double frame_rate;
+  planner::Lineup lineup;
+  std::unique_ptr<planner::Policy> policy;
+  std::vector<Arrival> arrivals;
+  std::size_t admitted = 0;  // Arrivals that the running `advance` has dealt with.
+  Time settle_at = kNever;   // When a removal's consequences take effect.
+};
+
+MergeGroup::MergeGroup(const PlannerSettings& settings, Frame lecture_frames, SpeedPercent speed) {
+  validate(settings);
+  state_ = std::make_unique<State>(settings, lecture_frames, speed);
+}
+
+MergeGroup::~MergeGroup() = default;
+
+void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers) {
+  auto& arrivals = state_->arrivals;
+  arrivals.insert(std::ranges::upper_bound(arrivals, now, {}, &Arrival::at),
+                  {now, stream, position / state_->frame_rate, viewers});
+}
+
+void MergeGroup::remove(Time now, StreamId stream) {
+  State& state = *state_;
+  Stream* leaving = state.lineup.find(stream);
+  if (leaving == nullptr) {
+    std::erase_if(state.arrivals, [&](const Arrival& other) { return other.stream == stream; });
+    return;
+  }
+  Stream* behind = leaving->behind;
+  Stream* ahead = leaving->ahead;
+  state.lineup.erase(*leaving);
+  state.lineup.move_to(std::min(now, state.next_event()));
+  state.policy->on_removed(behind, ahead);
+  state.settle_at = std::min(state.settle_at, now);
+}
+
+void MergeGroup::set_viewers(StreamId stream, std::size_t viewers) {
+  if (Stream* found = state_->lineup.find(stream)) {
+    found->viewers = viewers;
+  } else if (const auto arrival = state_->find_arrival(stream); arrival != state_->arrivals.end()) {
+    arrival->viewers = viewers;
+  }
+}
+
+std::optional<StreamId> MergeGroup::next_to_pass(Time now, double position, Duration within,
+                                                 StreamId except) const {
+  const State& state = *state_;
+  if (!state.policy->merges()) return std::nullopt;
+  const double place = position / state.frame_rate;
+  const Stream* next = state.lineup.at_or_behind(now, place);
+  if (next != nullptr && next->id == except) next = next->behind;
+  if (next == nullptr) return std::nullopt;
+  const double slowest = 1 - state.lineup.limit();
+  if (place - next->place_at(now) > slowest * to_seconds(within)) return std::nullopt;
+  return next->id;
+}
+
+Time MergeGroup::advance(Time now, std::vector<MergeOrder>& orders) {
+  State& state = *state_;
+  Time next = state.next_event();
+  for (; next <= now && next != kNever; next = state.next_event()) {
+    state.lineup.move_to(next);
+    state.step(orders);
+  }
+  state.arrivals.erase(state.arrivals.begin(), state.arrivals.begin() + state.admitted);
+  state.admitted = 0;
+  return next;
+}
+
+}  // namespace convoy

@@ -1,0 +1,75 @@
+#include "planner/snapshot_policy.h"
+
+#include <cmath>
+
+namespace convoy::planner {
+namespace {
+
+constexpr double kPeriod = 10;
+constexpr std::size_t kMaxTreeStreams = 48;
+
+}  // namespace
+
+SnapshotPolicy::SnapshotPolicy(Lineup& lineup, const PolicyTuning& tuning)
+    : Policy(lineup), tuning_(tuning) {}
+
+void SnapshotPolicy::on_added(Stream& stream) {
+  if (stream.behind != nullptr) stream.planned_meeting = stream.behind->planned_meeting;
+  follow_plan(stream);
+  plan_soon();
+}
+
+void SnapshotPolicy::on_removed(Stream* behind, Stream* ahead) {
+  if (behind != nullptr) {
+    behind->planned_meeting = kNever;
+    follow_plan(*behind);
+  }
+  if (ahead != nullptr) follow_plan(*ahead);
+  plan_soon();
+}
+
+void SnapshotPolicy::on_merged(Stream& kept) {
+  follow_plan(kept);
+  plan_soon();
+}
+
+void SnapshotPolicy::plan() {
+  next_plan_ = kNever;
+  std::vector<double> places;
+  places.reserve(lineup_.size());
+  for (const Stream* stream = lineup_.front(); stream != nullptr; stream = stream->behind) {
+    places.push_back(lineup_.place(*stream));
+  }
+  if (places.size() < 2) return;
+
+  Stream* rear = lineup_.front();
+  for (const double meeting : plan_meetings(places)) {
+    rear = rear->behind;
+    rear->planned_meeting = std::isinf(meeting) ? kNever : lineup_.now() + from_seconds(meeting);
+  }
+  for (Stream* stream = rear; stream != nullptr; stream = stream->ahead) follow_plan(*stream);
+}
+
+std::vector<double> SnapshotPolicy::plan_meetings(const std::vector<double>& places) const {
+  return plan_merges(places, limits()).meetings;
+}
+
+TreeLimits SnapshotPolicy::limits() const {
+  return {lineup_.length(), lineup_.limit(), tuning_.horizon.value_or(kInfinity), kMaxTreeStreams};
+}
+
+// In a merge tree each stream heads for whichever of its two gaps closes first.
+void SnapshotPolicy::follow_plan(Stream& stream) {
+  const Time ahead = stream.planned_meeting;
+  const Time behind = stream.behind != nullptr ? stream.behind->planned_meeting : kNever;
+  if (std::min(ahead, behind) == kNever) return lineup_.steer(stream, Heading::kNominal);
+  lineup_.steer(stream, ahead <= behind ? Heading::kFast : Heading::kSlow);
+}
+
+// A plan stays the best until the streams change, so an unchanged group is left idle.
+void SnapshotPolicy::plan_soon() {
+  if (next_plan_ != kNever || lineup_.size() < 2) return;
+  next_plan_ = lineup_.now() + from_seconds(tuning_.period.value_or(kPeriod));
+}
+
+}  // namespace convoy::planner

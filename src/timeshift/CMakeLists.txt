@@ -1,0 +1,1 @@
+convoy_library(timeshift convoy_core)
