@@ -2,6 +2,7 @@
 
 #include <boost/random/exponential_distribution.hpp>
 #include <boost/random/lognormal_distribution.hpp>
+#include <boost/random/seed_seq.hpp>
 #include <boost/random/uniform_real_distribution.hpp>
 #include <cmath>
 
@@ -15,6 +16,12 @@ std::int32_t to_frames(double seconds) {
 }
 
 }  // namespace
+
+Dice::Dice(std::uint32_t seed) {
+  // The generator drops a plain seed's low bits, so that seeds 1 and 2 would give one trace.
+  boost::random::seed_seq mixed{seed};
+  random_.seed(mixed);
+}
 
 double Dice::between(double low, double high) {
   return boost::random::uniform_real_distribution<double>(low, high)(random_);

@@ -10,7 +10,7 @@ inline constexpr double kLectureSeconds = 3600;
 // Draws for workloads. Times and positions are in seconds.
 class Dice {
  public:
-  explicit Dice(std::uint32_t seed) : random_(seed) {}
+  explicit Dice(std::uint32_t seed);
   double between(double low, double high);
   bool chance(double probability) { return between(0, 1) < probability; }
   double exponential(double mean);
