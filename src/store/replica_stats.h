@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+namespace convoy::store {
+
+// In the order of store.proto's Phase.
+enum class Phase : std::uint8_t {
+  kSeekingLayout,  // A new disk, which has not yet heard from the other store nodes.
+  kSpare,          // Not in the layout.
+  kCatchingUp,
+  kServing,
+  kDiskFailed,
+};
+
+const char* name_of(Phase phase);
+
+struct ReplicaStats {
+  Phase phase = Phase::kSeekingLayout;
+  std::uint64_t layout_number = 0;
+  // Counted since the process started.
+  std::uint64_t reads = 0;
+  std::uint64_t writes = 0;
+  std::uint64_t refused_batches = 0;
+  std::uint64_t disk_errors = 0;
+  std::uint64_t catch_ups = 0;  // Completed.
+  std::uint64_t positions_fetched = 0;
+};
+
+}  // namespace convoy::store
