@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kFormatVersion = 1;
 constexpr std::size_t kReplicasPerShard = 3;
+constexpr int kAdminPortOffset = 1000;
 
 struct Range {
   double low;
@@ -34,7 +35,9 @@ std::string check_role(const std::string& role) {
 // The one list of settings, for both reading and writing.
 void for_each_setting(auto& config, auto&& setting) {
   setting("cluster", "etcd", config.cluster.etcd, check_address);
+  setting("cluster", "directors", config.cluster.directors, check_address);
   setting("cluster", "edges", config.cluster.edges, check_address);
+  setting("cluster", "drain_seconds", config.cluster.drain_seconds, Range{0, 3600});
   setting("keys", "folder", config.keys.folder);
   setting("tls", "certificate", config.tls.certificate);
   setting("tls", "private_key", config.tls.private_key);
@@ -237,6 +240,30 @@ toml::table& subtable(toml::table& table, std::string_view key) {
 
 }  // namespace
 
+NodeConfig with_defaults(NodeConfig node) {
+  if (node.advertise.empty()) node.advertise = node.listen;
+  if (node.admin_listen.empty()) {
+    node.admin_listen =
+        fmt::format("{}:{}", host_of(node.listen), port_of(node.listen) + kAdminPortOffset);
+  }
+  return node;
+}
+
+Address admin_address(const NodeConfig& node) {
+  if (node.listen.empty()) throw std::runtime_error("a node in the config has no `listen` address");
+  const NodeConfig full = with_defaults(node);
+  if (!is_wildcard(full.admin_listen)) return full.admin_listen;
+  return fmt::format("{}:{}", host_of(full.advertise), port_of(full.admin_listen));
+}
+
+std::vector<std::string> nodes_with_role(const Config& config, std::string_view role) {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : config.nodes) {
+    if (node.role == role) names.push_back(name);
+  }
+  return names;
+}
+
 fs::path find_config() {
   if (const char* named = std::getenv("CONVOY_CONFIG")) return named;
   for (const fs::path folder : {kLocalFolder, "/etc/convoy"}) {
@@ -274,6 +301,14 @@ std::string format_config(const Config& config, const fs::path& folder) {
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::none) << '\n';
   return text.str();
+}
+
+std::string host_of(const Address& address) { return address.substr(0, address.rfind(':')); }
+
+int port_of(const Address& address) { return std::stoi(address.substr(address.rfind(':') + 1)); }
+
+bool is_wildcard(const Address& address) {
+  return host_of(address) == "0.0.0.0" || host_of(address) == "[::]";
 }
 
 std::string check_address(const std::string& address) {

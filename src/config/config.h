@@ -23,12 +23,19 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+// Fills in `advertise` and `admin_listen` from `listen`, which must be set.
+NodeConfig with_defaults(NodeConfig node);
+// Where others reach the node's admin port.
+Address admin_address(const NodeConfig& node);
+
 // The settings of a whole cluster. packaging/convoy.toml explains each. Paths are absolute, or
 // empty for none.
 struct Config {
   struct Cluster {
     std::vector<Address> etcd;
+    std::vector<Address> directors;
     std::vector<Address> edges;  // Where clients fetch the map.
+    std::uint32_t drain_seconds = 60;
   } cluster;
   struct Keys {
     std::filesystem::path folder;  // An auth::KeyFolder.
@@ -56,6 +63,9 @@ struct Config {
   std::map<std::string, NodeConfig> nodes;
 };
 
+// The names of the nodes that the file lists with this role.
+std::vector<std::string> nodes_with_role(const Config& config, std::string_view role);
+
 // The folder in which `convoy up` keeps its cluster, and the name of a config file in a folder.
 inline constexpr const char* kLocalFolder = ".convoy";
 inline constexpr const char* kConfigFileName = "convoy.toml";
@@ -69,6 +79,11 @@ Config load_config(const std::filesystem::path& file);
 
 // Text that load_config reads back. Paths inside `folder`, where the file will be, become relative.
 std::string format_config(const Config& config, const std::filesystem::path& folder);
+
+// Of an address that check_address accepts.
+std::string host_of(const Address& address);
+int port_of(const Address& address);
+bool is_wildcard(const Address& address);
 
 // Each returns what is wrong with the value, or an empty string.
 std::string check_address(const std::string& address);

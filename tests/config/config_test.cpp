@@ -95,5 +95,11 @@ TEST_F(ConfigTest, WhatIsWrittenReadsBackAndCanMoveWithItsFolder) {
   EXPECT_EQ(read.nodes, config.nodes);
 }
 
+TEST(NodeConfigTest, TheAdminPortIsReachedByTheAdvertisedName) {
+  EXPECT_EQ(admin_address({.listen = "127.0.0.1:7400"}), "127.0.0.1:8400");
+  EXPECT_EQ(admin_address({.listen = "0.0.0.0:7400", .advertise = "a:443"}), "a:8400");
+  EXPECT_EQ(admin_address({.listen = "[::]:1", .advertise = "a:1", .admin_listen = "b:2"}), "b:2");
+}
+
 }  // namespace
 }  // namespace convoy
