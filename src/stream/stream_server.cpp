@@ -57,7 +57,13 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
-  if (orders_.open_size() > 0) send_delivery(link);
+  if (orders_.open_size() == 0) return;
+  // A first frame does not wait for the tick.
+  for (const Open& request : orders_.open()) {
+    const auto stream = edge.streams.find(request.stream());
+    if (stream != edge.streams.end()) append_due_frames(now, stream->first, stream->second);
+  }
+  send_delivery(link);
 }
 
 void StreamServer::on_close(Time, LinkId link) {
@@ -112,20 +118,18 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const Frame from =
       request.first() - (request.lead_in() ? request.first() % lecture->key_interval : 0);
   const double rate = nominal_frames_per_second(request.speed());
-  Stream& stream = edge.streams[request.stream()];
-  stream = {.reader = library_.open(request.lecture(), from),
-            .lecture_seconds = &seconds_by_lecture_[request.lecture()],
-            .millislots = millislots,
-            .nominal_rate = rate,
-            .rate = rate,
-            .anchor_position = static_cast<double>(request.first()),
-            .anchor_time = now,
-            .next = from,
-            .end = lecture->frames};
+  edge.streams[request.stream()] = {.reader = library_.open(request.lecture(), from),
+                                    .lecture_seconds = &seconds_by_lecture_[request.lecture()],
+                                    .millislots = millislots,
+                                    .nominal_rate = rate,
+                                    .rate = rate,
+                                    .anchor_position = static_cast<double>(request.first()),
+                                    .anchor_time = now,
+                                    .next = from,
+                                    .end = lecture->frames};
   stats_.used_millislots += millislots;
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
   ++stats_.opened;
-  append_due_frames(now, request.stream(), stream);
 }
 
 void StreamServer::release(const Stream& stream) {

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+namespace convoy {
+
+// An edge's own view. Promises are judged from what clients see, never from these.
+struct EdgeStats {
+  // Now.
+  std::uint64_t viewers = 0;
+  std::uint64_t fed_viewers = 0;  // On a stream, or waiting for one to pass.
+  std::uint64_t streams = 0;
+  std::uint64_t stream_servers = 0;  // Those that answer.
+
+  // Since the process started.
+  std::uint64_t admitted = 0;
+  std::uint64_t slow_admissions = 0;  // Over 100 ms at the edge.
+  std::uint64_t refused = 0;
+  std::uint64_t merges = 0;
+  std::uint64_t rate_changes = 0;
+  std::uint64_t frames_sent = 0;  // One for each viewer's copy.
+  std::uint64_t late_frames = 0;  // Of those, over 50 ms behind schedule.
+  std::uint64_t messages_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t saved = 0;
+  std::uint64_t unsaved = 0;  // For want of a quorum.
+  std::uint64_t interrupted = 0;
+  std::uint64_t recovered = 0;  // Viewers who came from a failed edge, or back after a detach.
+  std::uint64_t rewound = 0;
+  std::uint64_t detached = 0;
+  std::uint64_t handovers_offered = 0;
+  std::uint64_t protocol_errors = 0;
+};
+
+}  // namespace convoy

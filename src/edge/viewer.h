@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/library.h"
+#include "core/network.h"
+#include "edge/edge_stats.h"
+#include "edge/viewing.h"
+#include "stream/link_rules.h"
+#include "wire/viewer_messages.h"
+
+namespace convoy {
+
+class SharedStream;
+
+// Allows `burst` events at once, and one per `interval` after that.
+class RateLimit {
+ public:
+  bool allow(Time now, Duration interval, int burst) {
+    const Time next = std::max(drained_, now) + interval;
+    if (next - now > interval * burst) return false;
+    drained_ = next;
+    return true;
+  }
+
+ private:
+  Time drained_;
+};
+
+// One connection's state. The fields that every frame touches come first.
+struct Viewer {
+  // A play that has no answer yet.
+  struct Request {
+    wire::Play play;
+    Time arrived;
+    SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
+  };
+  // Where a victim of a failure is in saving the place where they stand.
+  enum class Standing : std::uint8_t { kSettled, kAsked, kSaving, kUnsaved };
+
+  LinkId link = 0;
+  Time last_sent;
+
+  SharedStream* stream = nullptr;
+  std::optional<Frame> waits_for;  // Set until the stream reaches the viewer's first frame.
+  std::size_t member_index = 0;    // Otherwise, the place among the stream's members.
+  std::optional<Frame> halt_before;
+  Time patient_until;
+  std::optional<Request> request;
+
+  Grant grant;
+  std::optional<GroupKey> group;  // Set by the first play that is accepted.
+  LectureInfo lecture;
+  std::shared_ptr<Viewing> viewing;
+  std::optional<Frame> acknowledged;
+  Standing standing = Standing::kSettled;
+  Frame stands_at = 0;
+
+  Time last_heard;
+  Time next_idle_offer;
+  RateLimit plays;
+  RateLimit messages;
+  std::optional<std::pair<SpeedPercent, std::uint64_t>> route_sent;
+  int seconds_backlogged = 0;
+};
+
+// Sends to viewers, and counts what is sent.
+class Outbox {
+ public:
+  Outbox(Network& network, EdgeStats& stats) : network_(network), stats_(stats) {}
+
+  EdgeStats& stats() { return stats_; }
+
+  void send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message) {
+    viewer.last_sent = now;
+    ++stats_.messages_sent;
+    stats_.bytes_sent += message->size();
+    network_.send(viewer.link, encoding, message);
+  }
+
+  void tell(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
+    send(now, viewer, Encoding::kText, make_bytes(wire::encode(message)));
+  }
+
+  void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message) {
+    const Bytes text = make_bytes(wire::encode(message));
+    for (Viewer* viewer : viewers) send(now, *viewer, Encoding::kText, text);
+  }
+
+ private:
+  Network& network_;
+  EdgeStats& stats_;
+};
+
+}  // namespace convoy
