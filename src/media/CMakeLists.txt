@@ -1,1 +1,1 @@
-convoy_library(media convoy_core nlohmann_json::nlohmann_json)
+convoy_library(media convoy_core convoy_config nlohmann_json::nlohmann_json)

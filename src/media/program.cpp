@@ -1,0 +1,77 @@
+#include "media/program.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+namespace convoy::media {
+namespace {
+
+constexpr std::size_t kMaxMessageBytes = 16 << 10;
+
+using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+Stream own(int descriptor, const char* mode) {
+  Stream stream(::fdopen(descriptor, mode), &std::fclose);
+  if (!stream) throw std::system_error(errno, std::generic_category(), "cannot start a program");
+  return stream;
+}
+
+pid_t spawn(std::string name, std::vector<std::string> arguments, int output, int errors) {
+  std::vector<char*> words{name.data()};
+  for (std::string& argument : arguments) words.push_back(argument.data());
+  words.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, errors, STDERR_FILENO);
+  pid_t child = 0;
+  const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(),
+                            fmt::format("cannot run {} (is FFmpeg installed?)", name));
+  }
+  return child;
+}
+
+}  // namespace
+
+ProgramResult run_program(const std::string& name, const std::vector<std::string>& arguments,
+                          const std::function<void(std::string_view)>& on_line) {
+  std::array<int, 2> ends{-1, -1};
+  const bool piped = ::pipe2(ends.data(), O_CLOEXEC) == 0;
+  const Stream output = own(piped ? ends[0] : -1, "r");
+  // A file, unlike a second pipe, never fills while this thread reads the first.
+  const Stream errors = own(::memfd_create("errors", MFD_CLOEXEC), "r");
+  const pid_t child =
+      spawn(name, arguments, ::fileno(own(ends[1], "w").get()), ::fileno(errors.get()));
+
+  std::string line;
+  for (int letter = 0; (letter = ::getc_unlocked(output.get())) != EOF;) {
+    if (letter != '\n') {
+      line.push_back(static_cast<char>(letter));
+      continue;
+    }
+    if (on_line) on_line(line);
+    line.clear();
+  }
+  int status = 0;
+  const bool succeeded = ::waitpid(child, &status, 0) == child && status == 0;
+
+  std::string messages(kMaxMessageBytes, '\0');
+  std::rewind(errors.get());
+  messages.resize(std::fread(messages.data(), 1, messages.size(), errors.get()));
+  return {succeeded, std::move(messages)};
+}
+
+}  // namespace convoy::media

@@ -1,0 +1,1 @@
+convoy_test(media convoy_media)
