@@ -12,6 +12,8 @@
 namespace convoy {
 
 namespace control {
+class Report;
+class Standing;
 class ToDirector;
 class ToMember;
 }  // namespace control
@@ -59,9 +61,10 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
  private:
   void dial(Time now);
   void give_up_link(Time now);
-  void send(const control::ToDirector& message);
-  void send_report(Time now);
+  void send(control::ToDirector& message);
+  control::Report make_report(Time now) const;
   bool follow(Time now, const control::ToMember& message);
+  void take_standing(Time now, const control::Standing& standing);
   void choose_stream_servers();
 
   Network& network_;

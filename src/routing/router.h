@@ -29,6 +29,9 @@ class Router {
   // Where the edge `here` should hand a stream, or null if it should stay. Never a full edge.
   const NodeInfo* better_edge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                               double position) const;
+  // Where `here` should hand a stream if it must get rid of it, or null if no edge has room.
+  const NodeInfo* refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
+                         double position) const;
   // Rises when the group's route changes.
   std::uint64_t route_revision(GroupKey group) const { return resolve(group).revision; }
 
@@ -52,12 +55,12 @@ class Router {
   };
 
   void index_edges();
-  std::vector<std::size_t> ranking(LectureId lecture, std::size_t count) const;
+  std::optional<std::size_t> find_edge(const NodeName& name) const;
+  std::vector<std::size_t> ranking(std::uint64_t key, std::size_t count,
+                                   const NodeName& excluded = {}) const;
   std::vector<Slice> slice_bands(LectureId lecture, const GroupPlacement& placement) const;
   const Resolved& resolve(GroupKey group) const;
-  std::size_t slice_at(Duration clock, GroupKey group, Frame frames, double position) const;
-  bool near_own_slice(const NodeName& here, Duration clock, GroupKey group, Frame frames,
-                      double position) const;
+  const Slice& slice_at(Duration clock, GroupKey group, Frame frames, double position) const;
 
   ClusterMap map_;
   std::vector<NodeInfo> edges_;
