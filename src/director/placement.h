@@ -1,29 +1,39 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
+#include "director/balancer.h"
+#include "director/forecast.h"
 #include "routing/load_report.h"
 #include "routing/router.h"
 
 namespace convoy {
 
 // Decides which edge serves each busy group, or each band of it. Call it about once a second with
-// every edge's latest report, and apply the result to the router. It remembers only how fast groups
-// grow, so a new one carries on from any standing map.
+// every edge's latest report, and apply the result to the router. It remembers only the last few
+// seconds, so a new one carries on from any standing map.
 class Placement {
  public:
   MapDelta decide(Duration clock, const Router& router,
                   const std::map<NodeName, LoadReport>& reports);
 
  private:
-  struct Trend {
-    std::deque<std::pair<Duration, double>> peaks;  // The audience's recent highs, oldest first.
+  struct History {
+    Forecast forecast;
     Duration last_busy{};
-    Duration last_tidied{};
+    Duration last_folded{};
+  };
+  struct Handover {
+    Duration ends{};
+    NodeName to;
+    double viewers = 0;
   };
 
-  std::map<GroupKey, Trend> trends_;
+  std::vector<Balancer::Edge> describe_edges(const Router& router,
+                                             const std::map<NodeName, LoadReport>& reports) const;
+
+  std::map<GroupKey, History> histories_;
+  std::vector<Handover> handovers_;
 };
 
 }  // namespace convoy

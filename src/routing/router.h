@@ -44,6 +44,7 @@ class Router {
   const std::vector<Slice>& slices(GroupKey group) const { return resolve(group).slices; }
   // The edges that take viewers, by name. Draining ones count only if there is no other.
   const std::vector<NodeInfo>& edges() const { return edges_; }
+  std::optional<std::size_t> find_edge(const NodeName& name) const;
 
  private:
   struct Resolved {
@@ -55,7 +56,6 @@ class Router {
   };
 
   void index_edges();
-  std::optional<std::size_t> find_edge(const NodeName& name) const;
   std::vector<std::size_t> ranking(std::uint64_t key, std::size_t count,
                                    const NodeName& excluded = {}) const;
   std::vector<Slice> slice_bands(LectureId lecture, const GroupPlacement& placement) const;

@@ -1,0 +1,1 @@
+convoy_library(director convoy_routing)

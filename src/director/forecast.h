@@ -1,0 +1,26 @@
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "director/band_layout.h"
+#include "routing/load_report.h"
+
+namespace convoy {
+
+// Predicts where one group's viewers will be in half a minute, so that a boundary can be drawn
+// before they arrive and nobody has to move.
+class Forecast {
+ public:
+  // Call it about once a second.
+  std::vector<Demand> update(Duration clock, SpeedPercent speed, Frame frames,
+                             std::span<const Crowd> crowds);
+
+ private:
+  double viewers_gained_per_second() const;
+
+  std::deque<std::pair<Duration, double>> audiences_;  // Oldest first.
+};
+
+}  // namespace convoy
