@@ -22,7 +22,7 @@ class Viewing;
 // - A refused seek or change of speed is dropped. A refused play or resume is retried after a
 //   back-off, and each retry is reported as a new on_play or on_resume.
 // - Sequences of saves rise across viewings, as a stop's on_saved may follow the next on_play.
-class Player : public Actor {
+class Player : public Actor, private LinkHandler {
  public:
   Player(Network& network, PlayerHost& host, ViewerEvents& events, const PlayerSettings& settings,
          std::uint32_t seed);
@@ -40,7 +40,7 @@ class Player : public Actor {
   void resume(Time now);
   void seek(Time now, Frame target);
   void skip(Time now, std::int64_t frames);
-  // One of kSpeeds. It holds for later lectures too.
+  // One of kSpeeds. Each play starts at normal speed.
   void set_speed(Time now, SpeedPercent speed);
   void stop(Time now);
 
@@ -54,12 +54,24 @@ class Player : public Actor {
   std::size_t buffered_frames() const;
 
  private:
+  void on_open(Time now, LinkId link) override;
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
+  void on_close(Time now, LinkId link) override;
+
+  // Every entry brings the screen up to date, does its part, and then sends what is due.
+  template <typename Action>
+  Time step(Time now, Action action);
+  template <typename Action>
+  void react(Time now, Action action);
   template <typename Action>
   void act(Time now, Action action);
+  template <typename Event>
+  void on_link(Time now, LinkId link, Event event);
 
   std::unique_ptr<player::Context> context_;
   // The last may be the present one. The others wait for the answer to their last save.
   std::vector<std::unique_ptr<player::Viewing>> viewings_;
+  Time due_ = kNever;  // When the host will next poll.
 };
 
 }  // namespace convoy

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/network.h"
+#include "core/random.h"
+#include "core/viewer_events.h"
+#include "player/player_host.h"
+
+namespace convoy::player {
+
+// What the parts of one player share, and what outlives a viewing.
+struct Context {
+  Network& network;
+  LinkHandler& links;
+  PlayerHost& host;
+  ViewerEvents& events;
+  PlayerSettings settings;
+  Random random;
+  // The quickest handshake with an edge so far: the time in which a new link can get an answer.
+  std::optional<Duration> handshake;
+  wire::RequestId last_request = 0;
+  std::uint64_t last_sequence = 0;
+  wire::Frames frames;  // Reused, to keep its memory.
+
+  Duration handshake_time() const { return handshake.value_or(2 * settings.round_trip); }
+};
+
+}  // namespace convoy::player

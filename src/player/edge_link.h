@@ -1,0 +1,41 @@
+#pragma once
+
+#include "player/context.h"
+
+namespace convoy::player {
+
+// One connection to an edge, closed when this is destroyed.
+class EdgeLink {
+ public:
+  EdgeLink(Context& context, Time now, Address address, const wire::Play& first);
+  EdgeLink(const EdgeLink&) = delete;
+  EdgeLink& operator=(const EdgeLink&) = delete;
+  ~EdgeLink() { context_.network.close(id_); }
+
+  LinkId id() const { return id_; }
+  const Address& address() const { return address_; }
+  Time heard() const { return heard_; }
+
+  void on_open(Time now);
+  void hear(Time now) { heard_ = now; }
+  void send(Time now, const wire::PlayerMessage& message);
+
+  // Silence before `now` does not count against the edge.
+  void start_waiting(Time now) { waiting_since_ = now; }
+  // When an edge that owes an answer to `play`, or frames, is taken for dead.
+  Time silence_deadline() const;
+  Time silent_since() const { return std::max(heard_, waiting_since_); }
+  Time beat_due() const;
+
+ private:
+  Context& context_;
+  Address address_;
+  LinkId id_;
+  bool open_ = false;
+  Time dialled_;
+  Time heard_ = Time::min();
+  Time waiting_since_;
+  Time sent_;
+};
+
+}  // namespace convoy::player
