@@ -265,6 +265,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
 void Viewing::rewind(Time now, Frame frame) {
   context_.events.on_rewound(now, frame);
   screen_.move_to(std::min(screen_.position(), frame));
+  save(now, screen_.position());
   if (frame >= buffer_.oldest()) return;
   halt(now);
   buffer_.continue_from(frame);
