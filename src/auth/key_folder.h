@@ -6,6 +6,8 @@
 
 namespace convoy::auth {
 
+inline const std::vector<std::string> kLoopbackHosts{"localhost", "127.0.0.1", "::1"};
+
 // The secrets of one cluster. Everything here throws std::runtime_error on failure.
 struct KeyFolder {
   std::filesystem::path path;
@@ -17,8 +19,7 @@ struct KeyFolder {
 
   // Makes the files that are missing, readable by their owner alone. The certificate is self-signed
   // for `hosts` (names or IP addresses), so clients trust it by being given that same file.
-  void create_missing(const std::vector<std::string>& hosts = {"localhost", "127.0.0.1",
-                                                               "::1"}) const;
+  void create_missing(const std::vector<std::string>& hosts = kLoopbackHosts) const;
 
   // Adds a key, which signs from now on, and returns its id.
   std::string add_token_key() const;

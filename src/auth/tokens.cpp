@@ -1,0 +1,165 @@
+#include "auth/tokens.h"
+
+#include <spdlog/spdlog.h>
+
+#include <jwt/jwt.hpp>
+
+#include "auth/key_file.h"
+#include "net/crypto.h"
+#include "net/event_loop.h"
+
+namespace convoy::auth {
+namespace {
+
+using nlohmann::json;
+using Secrets = std::map<std::string, std::string>;
+
+constexpr const char* kViewerAudience = "convoy";
+constexpr const char* kAdminAudience = "convoy-admin";
+constexpr double kIssuerClockLeadSeconds = 60;
+
+bool is_valid_subject(const std::string& subject) {
+  return !subject.empty() && subject.size() <= kMaxStudentBytes &&
+         std::ranges::none_of(subject, [](unsigned char letter) { return std::iscntrl(letter); });
+}
+
+std::string sign(const std::string& key_id, const std::string& secret, const char* audience,
+                 const Grant& grant, WallTime expiry) {
+  if (!is_valid_subject(grant.student)) {
+    throw std::invalid_argument(
+        fmt::format("a name needs 1 to {} bytes and no control character", kMaxStudentBytes));
+  }
+  jwt::jwt_object object{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
+  object.header().add_header("kid", key_id);
+  object.add_claim("aud", audience).add_claim("sub", grant.student).add_claim("exp", expiry);
+  if (grant.lectures) object.add_claim("lectures", json(*grant.lectures));
+  std::string token = object.signature();
+  if (token.size() > kMaxTokenBytes) {
+    throw std::invalid_argument(
+        fmt::format("a token may have {} bytes: name fewer lectures", kMaxTokenBytes));
+  }
+  return token;
+}
+
+bool has_token_shape(std::string_view token) {
+  return token.size() <= kMaxTokenBytes && std::ranges::count(token, '.') == 2 &&
+         std::ranges::all_of(token, [](unsigned char letter) {
+           return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+         });
+}
+
+// Not jwt::decode: it aborts the process on an unknown "alg", and compares signatures in a time
+// that depends on their content. Throws json::exception for a missing or mistyped field.
+std::optional<json> signed_claims(std::string_view token, const Secrets& secrets) {
+  if (!has_token_shape(token)) return std::nullopt;
+  const auto decode = [](std::string_view part) {
+    return json::parse(jwt::base64_uri_decode(part.data(), part.size()));
+  };
+  const std::size_t claims_start = token.find('.') + 1;
+  const std::string_view content = token.substr(0, token.rfind('.'));
+  const json header = decode(content.substr(0, claims_start - 1));
+  const auto key = secrets.find(header.at("kid").get<std::string>());
+  if (header.at("alg") != "HS256" || header.contains("crit") || key == secrets.end()) {
+    return std::nullopt;
+  }
+  std::string signature = net::base64(net::hmac_sha256(key->second, content));
+  signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
+  if (!net::equal_secrets(signature, token.substr(content.size() + 1))) return std::nullopt;
+  return decode(content.substr(claims_start));
+}
+
+bool applies(const json& claims, const char* audience, WallTime now) {
+  const double seconds = std::chrono::duration<double>(now.time_since_epoch()).count();
+  // Iterating a JSON string yields the string itself, so one audience and a list both work.
+  const json& audiences = claims.at("aud");
+  return !audiences.is_object() &&
+         std::find(audiences.begin(), audiences.end(), audience) != audiences.end() &&
+         seconds < claims.at("exp").get<double>() &&
+         seconds + kIssuerClockLeadSeconds >= claims.value("nbf", 0.0);
+}
+
+std::optional<Grant> read_grant(const json& claims) {
+  Grant grant{claims.at("sub").get<std::string>()};
+  if (!is_valid_subject(grant.student)) return std::nullopt;
+  if (!claims.contains("lectures")) return grant;
+  grant.lectures.emplace();
+  for (const json& lecture : claims.at("lectures").get_ref<const json::array_t&>()) {
+    if (!lecture.is_number_unsigned() ||
+        lecture.get<std::uint64_t>() > std::numeric_limits<LectureId>::max()) {
+      return std::nullopt;
+    }
+    grant.lectures->push_back(lecture.get<LectureId>());
+  }
+  return grant;
+}
+
+std::optional<Grant> verify(std::string_view token, const Secrets& secrets, const char* audience,
+                            WallTime now) {
+  try {
+    const auto claims = signed_claims(token, secrets);
+    return claims && applies(*claims, audience, now) ? read_grant(*claims) : std::nullopt;
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+TokenKeys TokenKeys::load(const std::filesystem::path& file) {
+  TokenKeys keys;
+  for (const auto& [id, secret] : read_token_keys(file)) {
+    keys.secrets_[id] = secret;
+    keys.signing_id_ = id;
+  }
+  return keys;
+}
+
+TokenKeys TokenKeys::generate() {
+  const TokenKey key = random_token_key();
+  TokenKeys keys;
+  keys.secrets_[key.id] = key.secret;
+  keys.signing_id_ = key.id;
+  return keys;
+}
+
+std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry) const {
+  return sign(signing_id_, secrets_.at(signing_id_), kViewerAudience, grant, expiry);
+}
+
+std::string TokenKeys::issue_admin(const std::string& name, WallTime expiry) const {
+  return sign(signing_id_, secrets_.at(signing_id_), kAdminAudience, {name}, expiry);
+}
+
+std::optional<Grant> TokenKeys::verify_viewer(std::string_view token, WallTime now) const {
+  return verify(token, secrets_, kViewerAudience, now);
+}
+
+bool TokenKeys::verify_admin(std::string_view token, WallTime now) const {
+  return verify(token, secrets_, kAdminAudience, now).has_value();
+}
+
+TokenKeyFile::TokenKeyFile(std::filesystem::path file)
+    : file_(std::move(file)), keys_(TokenKeys::load(file_)) {}
+
+const TokenKeys& TokenKeyFile::keys(Time now) {
+  if (now < next_read_) return keys_;
+  next_read_ = now + 1s;
+  try {
+    keys_ = TokenKeys::load(file_);
+    last_error_.clear();
+  } catch (const std::runtime_error& error) {
+    if (last_error_ != error.what()) spdlog::error("keeping the old token keys: {}", error.what());
+    last_error_ = error.what();
+  }
+  return keys_;
+}
+
+std::optional<Grant> TokenKeyFile::verify_viewer(std::string_view token) {
+  return keys(net::EventLoop::now()).verify_viewer(token, std::chrono::system_clock::now());
+}
+
+bool TokenKeyFile::verify_admin(std::string_view token) {
+  return keys(net::EventLoop::now()).verify_admin(token, std::chrono::system_clock::now());
+}
+
+}  // namespace convoy::auth

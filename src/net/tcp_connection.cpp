@@ -1,0 +1,251 @@
+#include "net/tcp_connection.h"
+
+#include <boost/asio/post.hpp>
+
+#include "net/http_codec.h"
+
+namespace convoy::net {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Status = Transfer::Status;
+
+constexpr std::size_t kTlsRecordBytes = 16 << 10;
+
+Transfer outcome(const error_code& error, std::size_t bytes, Status when_blocked) {
+  if (!error) return {Status::kMoved, bytes};
+  if (error == asio::error::would_block) return {when_blocked};
+  return {Status::kEnded, 0, error == asio::error::eof ? "" : error.message()};
+}
+
+}  // namespace
+
+std::shared_ptr<TcpConnection> ConnectionTable::add(Socket socket,
+                                                    std::unique_ptr<Protocol> protocol,
+                                                    Traffic& traffic, Duration timeout) {
+  auto connection = std::make_shared<TcpConnection>(*this, ++last_id, std::move(socket),
+                                                    std::move(protocol), traffic);
+  by_id.emplace(last_id, connection);
+  connection->set_timeout(timeout);
+  return connection;
+}
+
+TcpConnection* ConnectionTable::find(LinkId id) const {
+  const auto found = by_id.find(id);
+  return found == by_id.end() ? nullptr : found->second.get();
+}
+
+void ConnectionTable::flush() {
+  for (const auto& connection : unflushed) connection->flush();
+  unflushed.clear();
+}
+
+TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, Socket socket,
+                             std::unique_ptr<Protocol> protocol, Traffic& traffic)
+    : table_(table),
+      protocol_(std::move(protocol)),
+      traffic_(&traffic),
+      socket_(std::move(socket)),
+      id_(id) {
+  protocol_->attach(*this);
+  ++traffic_->connections;
+}
+
+void TcpConnection::start_accepted(const Tls& tls) {
+  start(tls, {});
+  read();
+}
+
+void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
+  dialled_ = address;
+  const auto target = parse_address(address);
+  if (!target) return abort("an address has the form host:port");
+  resolver.resolve(target->host, [self = shared_from_this(),
+                                  dial = Dial{target->host, target->port, std::move(tls)}](
+                                     const Resolver::Addresses& addresses) mutable {
+    dial.untried.assign(addresses.rbegin(), addresses.rend());
+    self->connect_next(std::move(dial), "the host is unknown");
+  });
+}
+
+void TcpConnection::connect_next(Dial dial, std::string last_failure) {
+  if (phase_ != Phase::kDialling) return;
+  if (dial.untried.empty()) return abort(std::move(last_failure));
+  const asio::ip::tcp::endpoint endpoint(dial.untried.back(), dial.port);
+  dial.untried.pop_back();
+  error_code ignored;
+  socket_.close(ignored);
+  socket_.async_connect(
+      endpoint, [self = shared_from_this(), dial = std::move(dial)](error_code error) mutable {
+        if (error || self->phase_ != Phase::kDialling) {
+          return self->connect_next(std::move(dial), error.message());
+        }
+        self->start(dial.tls, dial.host);
+        self->await_readable();
+      });
+}
+
+void TcpConnection::start(const Tls& tls, const std::string& host) {
+  error_code error;
+  socket_.non_blocking(true, error);
+  if (!error) socket_.set_option(asio::ip::tcp::no_delay(true), error);
+  if (error) return abort(error.message());
+  if (tls) tls_ = std::make_unique<TlsSession>(tls, socket_.native_handle(), host);
+  phase_ = Phase::kOpen;
+  protocol_->on_start(EventLoop::now());
+}
+
+std::string TcpConnection::peer() const {
+  if (!dialled_.empty()) return dialled_;
+  error_code error;
+  const auto endpoint = socket_.remote_endpoint(error);
+  return error ? "a peer" : endpoint.address().to_string();
+}
+
+void TcpConnection::await_readable() {
+  if (phase_ == Phase::kEnded || std::exchange(awaiting_readable_, true)) return;
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](error_code /*error*/) {
+    self->awaiting_readable_ = false;
+    self->read();
+  });
+}
+
+void TcpConnection::await_writable() {
+  if (std::exchange(awaiting_writable_, true)) return;
+  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](error_code /*error*/) {
+    self->awaiting_writable_ = false;
+    self->request_flush();
+    if (self->tls_) self->read();  // It may have been the handshake that waited.
+  });
+}
+
+// One read for each wake-up, so that a fast sender cannot hold the loop.
+void TcpConnection::read() {
+  while (phase_ != Phase::kEnded) {
+    Transfer transfer = read_some(table_.read_space);
+    if (transfer.status == Status::kEnded) {
+      flush();  // A peer that has only shut its own half may still want the answer.
+      return abort(std::move(transfer.failure));
+    }
+    if (transfer.status == Status::kWantsWrite) return await_writable();
+    if (transfer.status == Status::kWantsRead) break;
+    deliver(std::span(table_.read_space).first(transfer.bytes));
+    if (!tls_ || !tls_->has_buffered_input()) break;
+  }
+  if (tls_ && !outbox_.empty()) request_flush();  // It may have waited for the handshake.
+  await_readable();
+}
+
+Transfer TcpConnection::read_some(std::span<char> space) {
+  if (tls_) return tls_->read(space);
+  error_code error;
+  const std::size_t bytes = socket_.read_some(asio::buffer(space.data(), space.size()), error);
+  return outcome(error, bytes, Status::kWantsRead);
+}
+
+void TcpConnection::deliver(std::span<char> bytes) {
+  traffic_->bytes_received += bytes.size();
+  if (phase_ != Phase::kOpen) return;
+  if (unused_input_.empty()) {
+    const auto unused = bytes.subspan(feed_protocol(bytes));
+    unused_input_.assign(unused.data(), unused.size());
+    return;
+  }
+  unused_input_.append(bytes.data(), bytes.size());
+  unused_input_.erase(0, feed_protocol(unused_input_));
+  if (unused_input_.empty()) unused_input_.shrink_to_fit();
+}
+
+std::size_t TcpConnection::feed_protocol(std::span<char> bytes) {
+  const Time now = EventLoop::now();
+  std::size_t used = 0;
+  while (used < bytes.size() && phase_ == Phase::kOpen) {
+    const std::size_t step = protocol_->on_bytes(now, bytes.subspan(used));
+    if (step == 0) break;
+    used += step;
+    if (next_protocol_) {
+      protocol_ = std::move(next_protocol_);
+      protocol_->on_start(now);
+    }
+  }
+  return used;
+}
+
+void TcpConnection::write(const Prefix& prefix, Bytes body) {
+  if (phase_ != Phase::kOpen) return;
+  outbox_.push(prefix, std::move(body));
+  request_flush();
+}
+
+void TcpConnection::request_flush() {
+  if (awaiting_writable_ || std::exchange(flush_requested_, true)) return;
+  table_.unflushed.push_back(shared_from_this());
+}
+
+void TcpConnection::flush() {
+  flush_requested_ = false;
+  while (phase_ != Phase::kEnded && !outbox_.empty()) {
+    Transfer transfer = write_some();
+    if (transfer.status == Status::kWantsWrite) return await_writable();
+    if (transfer.status == Status::kWantsRead) return;
+    if (transfer.status == Status::kEnded) return abort(std::move(transfer.failure));
+    outbox_.pop(transfer.bytes);
+    traffic_->bytes_sent += transfer.bytes;
+    ++traffic_->writes;
+  }
+  if (phase_ == Phase::kFinishing && std::exchange(shut_down_when_written_, false)) {
+    if (tls_) tls_->send_close_notice();
+    error_code ignored;
+    socket_.shutdown(Socket::shutdown_send, ignored);
+  }
+}
+
+Transfer TcpConnection::write_some() {
+  const std::span space(table_.write_space);
+  if (tls_) return tls_->write(outbox_.peek(space.first(kTlsRecordBytes)));
+  const auto bytes = outbox_.peek(space);
+  error_code error;
+  const std::size_t written = socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
+  return outcome(error, written, Status::kWantsWrite);
+}
+
+void TcpConnection::set_timeout(Duration timeout) {
+  if (phase_ == Phase::kEnded) return;
+  timer_ = std::make_shared<asio::steady_timer>(socket_.get_executor(), timeout);
+  // Cancelling misses a timer that has just fired. If it is still alive, so is its one owner.
+  timer_->async_wait([this, timer = std::weak_ptr(timer_)](error_code /*error*/) {
+    if (!timer.expired()) abort("timed out");
+  });
+}
+
+void TcpConnection::switch_to(std::unique_ptr<Protocol> protocol, Traffic& traffic) {
+  next_protocol_ = std::move(protocol);
+  next_protocol_->attach(*this);
+  --traffic_->connections;
+  traffic_ = &traffic;
+  ++traffic_->connections;
+}
+
+void TcpConnection::finish(Duration grace, FirstToClose first) {
+  if (phase_ != Phase::kOpen) return;
+  phase_ = Phase::kFinishing;
+  shut_down_when_written_ = first == FirstToClose::kThisEnd;
+  set_timeout(grace);
+  request_flush();
+}
+
+void TcpConnection::abort(std::string failure) {
+  if (std::exchange(phase_, Phase::kEnded) == Phase::kEnded) return;
+  timer_.reset();
+  outbox_ = {};
+  error_code ignored;
+  socket_.close(ignored);
+  asio::post(socket_.get_executor(), [self = shared_from_this(), failure = std::move(failure)] {
+    --self->traffic_->connections;
+    self->table_.by_id.erase(self->id_);
+    self->protocol_->on_end(EventLoop::now(), failure);
+  });
+}
+
+}  // namespace convoy::net

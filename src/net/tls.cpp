@@ -1,0 +1,112 @@
+#include "net/tls.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <cstring>
+
+#include "core/invariant.h"
+#include "net/tls_session.h"
+
+namespace convoy::net {
+namespace {
+
+std::string take_error() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::strerror(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "the TLS connection broke";
+}
+
+void require_loaded(int succeeded, const char* what, const std::filesystem::path& file) {
+  if (succeeded == 1) return;
+  throw std::runtime_error(
+      fmt::format("cannot use {} as {}: {}", file.string(), what, take_error()));
+}
+
+Tls make_settings(const SSL_METHOD* method) {
+  ERR_clear_error();
+  Tls settings(SSL_CTX_new(method), SSL_CTX_free);
+  invariant(settings != nullptr, "OpenSSL starts");
+  SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(settings.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_options(settings.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(settings.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS |
+                                       SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  // One system call for a record, instead of one for its header and one for the rest.
+  SSL_CTX_set_read_ahead(settings.get(), 1);
+  return settings;
+}
+
+}  // namespace
+
+Tls make_server_tls(const std::filesystem::path& certificate_chain,
+                    const std::filesystem::path& private_key) {
+  Tls settings = make_settings(TLS_server_method());
+  SSL_CTX_set_session_cache_mode(settings.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(settings.get(), 1);
+  require_loaded(SSL_CTX_use_certificate_chain_file(settings.get(), certificate_chain.c_str()),
+                 "a certificate", certificate_chain);
+  require_loaded(SSL_CTX_use_PrivateKey_file(settings.get(), private_key.c_str(), SSL_FILETYPE_PEM),
+                 "the certificate's key", private_key);
+  require_loaded(SSL_CTX_check_private_key(settings.get()), "the certificate's key", private_key);
+  return settings;
+}
+
+Tls make_client_tls(const std::filesystem::path& trusted) {
+  Tls settings = make_settings(TLS_client_method());
+  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
+  require_loaded(trusted.empty() ? SSL_CTX_set_default_verify_paths(settings.get())
+                                 : SSL_CTX_load_verify_file(settings.get(), trusted.c_str()),
+                 "trusted certificates", trusted);
+  return settings;
+}
+
+TlsSession::TlsSession(const Tls& settings, int socket, const std::string& host)
+    : ssl_(SSL_new(settings.get()), SSL_free) {
+  invariant(ssl_ && SSL_set_fd(ssl_.get(), socket) == 1, "OpenSSL has memory for a connection");
+  if (host.empty()) {
+    SSL_set_accept_state(ssl_.get());
+    return;
+  }
+  SSL_set_connect_state(ssl_.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) != 1) {
+    invariant(SSL_set1_host(ssl_.get(), host.c_str()) == 1, "the server's name will be checked");
+    SSL_set_tlsext_host_name(ssl_.get(), host.c_str());
+  }
+}
+
+Transfer TlsSession::read(std::span<char> space) {
+  ERR_clear_error();
+  std::size_t bytes = 0;
+  const int succeeded = SSL_read_ex(ssl_.get(), space.data(), space.size(), &bytes);
+  return outcome(succeeded, bytes);
+}
+
+Transfer TlsSession::write(std::span<const char> bytes) {
+  ERR_clear_error();
+  std::size_t written = 0;
+  const int succeeded = SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written);
+  return outcome(succeeded, written);
+}
+
+bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
+
+void TlsSession::send_close_notice() { SSL_shutdown(ssl_.get()); }
+
+Transfer TlsSession::outcome(int succeeded, std::size_t bytes) const {
+  using Status = Transfer::Status;
+  if (succeeded == 1) return {Status::kMoved, bytes};
+  const int error = SSL_get_error(ssl_.get(), succeeded);
+  if (error == SSL_ERROR_WANT_READ) return {Status::kWantsRead};
+  if (error == SSL_ERROR_WANT_WRITE) return {Status::kWantsWrite};
+  if (error == SSL_ERROR_ZERO_RETURN) return {Status::kEnded};
+  const long verdict = SSL_get_verify_result(ssl_.get());
+  return {Status::kEnded, 0,
+          verdict == X509_V_OK ? take_error() : X509_verify_cert_error_string(verdict)};
+}
+
+}  // namespace convoy::net

@@ -1,0 +1,1 @@
+convoy_test(net convoy_net convoy_auth)
