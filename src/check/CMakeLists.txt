@@ -1,0 +1,1 @@
+convoy_library(check convoy_core)

@@ -1,0 +1,226 @@
+#include "check/viewer_checker.h"
+
+#include <fmt/format.h>
+
+namespace convoy::check {
+
+void ViewerChecker::on_play(Time now, LectureId lecture, std::optional<Frame> frame,
+                            SpeedPercent speed) {
+  const Duration time = now - start_;
+  end_viewing(time);
+  witness_.lecture = lecture;
+  speed_ = speed;
+  paused_ = false;
+  has_shown_ = false;
+  lecture_frames_ = 0;
+  screen_order_.expect(frame);
+  resume_.on_play(time, !frame);
+  starts_.owe_frame(time, "play");
+}
+
+void ViewerChecker::on_seek(Time now, Frame target) {
+  const Duration time = now - start_;
+  break_screen(time);
+  screen_order_.expect(target);
+  recovery_.on_moved();
+  if (paused_) return owe_save(time);
+  seek_unsaved_ = true;
+  starts_.owe_frame(time, "seek");
+}
+
+void ViewerChecker::on_pause(Time now) {
+  const Duration time = now - start_;
+  break_screen(time);
+  paused_ = true;
+  settled_.reset();
+  owe_save(time);
+}
+
+void ViewerChecker::on_resume(Time now) {
+  break_screen(now - start_);
+  paused_ = false;
+  starts_.owe_frame(now - start_, "resume");
+}
+
+void ViewerChecker::on_speed(Time now, SpeedPercent speed) {
+  break_screen(now - start_);
+  speed_ = speed;
+  if (!paused_) starts_.owe_frame(now - start_, "change of speed");
+}
+
+void ViewerChecker::on_stop(Time now) {
+  owe_save(now - start_);
+  end_viewing(now - start_);
+}
+
+void ViewerChecker::on_absorbed(Time /*now*/) { starts_.on_absorbed(); }
+
+void ViewerChecker::on_refused(Time now, std::string_view reason, Duration retry) {
+  const Duration time = now - start_;
+  starts_.on_refused(time, reason, retry);
+  if (!settled_ || showing_) return;
+  // What was playing must go on.
+  screen_order_.expect(settled_->position);
+  speed_ = settled_->speed;
+  seek_unsaved_ = false;
+  start_screen(time);
+}
+
+void ViewerChecker::on_feed_halted(Time now) {
+  end_feed(now - start_);
+  witness_.left_stream_server(now - start_);
+}
+
+void ViewerChecker::on_feed_started(Time now, std::optional<Frame> asked, SpeedPercent speed,
+                                    Frame lecture_frames, bool recovery) {
+  const Duration time = now - start_;
+  lecture_frames_ = lecture_frames;
+  meter_.on_feed_started(time, speed, recovery);
+  // A recovery breaks the run only if a node really failed, which is not known yet.
+  if (recovery && fed_at_ && asked == socket_order_.next()) return note_outage(time, "recovery");
+  recovery_.on_moved();
+  socket_order_.expect(asked);
+  socket_rate_.start_run(time, speed);
+  fed_at_ = time;
+  if (asked && *asked >= lecture_frames) end_feed(time);
+}
+
+void ViewerChecker::on_served_by(Time now, std::string_view edge, std::string_view stream_server) {
+  witness_.served_by(now - start_, edge, stream_server);
+}
+
+void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
+  note_outage(now - start_, cause);
+}
+
+void ViewerChecker::on_rewound(Time now, Frame frame) {
+  recovery_.on_rewound(now - start_, frame, acknowledged(witness_.lecture));
+  socket_order_.expect(frame);
+  screen_order_.expect(frame);
+}
+
+void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::string_view payload) {
+  const Duration time = now - start_;
+  ++witness_.findings.frames_received;
+  if (fed_at_ && time - *fed_at_ > kSilence && socket_rate_.flowing()) note_outage(time, "silence");
+  if (recovery_.waiting()) {
+    if (resume_.superseded()) recovery_.on_moved();
+    recovery_.on_frame(time, frame, acknowledged(witness_.lecture));
+    socket_rate_.on_recovery(time);
+    screen_rate_.on_recovery(time);
+  }
+  if (!socket_order_.next()) {
+    resume_.on_continued(time, frame, lecture_frames_);
+    if (!screen_order_.next()) screen_order_.expect(frame);
+  }
+  socket_order_.on_frame(time, frame, payload);
+  socket_rate_.on_frame(time);
+  meter_.on_received(time, stream, payload.size());
+  if (fed_at_) fed_at_ = time;
+  if (frame + 1 == lecture_frames_) end_feed(time);
+}
+
+void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
+  const Duration time = now - start_;
+  ++witness_.findings.frames_shown;
+  if (paused_) {
+    witness_.violation(Promise::kOrder, time, fmt::format("frame {} shown while paused", frame));
+  }
+  screen_order_.on_frame(time, frame, payload);
+  if (!showing_) {
+    starts_.on_first_frame(time);
+    start_screen(time);
+    has_shown_ = true;
+    if (seek_unsaved_) resume_.owe_save(time, frame);
+    seek_unsaved_ = false;
+  }
+  settled_ = Settled{frame + 1, speed_};
+  screen_rate_.on_frame(time);
+  meter_.on_shown(time);
+  resume_.on_played(time, frame_time_);
+}
+
+void ViewerChecker::on_ended(Time now) {
+  const Duration time = now - start_;
+  const std::optional<Frame> next = screen_order_.next();
+  if (next && *next < lecture_frames_) {
+    witness_.violation(Promise::kOrder, time,
+                       fmt::format("the lecture ended at frame {} of {}", *next, lecture_frames_));
+  }
+  on_stop(now);
+}
+
+void ViewerChecker::on_save_sent(Time now, std::uint64_t sequence, Frame position) {
+  const Duration time = now - start_;
+  if (!resume_.on_save_sent(time, sequence, position)) return;
+  const std::optional<Frame> screen = screen_order_.next();
+  const bool right = position == std::min(screen.value_or(position), lecture_frames_) ||
+                     (settled_ && position == settled_->position) ||
+                     (recovery_.waiting() && position == socket_order_.next());
+  if (right) return;
+  witness_.violation(
+      Promise::kResume, time,
+      fmt::format("saved frame {} with the screen at frame {}", position, screen.value_or(0)));
+}
+
+void ViewerChecker::on_saved(Time now, std::uint64_t sequence, Frame position) {
+  resume_.on_saved(now - start_, sequence, position);
+}
+
+void ViewerChecker::on_unsaved(Time now, std::uint64_t sequence, bool superseded) {
+  if (superseded) return resume_.on_superseded(now - start_, sequence);
+  recovery_.on_no_quorum();
+}
+
+void ViewerChecker::finish(Time now) {
+  end_viewing(now - start_);
+  resume_.finish(now - start_);
+}
+
+void ViewerChecker::break_screen(Duration time) {
+  starts_.withdraw(time);
+  screen_rate_.end_run(time);
+  showing_ = false;
+}
+
+void ViewerChecker::start_screen(Duration time) {
+  showing_ = true;
+  frame_time_ = from_seconds(1 / nominal_frames_per_second(speed_));
+  screen_rate_.start_run(time, speed_);
+  screen_rate_.expect_frames(time);
+  meter_.on_screen_started(speed_);
+}
+
+void ViewerChecker::end_feed(Duration time) {
+  if (fed_at_ && time - *fed_at_ > kSilence && socket_rate_.flowing()) note_outage(time, "silence");
+  recovery_.abandon(time);
+  socket_rate_.end_run(time);
+  fed_at_.reset();
+}
+
+void ViewerChecker::end_viewing(Duration time) {
+  break_screen(time);
+  end_feed(time);
+  meter_.flush();
+  paused_ = true;
+  settled_.reset();
+  seek_unsaved_ = false;
+}
+
+void ViewerChecker::note_outage(Duration time, std::string_view cause) {
+  if (!fed_at_) return;
+  // A viewer who is waiting for a first frame stands nowhere yet.
+  const std::optional<Frame> screen =
+      has_shown_ && !starts_.waiting() ? screen_order_.next() : std::nullopt;
+  const std::int64_t ahead = std::int64_t{socket_order_.next().value_or(0)} - screen.value_or(0);
+  recovery_.on_lost(time, *fed_at_, cause, screen, ahead * frame_time_);
+}
+
+void ViewerChecker::owe_save(Duration time) {
+  seek_unsaved_ = false;
+  const std::optional<Frame> position = screen_order_.next();
+  // A viewing that has shown nothing must not take the position from the one before.
+  if (has_shown_ && position) resume_.owe_save(time, std::min(*position, lecture_frames_));
+}
+
+}  // namespace convoy::check

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <iosfwd>
+#include <set>
+
+#include "check/findings.h"
+#include "load/swarm.h"
+
+namespace convoy::load {
+
+// What the stream servers counted, shared out over the seconds of the run.
+struct ServerCounts {
+  std::uint32_t servers = 0;
+  std::uint32_t servers_heard = 0;
+  check::Series streams;              // Stream-microseconds.
+  check::Series top_lecture_streams;  // Likewise.
+  check::Series payload_bytes;
+  check::Series message_bytes;
+};
+
+// Everything that one run, or some parts of it, recorded. Nothing in it is judged yet.
+struct Measurement {
+  std::int64_t start_unix_micros = 0;
+  Duration end{};
+  std::uint64_t trace_rows = 0;
+  Duration timeshift{};
+  std::uint32_t frame_bytes = 0;
+  LectureId top_lecture = 0;  // The one with the most plays.
+  std::uint32_t part_count = 1;
+  std::set<std::uint32_t> parts;
+
+  check::Findings findings;
+  ServerCounts servers;  // Counted by the first part alone.
+  check::Series last_hop_bytes;
+  Lag lag;
+  std::uint32_t threads = 0;
+  Duration cpu{};
+  double busiest_thread = 0;  // The share of a core that it used.
+
+  // Throws std::runtime_error unless `other` holds further parts of the same run.
+  void add(const Measurement& other);
+};
+
+void write_measurement(const Measurement& measurement, std::ostream& output);
+// Throws std::runtime_error.
+Measurement read_measurement(std::istream& input);
+
+}  // namespace convoy::load

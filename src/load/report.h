@@ -1,0 +1,28 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "check/fault.h"
+#include "load/measurement.h"
+
+namespace convoy::load {
+
+struct ReportOptions {
+  // The span over which streams are averaged. Promises are judged throughout.
+  Duration from{};
+  Duration to = Duration::max();
+  std::vector<check::Fault> faults;
+  // "brief" or "study" holds promise 5 to that habit's bound, beside the general one.
+  std::string habit;
+};
+
+// docs/measuring.md gives the fields.
+using Report = nlohmann::ordered_json;
+
+Report make_report(const Measurement& measurement, const ReportOptions& options);
+
+// Prints the report, as one JSON object or as a short table for people. Returns the exit code:
+// 0 if no promise was broken, and otherwise 1.
+int print_report(const Report& report, bool as_json, std::ostream& output);
+
+}  // namespace convoy::load
