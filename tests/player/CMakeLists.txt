@@ -1,0 +1,1 @@
+convoy_test(player convoy_player convoy_test_support)

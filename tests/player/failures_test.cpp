@@ -1,0 +1,153 @@
+#include "player/player_fixture.h"
+
+namespace convoy::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Failures = PlayerTest;
+
+TEST_F(Failures, ASilentEdgeIsHedgedAndTheLoserClosed) {
+  make_player();
+  a.host.freeze();
+  player->play(now(), 7, 0);
+  wait(140ms);
+  EXPECT_THAT(b.plays, IsEmpty());
+  wait(20ms);
+  ASSERT_EQ(b.plays.size(), 1);
+  b.admit();
+  stream(b, 1);
+  EXPECT_THAT(shown, ElementsAre(0));
+  EXPECT_EQ(client.open_links(), 1);
+}
+
+TEST_F(Failures, AFullEdgeSendsThePlayerToTheNextAtOnce) {
+  make_player();
+  player->play(now(), 7, 0);
+  wait();
+  a.refuse(wire::RefusalReason::kEdgeFull);
+  wait();
+  ASSERT_EQ(b.plays.size(), 1);
+  EXPECT_THAT(notes, IsEmpty());
+  b.refuse(wire::RefusalReason::kEdgeFull, 2s);
+  wait(2s);
+  EXPECT_THAT(notes, ElementsAre("edge_full"));
+  EXPECT_EQ(a.plays.size(), 1);
+  wait(1100ms);
+  EXPECT_EQ(a.plays.size(), 2);
+}
+
+TEST_F(Failures, AVictimNamesItsStreamAndPlaceToTheSuccessor) {
+  watch(0, 50);
+  a.host.freeze();
+  wait(750ms);
+  ASSERT_EQ(b.plays.size(), 1);
+  const wire::Play& play = b.plays[0];
+  EXPECT_EQ(play.reason, wire::PlayReason::kRecover);
+  EXPECT_EQ(play.frame, 50);
+  EXPECT_EQ(play.stream, 5);
+  EXPECT_EQ(play.viewing, 77);
+  EXPECT_EQ(play.save.value_or(wire::Save{}).position, 50);
+  EXPECT_EQ(play.acknowledged, 1);
+}
+
+TEST_F(Failures, AfterAStallNoFrameIsShownPastTheAcknowledgedPosition) {
+  watch(0, 50);
+  a.acknowledges = false;
+  a.say(wire::Interrupted{50});
+  wait(400ms);
+  stream(a, 5);
+  EXPECT_EQ(shown, range(0, 50));
+  a.acknowledge();
+  stream(a, 10);
+  EXPECT_EQ(shown, range(0, 60));
+}
+
+TEST_F(Failures, WithNoQuorumAStalledViewerGoesBackAndSaysSo) {
+  watch(0, 50);
+  a.acknowledges = false;
+  a.say(wire::Interrupted{50});
+  wait(400ms);
+  stream(a, 5);
+  a.say(wire::Unsaved{a.saves.back().sequence, wire::UnsavedReason::kNoQuorum});
+  wait();
+  EXPECT_THAT(notes, ElementsAre("interrupted", "rewound"));
+  EXPECT_EQ(shown.back(), 1);
+}
+
+TEST_F(Failures, AnExpiredTokenBacksOffAndIsReplaced) {
+  watch(0, 10);
+  present_token.clear();
+  a.host.kill();
+  wait(60s);
+  EXPECT_GT(dials.size(), 20);
+  EXPECT_LT(dials.size(), 80);
+  present_token = "renewed";
+  wait(4300ms);
+  EXPECT_FALSE(b.plays.empty());
+}
+
+TEST_F(Failures, ASupersededViewingPlaysOnAndSavesNoMore) {
+  watch(0, 10);
+  a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded});
+  stream(a, 300);
+  player->stop(now());
+  wait();
+  EXPECT_EQ(shown, range(0, 310));
+  EXPECT_EQ(a.saves.size(), 1);
+}
+
+TEST_F(Failures, AStopIsSavedThroughAnotherEdge) {
+  watch(0, 10);
+  a.host.freeze();
+  player->stop(now());
+  wait(2100ms);
+  ASSERT_EQ(b.plays.size(), 1);
+  EXPECT_FALSE(b.plays[0].feed);
+  b.admit();
+  wait();
+  EXPECT_EQ(b.saves.back().position, 10);
+  EXPECT_TRUE(player->idle());
+}
+
+TEST_F(Failures, AGapInTheFramesNeverReachesTheScreen) {
+  watch(0, 10);
+  ++a.next;
+  stream(a, 1);
+  EXPECT_THAT(notes, Contains("out_of_order"));
+  EXPECT_EQ(shown, range(0, 10));
+  EXPECT_EQ(b.plays.back().frame, 10);
+}
+
+TEST_F(Failures, AHandoverJoinsTwoSocketsIntoOneRun) {
+  watch(0, 10);
+  a.say(wire::Handover{"b", 5, 15, 200ms});
+  wait();
+  b.admit();
+  b.send_frames(1);
+  wait();
+  ASSERT_EQ(a.halts.size(), 1);
+  EXPECT_EQ(a.halts[0].before, 15);
+  stream(a, 4);
+  a.send_frames(3);
+  wait(80ms);
+  stream(b, 4);
+  EXPECT_EQ(received, range(0, 20));
+  EXPECT_THAT(notes, IsEmpty());
+  EXPECT_EQ(client.open_links(), 1);
+}
+
+TEST_F(Failures, AHandoverAdmittedTooLateIsDropped) {
+  watch(0, 10);
+  a.say(wire::Handover{"b", 5, 11, 40ms});
+  stream(a, 2);
+  b.admit();
+  stream(a, 8);
+  EXPECT_THAT(a.halts, IsEmpty());
+  EXPECT_EQ(received, range(0, 20));
+  EXPECT_EQ(client.open_links(), 1);
+}
+
+}  // namespace
+}  // namespace convoy::testing

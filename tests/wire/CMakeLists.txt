@@ -1,0 +1,1 @@
+convoy_test(wire convoy_wire)
