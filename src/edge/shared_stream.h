@@ -34,7 +34,9 @@ class SharedStream {
   Frame next_for(const Viewer& viewer) const { return viewer.waits_for.value_or(next_); }
   // The earliest frame that anyone needs. Requires an audience.
   Frame earliest_needed() const;
-  bool can_serve(Frame frame) const { return frame >= first_held_; }
+  // Whether a viewer who needs `frame` can safely be seated: it has not gone by, and the source
+  // is keeping up.
+  bool can_serve(Time now, Frame frame) const;
 
   void seat(Viewer& viewer, Frame first);
   void unseat(Viewer& viewer);
@@ -56,12 +58,13 @@ class SharedStream {
   // Sends one round of what is due, and adds the viewers who have halted to `halted`.
   void release(Time now, Outbox& outbox, std::vector<Viewer*>& halted);
 
-  // The switchboard's notes on this stream.
+  // The stream table's notes on this stream.
   std::vector<Viewer*> applicants;
   std::string server;
+  Time created;
   Time wake = kNever;
-  Time plan_from;                  // Until then it runs at nominal, outside its merge group.
-  std::optional<Time> start_time;  // Set by a handover, to go on with the old edge's schedule.
+  Time plan_from;   // Until then it runs at nominal, outside its merge group.
+  Time start_time;  // Set by a handover, to go on with the old edge's schedule.
   Time paced;
   bool planned = false;
 

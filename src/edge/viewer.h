@@ -7,7 +7,6 @@
 #include "core/network.h"
 #include "edge/edge_stats.h"
 #include "edge/viewing.h"
-#include "stream/link_rules.h"
 #include "wire/viewer_messages.h"
 
 namespace convoy {
@@ -35,34 +34,43 @@ struct Viewer {
     wire::Play play;
     Time arrived;
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
+
+    GroupKey group() const { return {play.lecture, play.speed}; }
   };
   // Where a victim of a failure is in saving the place where they stand.
   enum class Standing : std::uint8_t { kSettled, kAsked, kSaving, kUnsaved };
 
   LinkId link = 0;
   Time last_sent;
+  std::uint32_t round = 0;  // Spreads the checks made once a second.
 
   SharedStream* stream = nullptr;
   std::optional<Frame> waits_for;  // Set until the stream reaches the viewer's first frame.
   std::size_t member_index = 0;    // Otherwise, the place among the stream's members.
   std::optional<Frame> halt_before;
+  std::optional<Frame> parked_at;  // Admitted and patient, with no stream in sight yet.
   Time patient_until;
+  std::string server;  // As last told.
   std::optional<Request> request;
 
   Grant grant;
-  std::optional<GroupKey> group;  // Set by the first play that is accepted.
+  std::optional<GroupKey> group;  // The first play fixes the lecture, and admission the speed.
   LectureInfo lecture;
-  std::shared_ptr<Viewing> viewing;
+  std::shared_ptr<Viewing> viewing;  // Null until admitted.
+  bool holds_place = false;          // Counts against the edge's capacity.
   std::optional<Frame> acknowledged;
   Standing standing = Standing::kSettled;
-  Frame stands_at = 0;
+  wire::Save stands_at;
 
+  Time connected;
   Time last_heard;
   Time next_idle_offer;
   RateLimit plays;
   RateLimit messages;
   std::optional<std::pair<SpeedPercent, std::uint64_t>> route_sent;
   int seconds_backlogged = 0;
+
+  bool fed() const { return stream != nullptr || parked_at; }
 };
 
 // Sends to viewers, and counts what is sent.

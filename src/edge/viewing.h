@@ -23,8 +23,6 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
           std::uint64_t epoch, Answer answer);
 
   std::uint64_t id() const { return id_; }
-  bool superseded() const { return superseded_; }
-  bool saving() const { return in_flight_; }
 
   // One save is in flight at a time, and only the newest waits behind it.
   void save(Time now, const wire::Save& save);

@@ -1,0 +1,1 @@
+convoy_library(edge convoy_core convoy_wire convoy_planner convoy_stream)

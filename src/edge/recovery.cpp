@@ -1,0 +1,143 @@
+#include "edge/recovery.h"
+
+#include <cstdlib>
+
+namespace convoy {
+namespace {
+
+using Standing = Viewer::Standing;
+
+constexpr Duration kRound = 5ms;
+// A silent companion delays the others by no more than this.
+constexpr Duration kAnswerWithin = 300ms;
+// A gathering stays open while companions keep arriving, up to a limit.
+constexpr Duration kQuietSpell = 200ms;
+constexpr Duration kLongestGathering = 900ms;
+// By then a save that has no answer counts as failed. With detection, this stays within 3 s.
+constexpr Duration kSaveWithin = PositionStore::kWriteDeadline + 200ms;
+constexpr Duration kTimeToFindSlot = 1s;
+// Viewers further apart than these did not receive, or acknowledge, side by side.
+constexpr std::int64_t kCompanionSpread = 2 * kFramesPerSecond;
+constexpr Frame kRewindSpread = 30 * kFramesPerSecond;
+
+}  // namespace
+
+void Recovery::on_source_lost(Time now, SharedStream& stream) {
+  const Frame missing = stream.first_missing();
+  std::vector<Viewer*> victims;
+  for (Viewer* viewer : stream.audience()) {
+    const Frame next = stream.next_for(*viewer);
+    if (next >= missing && viewer->waits_for && viewer->patient_until > now) {
+      table_.unseat(*viewer);  // Has had nothing from this stream, so can wait for another.
+      seating_.wait_for(now, *viewer, next);
+      continue;
+    }
+    viewer->standing = Standing::kAsked;
+    victims.push_back(viewer);
+  }
+  outbox_.tell_all(now, victims, wire::Interrupted{missing});
+  outbox_.stats().interrupted += victims.size();
+  gatherings_[stream.id()] = {.began = now, .open_until = now, .last_asked = now};
+  next_round_ = std::min(next_round_, now + kRound);
+}
+
+void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
+  const Frame frame = *play.frame;
+  const Companions companions{*viewer.group, play.stream};
+  const auto place = meeting_places_.find(companions);
+  SharedStream* stream = place == meeting_places_.end() ? nullptr : table_.find(place->second);
+  if (stream == nullptr || std::abs(std::int64_t{stream->next()} - frame) > kCompanionSpread) {
+    const bool first_to_come = stream == nullptr;
+    stream = &table_.create(now, *viewer.group, viewer.lecture, frame);
+    if (first_to_come) meeting_places_[companions] = stream->id();
+    gatherings_[stream->id()] = {
+        .began = now, .companions = companions, .lead_in = play.stream == 0};
+  }
+  Gathering& gathering = gatherings_.at(stream->id());
+  gathering.open_until = std::min(now + kQuietSpell, gathering.began + kLongestGathering);
+  gathering.last_asked = now;
+  table_.seat(now, viewer, *stream, frame);
+  viewer.standing = play.save ? Standing::kAsked : Standing::kSettled;
+  ++outbox_.stats().recovered;
+  next_round_ = std::min(next_round_, now + kRound);
+}
+
+void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
+  if (viewer.standing == Standing::kSettled) return;
+  viewer.standing = Standing::kSaving;
+  viewer.stands_at = save;
+}
+
+void Recovery::on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer) {
+  if (viewer.standing != Standing::kSaving) return;
+  if (const auto* saved = std::get_if<wire::Saved>(&answer)) {
+    if (saved->sequence >= viewer.stands_at.sequence) viewer.standing = Standing::kSettled;
+  } else if (const auto& unsaved = std::get<wire::Unsaved>(answer);
+             unsaved.sequence >= viewer.stands_at.sequence) {
+    const bool superseded = unsaved.reason == wire::UnsavedReason::kSuperseded;
+    viewer.standing = superseded ? Standing::kSettled : Standing::kUnsaved;
+  }
+}
+
+Time Recovery::poll(Time now) {
+  if (now < next_round_) return next_round_;
+  std::erase_if(gatherings_, [&](const auto& entry) {
+    const auto& [id, gathering] = entry;
+    SharedStream* stream = table_.find(id);
+    if (stream != nullptr && !is_complete(now, gathering, *stream)) return false;
+    if (gathering.companions) {
+      const auto place = meeting_places_.find(*gathering.companions);
+      if (place != meeting_places_.end() && place->second == id) meeting_places_.erase(place);
+    }
+    if (stream != nullptr) restart(now, gathering, *stream);
+    return true;
+  });
+  return next_round_ = gatherings_.empty() ? kNever : now + kRound;
+}
+
+bool Recovery::is_complete(Time now, const Gathering& gathering, const SharedStream& stream) {
+  if (now < gathering.open_until) return false;
+  if (now - gathering.began > kSaveWithin) return true;
+  const bool asking = now - gathering.last_asked < kAnswerWithin;
+  return std::ranges::none_of(stream.audience(), [&](const Viewer* viewer) {
+    return viewer->standing == Standing::kSaving ||
+           (asking && viewer->standing == Standing::kAsked);
+  });
+}
+
+void Recovery::restart(Time now, const Gathering& gathering, SharedStream& stream) {
+  rewind_unsaved(now, stream);
+  if (stream.audience_size() == 0) return;
+  for (Viewer* viewer : stream.audience()) viewer->standing = Standing::kSettled;
+  if (gathering.companions) stream.move_to(stream.earliest_needed());
+  table_.open_source(now, stream, gathering.lead_in, stream_link::RECOVERY, now + kTimeToFindSlot);
+}
+
+// Without a quorum, a viewer who has run out of video may not go on past their last acknowledged
+// position, so they go back to it.
+void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
+  std::vector<Viewer*> stalled = stream.audience();
+  std::erase_if(stalled, [&](const Viewer* viewer) {
+    const Frame stands_at = viewer->stands_at.position;
+    const bool unsaved =
+        viewer->standing == Standing::kSaving || viewer->standing == Standing::kUnsaved;
+    return !unsaved || stands_at < stream.next_for(*viewer) ||
+           viewer->acknowledged.value_or(stands_at) >= stands_at;
+  });
+  std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
+  SharedStream* shared = nullptr;
+  for (Viewer* viewer : stalled) {
+    const Frame acknowledged = *viewer->acknowledged;
+    if (acknowledged >= stream.lecture().frames) continue;
+    if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
+      shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged);
+      table_.open_source(now, *shared, true, stream_link::RECOVERY, now + kTimeToFindSlot);
+    }
+    seating_.release(*viewer);
+    outbox_.tell(now, *viewer, wire::Rewound{shared->next()});
+    ++outbox_.stats().rewound;
+    table_.seat(now, *viewer, *shared, shared->next());
+  }
+}
+
+}  // namespace convoy

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "edge/seating.h"
+
+namespace convoy {
+
+// Brings the victims of a failure back on as few streams as they had. Whether a stream server or
+// another edge failed, companions gather on one stream with no source, their places are saved, and
+// only then does the stream ask for a slot.
+class Recovery {
+ public:
+  Recovery(StreamTable& table, Seating& seating, Outbox& outbox)
+      : table_(table), seating_(seating), outbox_(outbox) {}
+
+  void on_source_lost(Time now, SharedStream& stream);
+  // For a viewer just admitted with `recover`, before their save is issued.
+  void meet_again(Time now, Viewer& viewer, const wire::Play& play);
+
+  static void on_save(Viewer& viewer, const wire::Save& save);
+  static void on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer);
+  Time poll(Time now);
+  Time next_round() const { return next_round_; }
+
+ private:
+  using Companions = std::pair<GroupKey, StreamId>;  // By the stream that they shared.
+  struct Gathering {
+    Time began;
+    Time open_until;  // More companions are expected until then.
+    Time last_asked;
+    std::optional<Companions> companions;  // Absent if the stream was running here.
+    bool lead_in = false;
+  };
+
+  static bool is_complete(Time now, const Gathering& gathering, const SharedStream& stream);
+  void restart(Time now, const Gathering& gathering, SharedStream& stream);
+  void rewind_unsaved(Time now, SharedStream& stream);
+
+  StreamTable& table_;
+  Seating& seating_;
+  Outbox& outbox_;
+  std::map<StreamId, Gathering> gatherings_;
+  std::map<Companions, StreamId> meeting_places_;
+  Time next_round_ = kNever;
+};
+
+}  // namespace convoy

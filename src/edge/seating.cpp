@@ -1,0 +1,166 @@
+#include "edge/seating.h"
+
+#include <utility>
+
+namespace convoy {
+namespace {
+
+using stream_link::Priority;
+
+// From a request's arrival to its first frame or refusal. The rest of the promised 500 ms is for
+// the way there and back.
+constexpr Duration kAnswerWithin = 300ms;
+constexpr Duration kLeastTimeToOpen = 50ms;
+// A viewer who is playing from their buffer can wait longer for a slot.
+constexpr Duration kPatientTimeToOpen = 1s;
+constexpr Duration kLookEvery = 1s;
+constexpr Duration kLongestHandover = 5s;
+
+}  // namespace
+
+void Seating::place(Time now, Viewer& viewer) {
+  const wire::Play play = viewer.request->play;
+  if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
+    const bool is_new = play.reason == wire::PlayReason::kStart;
+    return apply(now, viewer, is_new ? stream_link::NEW_PLAY : stream_link::PRESENT_VIEWER);
+  }
+  // Going back to a stream that would close without this viewer saves nothing.
+  const bool alone = viewer.stream != nullptr && viewer.stream->members().size() <= 1;
+  const StreamId except = alone ? viewer.stream->id() : 0;
+  answers_.admit(now, viewer);
+  viewer.patient_until = now + play.patience;
+  wait_for(now, viewer, *play.frame, except);
+}
+
+void Seating::apply(Time now, Viewer& viewer, Priority priority) {
+  Viewer::Request& request = *viewer.request;
+  const Frame frame = *request.play.frame;
+  const bool handover = request.play.reason == wire::PlayReason::kHandover;
+  StreamId& shared =
+      meetings_[{request.group(), frame, priority, handover ? request.play.stream : 0}];
+  SharedStream* stream = table_.find(shared);
+  if (stream != nullptr && stream->next() == frame && stream->running()) {
+    return admit_onto(now, viewer, *stream);
+  }
+  if (stream == nullptr || stream->next() != frame || stream->applicants.empty()) {
+    stream = &table_.create(now, request.group(), viewer.lecture, frame);
+    shared = stream->id();
+    if (handover) {
+      stream->start_time = request.arrived + std::min(request.play.due_in, kLongestHandover);
+      stream->plan_from = stream->start_time + StreamTable::kSettlingTime;
+    }
+    table_.open_source(now, *stream, !handover, priority,
+                       std::max(request.arrived + kAnswerWithin, now + kLeastTimeToOpen));
+  }
+  request.stream = stream;
+  stream->applicants.push_back(&viewer);
+}
+
+void Seating::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
+  const Frame frame = *viewer.request->play.frame;
+  answers_.admit(now, viewer);
+  table_.seat(now, viewer, stream, frame);
+}
+
+void Seating::withdraw_request(Viewer& viewer) {
+  if (viewer.request && viewer.request->stream != nullptr) {
+    std::erase(viewer.request->stream->applicants, &viewer);
+    table_.review(*viewer.request->stream);
+  }
+  viewer.request.reset();
+}
+
+void Seating::release(Viewer& viewer) {
+  table_.unseat(viewer);
+  viewer.halt_before.reset();
+  viewer.patient_until = {};
+  if (std::exchange(viewer.parked_at, std::nullopt)) parked_.erase(viewer.link);
+}
+
+void Seating::detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry) {
+  release(viewer);
+  ++outbox_.stats().detached;
+  outbox_.tell(now, viewer, wire::Detached{reason, retry});
+}
+
+void Seating::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
+  const Duration patience = viewer.patient_until - now;
+  if (SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except)) {
+    return table_.seat(now, viewer, *passing, frame);
+  }
+  if (patience > 0s) {
+    viewer.parked_at = frame;
+    auto& [parked, look] = parked_[viewer.link] = {&viewer, kNever};
+    return looks_.bring_forward(look, now + std::min(patience, kLookEvery), viewer.link);
+  }
+  // A refusal now would stall a screen that is playing, so this may use the recovery reserve.
+  SharedStream& own = table_.create(now, *viewer.group, viewer.lecture, frame);
+  table_.open_source(now, own, false, stream_link::RECOVERY, now + kPatientTimeToOpen);
+  table_.seat(now, viewer, own, frame);
+}
+
+void Seating::end_patience(Time now, Viewer& viewer) {
+  viewer.patient_until = now;
+  if (viewer.parked_at) look_again(now, viewer);
+}
+
+void Seating::look_again(Time now, Viewer& viewer) {
+  parked_.erase(viewer.link);
+  wait_for(now, viewer, *std::exchange(viewer.parked_at, std::nullopt));
+}
+
+void Seating::on_running(Time now, SharedStream& stream) {
+  for (Viewer* viewer : std::exchange(stream.applicants, {})) admit_onto(now, *viewer, stream);
+}
+
+void Seating::on_no_slot(Time now, SharedStream& stream) {
+  table_.review(stream);
+  for (Viewer* viewer : std::exchange(stream.applicants, {})) {
+    if (!join_passing_stream(now, *viewer)) {
+      answers_.refuse(now, *viewer, wire::RefusalReason::kNoSlot);
+    }
+  }
+  // One delay for all, so that companions come back together and share a stream again.
+  const Duration retry = random_between(random_, 500ms, 2s);
+  for (Viewer* viewer : stream.audience()) detach(now, *viewer, wire::DetachReason::kNoSlot, retry);
+}
+
+bool Seating::join_passing_stream(Time now, Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  const Frame frame = *request.play.frame;
+  // A running stream has no lead-in to give.
+  if (request.play.reason == wire::PlayReason::kHandover ||
+      frame % viewer.lecture.key_interval != 0) {
+    return false;
+  }
+  SharedStream* passing =
+      table_.next_to_pass(now, request.group(), frame, request.arrived + kAnswerWithin - now);
+  if (passing != nullptr) admit_onto(now, viewer, *passing);
+  return passing != nullptr;
+}
+
+void Seating::on_deserted(Time now, SharedStream& stream) {
+  for (Viewer* viewer : stream.audience()) {
+    const Frame frame = stream.next_for(*viewer);
+    table_.unseat(*viewer);
+    wait_for(now, *viewer, frame, stream.id());
+  }
+}
+
+void Seating::poll(Time now) {
+  while (const auto due = looks_.pop_due(now)) {
+    const auto found = parked_.find(due->second);
+    if (found != parked_.end() && found->second.second == due->first) {
+      look_again(now, *found->second.first);
+    }
+  }
+  if (now >= next_tidy_) {
+    next_tidy_ = now + 1s;
+    std::erase_if(meetings_, [&](const auto& meeting) {
+      const SharedStream* stream = table_.find(meeting.second);
+      return stream == nullptr || stream->next() != std::get<Frame>(meeting.first);
+    });
+  }
+}
+
+}  // namespace convoy

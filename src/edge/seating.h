@@ -1,0 +1,57 @@
+#pragma once
+
+#include "edge/stream_table.h"
+
+namespace convoy {
+
+// Finds each request a stream: one of its own at once, one that is about to pass if it is patient
+// or no slot is free, or the one that its companions in a handover share.
+class Seating {
+ public:
+  // Answers a viewer's request, and so clears it.
+  class Answers {
+   public:
+    virtual ~Answers() = default;
+    virtual void admit(Time now, Viewer& viewer) = 0;
+    virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason) = 0;
+  };
+
+  Seating(StreamTable& table, Outbox& outbox, Random& random, Answers& answers)
+      : table_(table), outbox_(outbox), random_(random), answers_(answers) {}
+
+  // The viewer's request has its frame, which is within the lecture.
+  void place(Time now, Viewer& viewer);
+  void withdraw_request(Viewer& viewer);
+  // Takes the viewer off their stream, or out of the wait for one.
+  void release(Viewer& viewer);
+  void detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry);
+  // For an admitted viewer who needs `frame` by viewer.patient_until.
+  void wait_for(Time now, Viewer& viewer, Frame frame, StreamId except = 0);
+  void end_patience(Time now, Viewer& viewer);
+
+  void on_running(Time now, SharedStream& stream);
+  void on_no_slot(Time now, SharedStream& stream);
+  void on_deserted(Time now, SharedStream& stream);
+  void poll(Time now);
+  Time next_look() const { return looks_.next(); }
+
+ private:
+  // Requests that agree on all of this share one stream while it has not begun.
+  using Meeting = std::tuple<GroupKey, Frame, stream_link::Priority, StreamId>;
+
+  void apply(Time now, Viewer& viewer, stream_link::Priority priority);
+  void admit_onto(Time now, Viewer& viewer, SharedStream& stream);
+  bool join_passing_stream(Time now, Viewer& viewer);
+  void look_again(Time now, Viewer& viewer);
+
+  StreamTable& table_;
+  Outbox& outbox_;
+  Random& random_;
+  Answers& answers_;
+  std::map<Meeting, StreamId> meetings_;
+  std::map<LinkId, std::pair<Viewer*, Time>> parked_;  // With the time of the next look.
+  Deadlines<LinkId> looks_;
+  Time next_tidy_;
+};
+
+}  // namespace convoy
