@@ -250,9 +250,11 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     saver_.on_saved(now, *saved);
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
-    if (gated_ && !saver_.superseded()) rewind(now, saver_.acknowledged().value_or(0));
+    if (!gated_ || saver_.superseded()) return;
+    halt(now);
+    lost_ = true;
+    rewind(now, saver_.acknowledged().value_or(0));
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
-    buffer_.continue_from(rewound->frame);
     rewind(now, rewound->frame);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
@@ -266,8 +268,6 @@ void Viewing::rewind(Time now, Frame frame) {
   context_.events.on_rewound(now, frame);
   screen_.move_to(std::min(screen_.position(), frame));
   save(now, screen_.position());
-  if (frame >= buffer_.oldest()) return;
-  halt(now);
   buffer_.continue_from(frame);
 }
 

@@ -73,6 +73,8 @@ TEST_F(Failures, WithNoQuorumAStalledViewerGoesBackAndSaysSo) {
   a.say(wire::Unsaved{a.saves.back().sequence, wire::UnsavedReason::kNoQuorum});
   wait();
   EXPECT_THAT(notes, ElementsAre("interrupted", "rewound"));
+  a.admit();
+  stream(a, 1);
   EXPECT_EQ(shown.back(), 1);
 }
 
