@@ -259,8 +259,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else {
     context_.events.on_feed_lost(now, "interrupted");
     interrupted_ = true;
-    // The edge waits for this answer, even from a viewer who has seen nothing yet.
-    saver_.want(now, standing_place());
+    save(now, standing_place());
   }
 }
 
@@ -316,7 +315,8 @@ void Viewing::keep_fed(Time now) {
   halt(now);
   wire::Play play = identity();
   play.frame = buffer_.end();
-  play.patience = order.patience;
+  // Any patience at all marks a screen that is playing, which overload must not refuse.
+  play.patience = std::max<Duration>(order.patience, 1ms);
   patient_ = true;
   feed_.ask(now, play, buffer_.end(), /*urgent=*/order.patience == 0s);
 }
