@@ -1,0 +1,1 @@
+convoy_test(core convoy_core)

@@ -1,0 +1,1 @@
+convoy_test(edge convoy_edge convoy_test_support)

@@ -1,0 +1,1 @@
+convoy_test(stream convoy_stream convoy_test_support)
