@@ -48,8 +48,8 @@ bool has_token_shape(std::string_view token) {
          });
 }
 
-// Not jwt::decode: it aborts the process on an unknown "alg", and compares signatures in a time
-// that depends on their content. Throws json::exception for a missing or mistyped field.
+// Not jwt::decode, which compares signatures in a time that depends on their content and reads the
+// clock itself. Throws json::exception for a missing or mistyped field.
 std::optional<json> signed_claims(std::string_view token, const Secrets& secrets) {
   if (!has_token_shape(token)) return std::nullopt;
   const auto decode = [](std::string_view part) {

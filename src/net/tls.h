@@ -11,6 +11,8 @@ namespace convoy::net {
 using Tls = std::shared_ptr<ssl_ctx_st>;
 
 // Takes PEM files. Throws std::runtime_error if they cannot be read or do not belong together.
+// When the files change, new connections get the new certificate; a broken pair is logged and
+// changes nothing.
 Tls make_server_tls(const std::filesystem::path& certificate_chain,
                     const std::filesystem::path& private_key);
 

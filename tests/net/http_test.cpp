@@ -134,5 +134,21 @@ TEST_F(Http, AcceptsOnlyATrustedCertificateForTheRightHost) {
   EXPECT_THROW(make_server_tls(keys.certificate(), strangers.private_key()), std::runtime_error);
 }
 
+TEST_F(Http, PresentsARenewedCertificateOnceBothFilesAreThere) {
+  const TemporaryKeys keys;
+  const TemporaryKeys renewed;
+  const Tls trusts_old = keys.client();
+  const std::string url = "https://" + loop.listen_http(kFreePort, handler, keys.server());
+  const auto install = [](const auto& from, const auto& to) {
+    const auto later = last_write_time(to) + 1s;
+    copy_file(from, to, std::filesystem::copy_options::overwrite_existing);
+    last_write_time(to, later);
+  };
+  install(renewed.certificate(), keys.certificate());
+  EXPECT_EQ(get({.url = url, .tls = trusts_old}).body, "hello");
+  install(renewed.private_key(), keys.private_key());
+  EXPECT_EQ(get({.url = url, .tls = renewed.client()}).body, "hello");
+}
+
 }  // namespace
 }  // namespace convoy::net

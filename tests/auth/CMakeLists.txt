@@ -1,0 +1,1 @@
+convoy_test(auth convoy_auth)
