@@ -3,12 +3,12 @@
 #include <memory>
 
 #include "core/network.h"
-#include "director/etcd.h"
+#include "director/election.h"
+#include "director/member_record.h"
 #include "routing/member.h"
 
 namespace convoy {
 
-class Election;
 class Leader;
 
 // One director process. It stands by as an ordinary member, and runs a Leader while it is elected.
@@ -21,6 +21,7 @@ class Director : public Actor, public LinkHandler {
   // Null unless this director is elected and has taken over.
   Leader* leader();
   const Member& member() const { return member_; }
+  bool etcd_answers() const { return election_.etcd_answers(); }
 
   Time poll(Time now) override;
   void on_open(Time now, LinkId link) override;
@@ -28,11 +29,15 @@ class Director : public Actor, public LinkHandler {
   void on_close(Time now, LinkId link) override;
 
  private:
+  void tick(Time now);
+
   Network& network_;
   NodeName name_;
   Member member_;
-  std::unique_ptr<Election> election_;
+  Election election_;
+  MemberRecord record_;
   std::unique_ptr<Leader> leader_;
+  Time next_tick_{};
 };
 
 }  // namespace convoy

@@ -123,15 +123,9 @@ Report encode(const LoadReport& report) {
   message.set_used(report.load.used);
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
-  const convoy::Indicators& totals = report.load.indicators;
-  Indicators& indicators = *message.mutable_indicators();
-  indicators.set_admitted(totals.admitted);
-  indicators.set_refused(totals.refused);
-  indicators.set_slow_starts(totals.slow_starts);
-  indicators.set_late_frames(totals.late_frames);
-  indicators.set_interrupted(totals.interrupted);
-  indicators.set_saved(totals.saved);
-  indicators.set_unsaved(totals.unsaved);
+  for (const IndicatorField& field : kIndicatorFields) {
+ message.add_indicators(report.load.indicators.*field.member);
+}
   for (const GroupLoad& load : report.groups) {
     Group& group = *message.add_groups();
     group.set_lecture(load.group.lecture);
@@ -148,17 +142,10 @@ Report encode(const LoadReport& report) {
 }
 
 std::optional<LoadReport> decode(const Report& message) {
-  const Indicators& totals = message.indicators();
-  LoadReport report{.load = {.used = message.used(),
-                             .indicators = {.admitted = totals.admitted(),
-                                            .refused = totals.refused(),
-                                            .slow_starts = totals.slow_starts(),
-                                            .late_frames = totals.late_frames(),
-                                            .interrupted = totals.interrupted(),
-                                            .saved = totals.saved(),
-                                            .unsaved = totals.unsaved()}},
-                    .streams = message.streams(),
-                    .receiving = message.receiving()};
+  LoadReport report{.load = {.used = message.used()}, .streams = message.streams(), .receiving = message.receiving()};
+  for (int index = 0; index < std::min<int>(message.indicators_size(), kIndicatorFields.size()); ++index) {
+    report.load.indicators.*kIndicatorFields[index].member = message.indicators(index);
+  }
   for (const Group& group : message.groups()) {
     auto load = decode_group(group);
     if (!load) return std::nullopt;

@@ -31,6 +31,22 @@ struct Indicators {
   std::uint64_t unsaved = 0;
 };
 
+struct IndicatorField {
+  const char* name;
+  std::uint64_t Indicators::*member;
+};
+
+// In the order in which they are sent. New ones go at the end.
+inline constexpr std::array<IndicatorField, 7> kIndicatorFields{{
+{"admitted", &Indicators::admitted},
+{"refused", &Indicators::refused},
+{"slow_starts", &Indicators::slow_starts},
+{"late_frames", &Indicators::late_frames},
+{"interrupted", &Indicators::interrupted},
+{"saved", &Indicators::saved},
+{"unsaved", &Indicators::unsaved},
+}};
+
 struct NodeLoad {
   std::uint32_t used = 0;  // Of the node's capacity: connected viewers, or slots.
   Indicators indicators;

@@ -114,8 +114,7 @@ void Member::dial(Time now) {
 // A director that was just heard gets a second try, as the fault may have been the link's alone.
 void Member::give_up_link(Time now) {
   if (joined_) {
-    spdlog::warn("{} lost the director at {}; carrying on with the last map", config_.self.name,
-                 config_.directors[next_director_]);
+    spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
     ++revision_;
   } else {
     next_director_ = (next_director_ + 1) % config_.directors.size();
@@ -191,8 +190,8 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   if (!joined_ || drain_ordered_ != standing.drain_ordered()) ++revision_;
   drain_ordered_ = standing.drain_ordered();
   if (!std::exchange(joined_, true)) {
-    spdlog::info("{} joined the director at {}", config_.self.name,
-                 config_.directors[next_director_]);
+    director_ = standing.director();
+    spdlog::info("{} joined director {}", config_.self.name, director_);
   }
 }
 

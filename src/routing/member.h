@@ -40,6 +40,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   // Whether an elected director knows this node, and has been heard lately.
   bool joined() const { return joined_; }
+  // The name of that director, or of the last one.
+  const NodeName& director() const { return director_; }
   // Asks for this node to be emptied, until the process ends. The caller watches its own load.
   void drain_self();
   const Router& router() const { return router_; }
@@ -74,6 +76,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Router router_;
   std::vector<StreamServerEntry> stream_servers_;
   std::vector<LectureId> watched_;
+  NodeName director_;
   Duration clock_offset_;
   std::uint64_t revision_ = 1;
   std::optional<bool> drain_ordered_;  // Absent until a director has said.

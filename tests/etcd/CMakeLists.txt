@@ -1,0 +1,1 @@
+convoy_library(simulated_etcd convoy_director convoy_test_support)
