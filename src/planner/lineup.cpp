@@ -16,8 +16,9 @@ bool Lineup::can_catch(const Stream& rear, const Stream& front) const {
   return place(front) + (1 - limit_) * seconds < length_;
 }
 
-void Lineup::steer(Stream& stream, Heading heading) {
-  if (stream.heading == heading) return;
+void Lineup::steer(Stream& stream, Heading heading, int batch) {
+  if (stream.heading == heading && stream.batch == batch) return;
+  stream.batch = batch;
   stream.heading = heading;
   touch(stream);
 }
@@ -39,7 +40,7 @@ Stream& Lineup::insert(StreamId id, double place, std::size_t viewers) {
   Stream& stream = entry->second;
   stream.id = id;
   stream.viewers = viewers;
-  stream.since = now_;
+  stream.since = stream.debt_time = now_;
   stream.place = place;
 
   const auto next = order_.upper_bound(place, is_behind_at(now_));

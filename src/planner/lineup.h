@@ -18,6 +18,7 @@ class Lineup {
   double length() const { return length_; }
   double limit() const { return limit_; }
   std::size_t size() const { return order_.size(); }
+  Stream* rear() { return order_.empty() ? nullptr : &*order_.begin(); }
   Stream* front() { return order_.empty() ? nullptr : &*order_.rbegin(); }
 
   double place(const Stream& stream) const { return stream.place_at(now_); }
@@ -26,7 +27,10 @@ class Lineup {
   // Whether `rear`, running fast, reaches `front`, running slow, before the lecture ends.
   bool can_catch(const Stream& rear, const Stream& front) const;
 
-  void steer(Stream& stream, Heading heading);
+  // If the streams were evenly spread over the lecture. It scales the published policies' horizons.
+  double time_to_close_mean_gap() const { return length_ / size() / (2 * limit_); }
+
+  void steer(Stream& stream, Heading heading, int batch = 1);
   // Asks for Policy::on_alarm at `time`, in place of any earlier request.
   void set_alarm(Stream& stream, Time time);
 

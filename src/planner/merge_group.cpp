@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "planner/lineup.h"
 #include "planner/policy.h"
@@ -9,16 +10,21 @@
 namespace convoy {
 namespace {
 
+using planner::kWindowSeconds;
 using planner::Stream;
 
 // Places this close are the same: it is one tick of the clock.
 constexpr double kSamePlace = 1e-6;
+
+// Keeps the last frame of a batch inside the lead, however the edge rounds its times.
+constexpr Duration kRoundingRoom = 10us;
 
 struct Arrival {
   Time at;
   StreamId stream;
   double place;
   std::size_t viewers;
+  Duration owed;
 };
 
 }  // namespace
@@ -28,6 +34,8 @@ struct Arrival {
 struct MergeGroup::State {
   State(const PlannerSettings& settings, Frame lecture_frames, SpeedPercent speed)
       : frame_rate(nominal_frames_per_second(speed)),
+        max_lead(
+            std::min(settings.max_lead, from_seconds(settings.steering_limit * kWindowSeconds))),
         lineup(lecture_frames / frame_rate, settings.steering_limit),
         policy(planner::make_policy(settings, lineup)) {}
 
@@ -48,7 +56,9 @@ struct MergeGroup::State {
     for (; admitted < arrivals.size() && arrivals[admitted].at <= now; ++admitted) {
       const Arrival& arrival = arrivals[admitted];
       const double place = arrival.place + to_seconds(now - arrival.at);
-      policy->on_added(lineup.insert(arrival.stream, place, arrival.viewers));
+      Stream& stream = lineup.insert(arrival.stream, place, arrival.viewers);
+      stream.debt.borrow(std::min(arrival.owed, max_lead));
+      policy->on_added(stream);
     }
     if (policy->next_plan() <= now) policy->plan();
     settle(orders);
@@ -70,6 +80,10 @@ struct MergeGroup::State {
     orders.emplace_back(Merge{kept.id, dropped.id});
     kept.viewers += dropped.viewers;
     kept.planned_meeting = front.planned_meeting;
+    kept.alarm = front.alarm;
+    update_debt(kept);
+    update_debt(dropped);
+    kept.debt.inherit(dropped.debt);
     lineup.erase(dropped);
     lineup.touch(kept);
     policy->on_merged(kept);
@@ -86,17 +100,41 @@ struct MergeGroup::State {
     touched.clear();
   }
 
+  // The heading, as far as the stream's lead and its debt allow.
   void set_course(Stream& stream, std::vector<MergeOrder>& orders) {
-    const double drift = static_cast<int>(stream.heading) * lineup.limit();
-    if (drift == stream.drift) return;
+    update_debt(stream);
+    const double limit = lineup.limit();
+    const double wanted = static_cast<int>(stream.heading) * limit;
+    const Duration lead = lead_for(stream.batch, wanted);
+    const Duration owed = stream.debt.largest_lead();
+    const double margin = to_seconds(std::max(lead, owed)) / kWindowSeconds;
+    const double drift = std::max(wanted, margin - limit);
+    stream.repaid = kNever;
+    if (drift > wanted && owed > lead) {
+      stream.repaid = lineup.now() + from_seconds(stream.debt.left_of_largest() / margin) + 1us;
+    }
+    if (drift == stream.drift && lead == stream.lead) return;
     stream.place = lineup.place(stream);
     stream.since = lineup.now();
     stream.drift = drift;
-    orders.emplace_back(Steer{stream.id, stream.since, stream.place * frame_rate, drift});
+    stream.lead = lead;
+    orders.emplace_back(Steer{stream.id, stream.since, stream.place * frame_rate, drift, lead});
+  }
+
+  // Whole frames alone, since a part of one would be paid for and save no write.
+  Duration lead_for(int batch, double drift) const {
+    const Duration period = from_seconds(1 / (frame_rate * (1 + drift))) + kRoundingRoom;
+    return period * std::min<std::int64_t>(batch - 1, max_lead / period);
+  }
+
+  void update_debt(Stream& stream) const {
+    const double seconds = to_seconds(lineup.now() - std::exchange(stream.debt_time, lineup.now()));
+    stream.debt.repay((stream.drift + lineup.limit()) * seconds);
+    stream.debt.borrow(stream.lead);
   }
 
   void schedule(Stream& stream) {
-    lineup.set_due(stream, std::min(meeting_time(stream), stream.alarm));
+    lineup.set_due(stream, std::min({meeting_time(stream), stream.alarm, stream.repaid}));
   }
 
   // When the stream reaches the one ahead, at their present drifts.
@@ -114,6 +152,7 @@ struct MergeGroup::State {
   }
 
   double frame_rate;
+  Duration max_lead;  // No more than a stream at nominal can repay in a window.
   planner::Lineup lineup;
   std::unique_ptr<planner::Policy> policy;
   std::vector<Arrival> arrivals;
@@ -128,10 +167,11 @@ MergeGroup::MergeGroup(const PlannerSettings& settings, Frame lecture_frames, Sp
 
 MergeGroup::~MergeGroup() = default;
 
-void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers) {
+void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers,
+                     Duration owed) {
   auto& arrivals = state_->arrivals;
   arrivals.insert(std::ranges::upper_bound(arrivals, now, {}, &Arrival::at),
-                  {now, stream, position / state_->frame_rate, viewers});
+                  {now, stream, position / state_->frame_rate, viewers, owed});
 }
 
 void MergeGroup::remove(Time now, StreamId stream) {
@@ -168,6 +208,13 @@ std::optional<StreamId> MergeGroup::next_to_pass(Time now, double position, Dura
   const double slowest = 1 - state.lineup.limit();
   if (place - next->place_at(now) > slowest * to_seconds(within)) return std::nullopt;
   return next->id;
+}
+
+double MergeGroup::gap_ahead(Time now, double position) const {
+  const double place = position / state_->frame_rate + 1e-4;
+  const Stream* s = state_->lineup.at_or_behind(now, place);
+  const Stream* a = s ? s->ahead : state_->lineup.rear();
+  return a ? a->place_at(now) - place : 1e9;
 }
 
 Time MergeGroup::advance(Time now, std::vector<MergeOrder>& orders) {

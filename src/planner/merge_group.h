@@ -13,6 +13,8 @@ namespace convoy {
 
 // From `at`, when it stands at `position`, the stream runs at nominal × (1 + drift).
 // The edge may send, together with a frame that is due, those due within `lead` after it.
+// For every viewer and moment, the mean drift of the next 10 s is at least lead / 10 s above the
+// slowest allowed, so the early frames cost none of the rate promise's margin.
 struct Steer {
   StreamId stream = 0;
   Time at;
@@ -41,7 +43,8 @@ class MergeGroup {
   ~MergeGroup();
 
   // The stream runs at nominal with no lead until a Steer says otherwise.
-  void add(Time now, StreamId stream, double position, std::size_t viewers);
+  // `owed` is the lead that its viewers may have had just before, on another edge.
+  void add(Time now, StreamId stream, double position, std::size_t viewers, Duration owed = {});
   // Does nothing for a stream that is not in the group.
   void remove(Time now, StreamId stream);
   void set_viewers(StreamId stream, std::size_t viewers);
@@ -50,6 +53,7 @@ class MergeGroup {
   std::optional<StreamId> next_to_pass(Time now, double position, Duration within,
                                        StreamId except = 0) const;
 
+  double gap_ahead(Time now, double position) const;
   // Appends the orders that are due, oldest first, and returns when to call again. Call it after
   // add and remove too. A late call loses nothing: orders carry their exact times.
   Time advance(Time now, std::vector<MergeOrder>& orders);

@@ -17,7 +17,7 @@ class Policy {
   virtual void on_added(Stream& /*stream*/) {}
   // A stream between these two has gone. Either may be null.
   virtual void on_removed(Stream* /*behind*/, Stream* /*ahead*/) {}
-  // `kept` now stands for both streams, and has the front one's planned meeting.
+  // `kept` now stands for both streams, and has the front one's planned meeting and alarm.
   virtual void on_merged(Stream& /*kept*/) {}
   virtual void on_alarm(Stream& /*stream*/) {}
   // For policies that plan the whole group from time to time.

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "planner/convoy_policy.h"
 #include "planner/policy.h"
 #include "planner/snapshot_policy.h"
+#include "planner/window_policies.h"
 
 namespace convoy {
 namespace {
@@ -32,8 +34,13 @@ std::unique_ptr<Policy> make(Lineup& lineup, const PolicyTuning& tuning) {
 }
 
 constexpr std::array kPolicies{
+    Entry{"convoy", make<planner::ConvoyPolicy>},
     Entry{"none", make<NoMerging>},
+    Entry{"odd-even", make<planner::OddEvenPolicy>},
+    Entry{"simple", make<planner::SimplePolicy>},
+    Entry{"greedy", make<planner::GreedyPolicy>},
     Entry{"snapshot", make<planner::SnapshotPolicy>},
+    Entry{"s2", make<planner::SecondLevelPolicy>},
 };
 
 const Entry& find_policy(std::string_view name) {

@@ -1,6 +1,7 @@
 #include "planner/snapshot_policy.h"
 
 #include <cmath>
+#include "planner/knob.h"
 
 namespace convoy::planner {
 namespace {
@@ -55,7 +56,9 @@ std::vector<double> SnapshotPolicy::plan_meetings(const std::vector<double>& pla
 }
 
 TreeLimits SnapshotPolicy::limits() const {
-  return {lineup_.length(), lineup_.limit(), tuning_.horizon.value_or(kInfinity), kMaxTreeStreams};
+  return {lineup_.length(), lineup_.limit(),
+          tuning_.horizon.value_or(KNOB(H, 1e9) * lineup_.time_to_close_mean_gap()),
+          kMaxTreeStreams};
 }
 
 // In a merge tree each stream heads for whichever of its two gaps closes first.
@@ -70,6 +73,29 @@ void SnapshotPolicy::follow_plan(Stream& stream) {
 void SnapshotPolicy::plan_soon() {
   if (next_plan_ != kNever || lineup_.size() < 2) return;
   next_plan_ = lineup_.now() + from_seconds(tuning_.period.value_or(kPeriod));
+}
+
+std::vector<double> SecondLevelPolicy::plan_meetings(const std::vector<double>& places) const {
+  std::vector<double> meetings = SnapshotPolicy::plan_meetings(places);
+  // A tree's outermost streams steer inwards throughout, so it ends up midway between them.
+  std::vector<double> middles;
+  std::vector<std::size_t> boundaries;
+  double first_level_done = 0;
+  for (std::size_t first = 0, last = 0; last < places.size(); ++last) {
+    if (last < meetings.size() && !std::isinf(meetings[last])) {
+      first_level_done = std::max(first_level_done, meetings[last]);
+      continue;
+    }
+    middles.push_back((places[first] + places[last]) / 2);
+    boundaries.push_back(last);
+    first = last + 1;
+  }
+  TreeLimits longer = limits();
+  longer.horizon *= KNOB(H2, 4);
+  const std::vector<double> later = plan_merges(middles, longer).meetings;
+  for (std::size_t i = 0; i < later.size(); ++i)
+    meetings[boundaries[i]] = first_level_done + later[i];
+  return meetings;
 }
 
 }  // namespace convoy::planner

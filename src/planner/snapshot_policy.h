@@ -31,4 +31,14 @@ class SnapshotPolicy : public Policy {
   Time next_plan_ = kNever;
 };
 
+// S2, of Lau, Lui and Golubchik: each plan's trees are then taken as streams, and merged in turn
+// by the same recurrence with a longer horizon.
+class SecondLevelPolicy : public SnapshotPolicy {
+ public:
+  using SnapshotPolicy::SnapshotPolicy;
+
+ private:
+  std::vector<double> plan_meetings(const std::vector<double>& places) const override;
+};
+
 }  // namespace convoy::planner

@@ -5,6 +5,7 @@
 
 #include "core/time.h"
 #include "core/types.h"
+#include "planner/lead_debt.h"
 
 namespace convoy::planner {
 
@@ -25,9 +26,14 @@ struct Stream {
   Time since;
   double place = 0;  // At `since`.
   double drift = 0;
+  Duration lead{};
+  LeadDebt debt;  // At `debt_time`.
+  Time debt_time;
+  Time repaid = kNever;  // When the debt stops holding the stream back from its heading.
 
   // A policy's wishes. It changes them through Lineup.
   Heading heading = Heading::kNominal;
+  int batch = 1;  // The most frames to send in one write.
   Time alarm = kNever;
   // When the plan closes the gap to the stream ahead. For the policy's own use.
   Time planned_meeting = kNever;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "planner/knob.h"
+
 namespace convoy {
 namespace {
 
@@ -9,42 +11,44 @@ using Kind = FeedOrder::Kind;
 
 // Video held back from a request's patience: time to be refused, or to lose an edge, and ask again.
 constexpr Duration kReserve = 3s;
+// A shorter wait is not worth closing a stream and opening another.
+constexpr Duration kLeastUsefulWait = 5s;
+// A paused viewer needs no frames. Its resume replaces the request.
+constexpr Duration kPausedPatience = 1h;
 
-Frame frames_ahead(const BufferState& state) {
-  return state.end > state.screen ? state.end - state.screen : 0;
+bool holds_screen(const BufferState& state) {
+  return state.capacity > 0 && state.screen >= state.oldest && state.screen <= state.end;
 }
 
-Duration time_ahead(const BufferState& state) {
-  return from_seconds(frames_ahead(state) / nominal_frames_per_second(state.speed));
-}
-
-bool is_full(const BufferState& state) { return frames_ahead(state) >= state.capacity; }
-
-bool has_room_to_refill(const BufferState& state) {
-  return frames_ahead(state) <= state.capacity / 4 * 3;
-}
-
-FeedOrder extend(const BufferState& state) {
-  return {Kind::kExtend, std::max(time_ahead(state) - kReserve, Duration::zero())};
+Duration patience(const BufferState& state) {
+  if (state.paused) return kPausedPatience;
+  const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
+  return std::max(from_seconds(seconds) - kReserve, Duration::zero());
 }
 
 }  // namespace
 
+// The last fifth stays behind the screen, or a rewind with a full buffer would cost a new stream.
+Watermarks watermarks(Frame capacity) {
+  return {Frame(capacity * KNOB(FULL, 0.8)), Frame(capacity * KNOB(REFILL, 0.6))};
+}
+
 FeedOrder after_action(const BufferState& state) {
-  const bool buffered =
-      state.capacity > 0 && state.screen >= state.oldest && state.screen <= state.end;
-  if (!buffered) {
+  if (!holds_screen(state)) {
     if (!state.paused) return {Kind::kRestart};
     return {state.fed ? Kind::kHalt : Kind::kKeep};
   }
-  if (state.paused && state.fed && !state.shared) return {Kind::kHalt};
+  if (state.fed && !state.shared && patience(state) >= kLeastUsefulWait) return {Kind::kHalt};
   return after_progress(state);
 }
 
 FeedOrder after_progress(const BufferState& state) {
-  if (state.capacity == 0 || state.end >= state.lecture_frames) return {};
-  if (state.fed) return {is_full(state) ? Kind::kHalt : Kind::kKeep};
-  return !state.paused && has_room_to_refill(state) ? extend(state) : FeedOrder{};
+  if (!holds_screen(state) || state.end >= state.lecture_frames) return {};
+  const Frame ahead = state.end - state.screen;
+  const Watermarks marks = watermarks(state.capacity);
+  if (state.fed) return {ahead >= marks.full ? Kind::kHalt : Kind::kKeep};
+  if (ahead > marks.refill) return {};
+  return {Kind::kExtend, patience(state)};
 }
 
 }  // namespace convoy

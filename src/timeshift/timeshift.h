@@ -7,10 +7,13 @@
 
 // When a player with a time-shift buffer needs the cluster. These rules see positions alone, so
 // the real player and `convoy sim` share them.
+//
+// Buffered video is time that a viewer can wait. So at each action, where its run breaks anyway, a
+// viewer with a stream to itself gives it up and waits for somebody else's to pass.
 
 namespace convoy {
 
-inline constexpr Duration kDefaultTimeshift = 900s;
+inline constexpr Duration kDefaultTimeshift = 600s;
 
 struct BufferState {
   Frame capacity = 0;  // The most frames kept. 0 is a player with no time-shift.
@@ -35,10 +38,20 @@ struct FeedOrder {
   Duration patience{};
 };
 
+// In frames ahead of the screen. after_progress changes its answer only at these.
+struct Watermarks {
+  Frame full = 0;    // A feed is halted here,
+  Frame refill = 0;  // and asked for again here.
+};
+
+Watermarks watermarks(Frame capacity);
+
 // After the viewer's pause, resume or seek. Unless the order is kRestart, the buffer absorbs it.
+// First withdraw a patient request that is still waiting, and afterwards call after_progress.
 FeedOrder after_action(const BufferState& state);
 
-// As frames arrive and are shown: halts a full buffer and extends one that is running out.
+// As frames arrive and are shown: halts a full buffer, and extends one that has room, even
+// while paused.
 FeedOrder after_progress(const BufferState& state);
 
 }  // namespace convoy
