@@ -15,14 +15,13 @@ namespace convoy::store {
 
 inline constexpr std::size_t kMaxStudentBytes = 256;
 
-// Keys sort by a hash of the student, whose top bits are the slot: the unit that a shard owns.
+// A key starts with its slot, a hash of the student: the unit that a shard owns.
 using Slot = std::uint32_t;
 inline constexpr Slot kSlots = 4096;
 
 // Requires a student of at most kMaxStudentBytes.
 std::string encode_key(const PositionKey& key);
 PositionKey decode_key(std::string_view key);
-std::uint32_t hash_of(std::string_view key);
 Slot slot_of(std::string_view key);
 // Sorts after every key of the slots before `slot` and before all others. `slot` may be kSlots.
 std::string slot_boundary(Slot slot);

@@ -54,8 +54,8 @@ struct Layout {
   std::vector<Address> addresses() const;
 
   Route route(Slot slot) const;
-  // The keys that a shard must hold, and the others.
-  std::vector<KeyRange> ranges_held(std::size_t shard) const;
+  // The keys that a shard must hold, in pieces of at most `max_slots`, and the others.
+  std::vector<KeyRange> ranges_held(std::size_t shard, Slot max_slots = kSlots) const;
   std::vector<KeyRange> ranges_not_held(std::size_t shard) const;
 };
 

@@ -70,7 +70,8 @@ class StoreClient final : public PositionStore, public Actor {
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
-  Time expire(Time now, std::vector<Operation>& operations);
+  // Fails those that the next review would be too late for. Returns the earliest other deadline.
+  Time expire(std::vector<Operation>& operations);
   void finish(Time now, Operation& operation, const Result& result);
 
   std::vector<Address> seeds_;

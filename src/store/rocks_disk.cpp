@@ -1,0 +1,222 @@
+#include "store/rocks_disk.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+namespace convoy::store {
+namespace {
+
+// These sort after every position.
+constexpr std::string_view kFormatKey = "\xff/format";
+constexpr std::string_view kStateKey = "\xff/state";
+constexpr std::string_view kFormat = "convoy-positions-1";
+
+// Keeps one commit short while a queue is worked off.
+constexpr std::size_t kMaxGroupBytes = 512 << 10;
+
+rocksdb::Options database_options() {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.write_buffer_size = 32 << 20;
+  options.max_write_buffer_number = 4;
+  options.bytes_per_sync = 1 << 20;
+  // Every write first reads its key, which is in few of the places where it could be.
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.05;
+  rocksdb::BlockBasedTableOptions table;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.block_cache = rocksdb::NewLRUCache(256 << 20);
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  // Reserving space ahead would take tens of megabytes for an empty store.
+  options.allow_fallocate = false;
+  options.keep_log_file_num = 4;
+  options.max_log_file_size = 8 << 20;
+  return options;
+}
+
+rocksdb::Status write_synced(rocksdb::DB& database, rocksdb::WriteBatch& batch) {
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  return database.Write(options, &batch);
+}
+
+// The values of keys that are sorted and distinct.
+rocksdb::Status read_values(rocksdb::DB& database, const std::vector<rocksdb::Slice>& keys,
+                            std::vector<Value>& values) {
+  std::vector<rocksdb::PinnableSlice> found(keys.size());
+  std::vector<rocksdb::Status> statuses(keys.size());
+  database.MultiGet({}, database.DefaultColumnFamily(), keys.size(), keys.data(), found.data(),
+                    statuses.data(), /*sorted_input=*/true);
+  values.assign(keys.size(), kAbsent);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (statuses[i].IsNotFound()) continue;
+    if (!statuses[i].ok()) return statuses[i];
+    if (found[i].size() != kValueBytes) return rocksdb::Status::Corruption("a value's size");
+    values[i] = value_at(found[i].ToStringView());
+  }
+  return rocksdb::Status::OK();
+}
+
+}  // namespace
+
+RocksDisk::RocksDisk(std::filesystem::path folder, Post post)
+    : folder_(std::move(folder)), post_(std::move(post)) {
+  std::filesystem::create_directories(folder_);
+  const auto require = [this](const rocksdb::Status& status) {
+    if (status.ok() || status.IsNotFound()) return;
+    throw std::runtime_error(
+        fmt::format("cannot open the positions in {}: {}", folder_.string(), status.ToString()));
+  };
+  require(open());
+  std::string format;
+  require(database_->Get({}, kFormatKey, &format));
+  const std::unique_ptr<rocksdb::Iterator> first(database_->NewIterator({}));
+  first->SeekToFirst();
+  require(first->status());
+  if (!first->Valid()) {
+    rocksdb::WriteBatch batch;
+    batch.Put(kFormatKey, kFormat);
+    require(write_synced(*database_, batch));
+  } else if (format != kFormat) {
+    throw std::runtime_error(fmt::format("{} has the format \"{}\", and this version reads only {}",
+                                         folder_.string(), format, kFormat));
+  }
+  require(database_->Get({}, kStateKey, &state_at_start_));
+}
+
+RocksDisk::~RocksDisk() = default;
+
+rocksdb::Status RocksDisk::open() {
+  const std::unique_lock lock(database_mutex_);
+  database_.reset();
+  rocksdb::DB* opened = nullptr;
+  rocksdb::Status status = rocksdb::DB::Open(database_options(), folder_, &opened);
+  database_.reset(opened);
+  return status;
+}
+
+bool RocksDisk::try_write(const std::function<rocksdb::Status()>& write) {
+  rocksdb::Status status = last_error_.empty() ? rocksdb::Status::OK() : open();
+  if (status.ok()) status = write();
+  if (status.ok()) {
+    last_error_.clear();
+    return true;
+  }
+  if (last_error_.empty()) spdlog::error("store: {}", status.ToString());
+  last_error_ = status.ToString();
+  return false;
+}
+
+void RocksDisk::merge(std::string entries, Merged done) {
+  const std::lock_guard lock(group_mutex_);
+  if (!open_group_ || open_group_->bytes >= kMaxGroupBytes) {
+    open_group_ = std::make_shared<Group>();
+    boost::asio::post(committer_, [this, group = open_group_] { commit(group); });
+  }
+  open_group_->bytes += entries.size();
+  open_group_->merges.push_back({std::move(entries), std::move(done)});
+}
+
+void RocksDisk::commit(const std::shared_ptr<Group>& group) {
+  {
+    const std::lock_guard lock(group_mutex_);
+    if (open_group_ == group) open_group_.reset();
+  }
+  try_write([&] { return merge_all(group->merges); });
+  post_([group](Time now) {
+    for (const Merge& merge : group->merges) merge.done(now, merge.values);
+  });
+}
+
+rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
+  struct Item {
+    Entry entry;
+    char* answer;
+  };
+  std::vector<std::string> answers(merges.size());
+  std::vector<Item> items;
+  for (std::size_t i = 0; i < merges.size(); ++i) {
+    const std::vector<Entry> entries = unpack_trusted(merges[i].entries);
+    answers[i].resize(entries.size() * kValueBytes);
+    for (std::size_t j = 0; j < entries.size(); ++j) {
+      items.push_back({entries[j], &answers[i][j * kValueBytes]});
+    }
+  }
+  std::ranges::sort(items, {}, [](const Item& item) { return item.entry.key; });
+  std::vector<rocksdb::Slice> keys;
+  for (const Item& item : items) {
+    if (keys.empty() || keys.back() != item.entry.key) keys.emplace_back(item.entry.key);
+  }
+  std::vector<Value> stored;
+  if (auto status = read_values(*database_, keys, stored); !status.ok()) return status;
+
+  rocksdb::WriteBatch batch;
+  auto first = items.begin();
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    Value newest = stored[i];
+    auto end = first;
+    for (; end != items.end() && keys[i] == end->entry.key; ++end) {
+      newest = std::max(newest, end->entry.value);
+    }
+    if (newest != stored[i]) batch.Put(keys[i], bytes_of(newest));
+    for (; first != end; ++first) std::ranges::copy(bytes_of(newest), first->answer);
+  }
+  if (batch.Count() > 0) {
+    if (auto status = write_synced(*database_, batch); !status.ok()) return status;
+  }
+  for (std::size_t i = 0; i < merges.size(); ++i) merges[i].values = std::move(answers[i]);
+  return rocksdb::Status::OK();
+}
+
+void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Saved done) {
+  const std::lock_guard lock(group_mutex_);
+  open_group_.reset();
+  boost::asio::post(committer_, [this, state = std::move(state), discard = std::move(discard),
+                                 done = std::move(done)] {
+    const bool saved = try_write([&] {
+      rocksdb::WriteBatch batch;
+      batch.Put(kStateKey, state);
+      for (const KeyRange& range : discard) batch.DeleteRange(range.from, range.to);
+      return write_synced(*database_, batch);
+    });
+    post_([done, saved](Time now) { done(now, saved); });
+  });
+}
+
+void RocksDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
+  boost::asio::post(scanners_, [=, this, range = std::move(range), done = std::move(done)] {
+    post_([done, page = read_page(range, max_bytes)](Time now) { done(now, page); });
+  });
+}
+
+std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes) {
+  const std::shared_lock lock(database_mutex_);
+  if (!database_) return std::nullopt;
+  const rocksdb::Slice limit(range.to);
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &limit;
+  options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> cursor(database_->NewIterator(options));
+  Page page;
+  for (cursor->Seek(range.from); cursor->Valid() && page.entries.size() < max_bytes;
+       cursor->Next()) {
+    if (cursor->value().size() != kValueBytes) return std::nullopt;
+    append_entry(page.entries, cursor->key().ToStringView(),
+                 value_at(cursor->value().ToStringView()));
+  }
+  if (!cursor->status().ok()) {
+    spdlog::error("store: {}", cursor->status().ToString());
+    return std::nullopt;
+  }
+  page.end = cursor->Valid() ? cursor->key().ToString() : range.to;
+  return page;
+}
+
+}  // namespace convoy::store
