@@ -11,7 +11,7 @@
 namespace convoy::store {
 namespace {
 
-// These sort after every position.
+// These sort after every position, and are written before the first.
 constexpr std::string_view kFormatKey = "\xff/format";
 constexpr std::string_view kStateKey = "\xff/state";
 constexpr std::string_view kFormat = "convoy-positions-1";
@@ -70,25 +70,26 @@ RocksDisk::RocksDisk(std::filesystem::path folder, Post post)
     : folder_(std::move(folder)), post_(std::move(post)) {
   std::filesystem::create_directories(folder_);
   const auto require = [this](const rocksdb::Status& status) {
-    if (status.ok() || status.IsNotFound()) return;
+    if (status.ok()) return;
     throw std::runtime_error(
         fmt::format("cannot open the positions in {}: {}", folder_.string(), status.ToString()));
   };
+  const auto get = [&](std::string_view key) {
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, key, &value);
+    if (!status.IsNotFound()) require(status);
+    return value;
+  };
   require(open());
-  std::string format;
-  require(database_->Get({}, kFormatKey, &format));
+  const std::string format = get(kFormatKey);
   const std::unique_ptr<rocksdb::Iterator> first(database_->NewIterator({}));
   first->SeekToFirst();
   require(first->status());
-  if (!first->Valid()) {
-    rocksdb::WriteBatch batch;
-    batch.Put(kFormatKey, kFormat);
-    require(write_synced(*database_, batch));
-  } else if (format != kFormat) {
+  if (first->Valid() && format != kFormat) {
     throw std::runtime_error(fmt::format("{} has the format \"{}\", and this version reads only {}",
                                          folder_.string(), format, kFormat));
   }
-  require(database_->Get({}, kStateKey, &state_at_start_));
+  state_at_start_ = get(kStateKey);
 }
 
 RocksDisk::~RocksDisk() = default;
@@ -182,6 +183,7 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
                                  done = std::move(done)] {
     const bool saved = try_write([&] {
       rocksdb::WriteBatch batch;
+      batch.Put(kFormatKey, kFormat);
       batch.Put(kStateKey, state);
       for (const KeyRange& range : discard) batch.DeleteRange(range.from, range.to);
       return write_synced(*database_, batch);

@@ -1,0 +1,1 @@
+convoy_test(store convoy_store_support)
