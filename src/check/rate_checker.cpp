@@ -16,7 +16,7 @@ void RateChecker::end_run(Duration time) {
   file_episode();
   micros_per_frame_ = 0;
   last_.reset();
-  open_ = {};
+  open_.set_capacity(0);
   recoveries_.clear();
 }
 

@@ -3,38 +3,27 @@
 #include <fmt/format.h>
 
 namespace convoy::check {
-namespace {
-
-// Less than this only smooths out jitter: the viewer is stalled at the first missing frame.
-constexpr Duration kSomeVideo = 500ms;
-
-std::string in_words(std::optional<Frame> position) {
-  return position ? std::to_string(*position) : "none";
-}
-
-}  // namespace
 
 void RecoveryChecker::on_lost(Duration time, Duration last_frame, std::string_view cause,
-                              std::optional<Frame> screen, Duration buffered) {
+                              std::optional<Frame> screen) {
   if (pending_) return;
-  pending_ = std::make_unique<Pending>(
-      Pending{{.where = witness_.describe(Promise::kResume, last_frame, std::string(cause)),
-               .noticed = time},
-              screen,
-              buffered > kSomeVideo});
+  pending_ = std::make_unique<Pending>();
+  pending_->outage.where = witness_.describe(Promise::kResume, last_frame, std::string(cause));
+  pending_->outage.noticed = time;
+  pending_->place = screen;
 }
 
-void RecoveryChecker::on_moved() {
-  if (pending_) pending_->screen.reset();
+void RecoveryChecker::waive_place() {
+  if (pending_) pending_->place.reset();
 }
 
 void RecoveryChecker::on_no_quorum() {
-  if (pending_ && pending_->has_video) pending_->screen.reset();
+  if (pending_) pending_->no_quorum = true;
 }
 
 void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged) {
   ++witness_.findings.rewinds;
-  on_moved();
+  waive_place();
   if (acknowledged && frame > *acknowledged) {
     witness_.violation(Promise::kResume, time,
                        fmt::format("sent back to frame {}, past the acknowledged position {}",
@@ -44,15 +33,25 @@ void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame
                      (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time);
 }
 
-void RecoveryChecker::on_frame(Duration time, Frame frame, std::optional<Frame> acknowledged) {
-  if (!pending_) return;
-  if (const std::optional<Frame> screen = pending_->screen) {
-    const Frame place = pending_->has_video ? *screen : frame;
-    if (!acknowledged || *acknowledged < place) {
-      pending_->outage.unsaved =
-          fmt::format("went on from frame {} after a failure, with the acknowledged position {}",
-                      place, in_words(acknowledged));
-    }
+void RecoveryChecker::on_received(Duration time, bool out_of_video,
+                                  std::optional<Frame> acknowledged) {
+  if (out_of_video) {
+    pending_->awaits_screen = true;
+  } else {
+    go_on(time, pending_->no_quorum ? std::nullopt : pending_->place, acknowledged);
+  }
+}
+
+void RecoveryChecker::on_shown(Duration time, Frame frame, std::optional<Frame> acknowledged) {
+  go_on(time, pending_->place ? std::optional(frame) : std::nullopt, acknowledged);
+}
+
+void RecoveryChecker::go_on(Duration time, std::optional<Frame> place,
+                            std::optional<Frame> acknowledged) {
+  if (place && acknowledged < place) {
+    pending_->outage.unsaved =
+        fmt::format("went on from frame {} after a failure, with the acknowledged position {}",
+                    *place, acknowledged ? std::to_string(*acknowledged) : "missing");
   }
   pending_->outage.continued = true;
   abandon(time);

@@ -11,7 +11,7 @@ void ViewerChecker::on_play(Time now, LectureId lecture, std::optional<Frame> fr
   witness_.lecture = lecture;
   speed_ = speed;
   paused_ = false;
-  has_shown_ = false;
+  has_received_ = has_shown_ = false;
   lecture_frames_ = 0;
   screen_order_.expect(frame);
   resume_.on_play(time, !frame);
@@ -22,10 +22,11 @@ void ViewerChecker::on_seek(Time now, Frame target) {
   const Duration time = now - start_;
   break_screen(time);
   screen_order_.expect(target);
-  recovery_.on_moved();
-  if (paused_) return owe_save(time);
-  seek_unsaved_ = true;
-  starts_.owe_frame(time, "seek");
+  recovery_.waive_place();
+  resume_.on_viewing_began(time, std::nullopt, lecture_frames_);
+  seek_unsaved_ = !paused_;
+  if (paused_ && has_shown_) resume_.owe_save(time, place_to_save());
+  if (!paused_) starts_.owe_frame(time, "seek");
 }
 
 void ViewerChecker::on_pause(Time now) {
@@ -33,7 +34,9 @@ void ViewerChecker::on_pause(Time now) {
   break_screen(time);
   paused_ = true;
   settled_.reset();
-  owe_save(time);
+  seek_unsaved_ = false;
+  if (has_shown_) resume_.owe_save(time, place_to_save());
+  if (recovery_.awaits_screen()) recovery_.abandon(time);
 }
 
 void ViewerChecker::on_resume(Time now) {
@@ -49,11 +52,15 @@ void ViewerChecker::on_speed(Time now, SpeedPercent speed) {
 }
 
 void ViewerChecker::on_stop(Time now) {
-  owe_save(now - start_);
+  if (const auto place = place_to_save()) resume_.on_stop(now - start_, *place);
   end_viewing(now - start_);
+  witness_.served_by(now - start_, {}, {});
 }
 
-void ViewerChecker::on_absorbed(Time /*now*/) { starts_.on_absorbed(); }
+void ViewerChecker::on_absorbed(Time /*now*/) {
+  starts_.on_absorbed();
+  if (!paused_) settled_ = Settled{screen_order_.next(), speed_};
+}
 
 void ViewerChecker::on_refused(Time now, std::string_view reason, Duration retry) {
   const Duration time = now - start_;
@@ -77,8 +84,12 @@ void ViewerChecker::on_feed_started(Time now, std::optional<Frame> asked, SpeedP
   lecture_frames_ = lecture_frames;
   meter_.on_feed_started(time, speed, recovery);
   // A recovery breaks the run only if a node really failed, which is not known yet.
-  if (recovery && fed_at_ && asked == socket_order_.next()) return note_outage(time, "recovery");
-  recovery_.on_moved();
+  if (recovery && fed_at_ && asked == socket_order_.next()) {
+    return note_outage(time, "recovery");
+  }
+  if (recovery && fed_at_ && asked == rewound_to_) return;
+  if (starts_.waiting() && asked == screen_order_.next()) settled_ = Settled{asked, speed};
+  recovery_.waive_place();
   socket_order_.expect(asked);
   socket_rate_.start_run(time, speed);
   fed_at_ = time;
@@ -95,22 +106,20 @@ void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
 
 void ViewerChecker::on_rewound(Time now, Frame frame) {
   recovery_.on_rewound(now - start_, frame, acknowledged(witness_.lecture));
-  socket_order_.expect(frame);
-  screen_order_.expect(frame);
+  // The socket goes back too, unless the player still has those frames.
+  rewound_to_ = frame;
+  if (!starts_.waiting())
+    screen_order_.expect(std::min(frame, screen_order_.next().value_or(frame)));
 }
 
 void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::string_view payload) {
   const Duration time = now - start_;
   ++witness_.findings.frames_received;
-  if (fed_at_ && time - *fed_at_ > kSilence && socket_rate_.flowing()) note_outage(time, "silence");
-  if (recovery_.waiting()) {
-    if (resume_.superseded()) recovery_.on_moved();
-    recovery_.on_frame(time, frame, acknowledged(witness_.lecture));
-    socket_rate_.on_recovery(time);
-    screen_rate_.on_recovery(time);
-  }
-  if (!socket_order_.next()) {
-    resume_.on_continued(time, frame, lecture_frames_);
+  check_silence(time);
+  if (recovery_.awaits_socket()) resume_feed(time, frame);
+  if (std::exchange(rewound_to_, std::nullopt) == frame) socket_order_.expect(frame);
+  if (!std::exchange(has_received_, true)) {
+    resume_.on_viewing_began(time, frame, lecture_frames_);
     if (!screen_order_.next()) screen_order_.expect(frame);
   }
   socket_order_.on_frame(time, frame, payload);
@@ -118,6 +127,14 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
   meter_.on_received(time, stream, payload.size());
   if (fed_at_) fed_at_ = time;
   if (frame + 1 == lecture_frames_) end_feed(time);
+}
+
+void ViewerChecker::resume_feed(Duration time, Frame frame) {
+  if (resume_.superseded()) recovery_.waive_place();
+  const bool out_of_video = showing_ && screen_order_.next() == frame;
+  recovery_.on_received(time, out_of_video, acknowledged(witness_.lecture));
+  socket_rate_.on_recovery(time);
+  if (!out_of_video) screen_rate_.on_recovery(time);
 }
 
 void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
@@ -131,13 +148,18 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
     starts_.on_first_frame(time);
     start_screen(time);
     has_shown_ = true;
-    if (seek_unsaved_) resume_.owe_save(time, frame);
-    seek_unsaved_ = false;
+    resume_.on_screen_moving();
+    if (std::exchange(seek_unsaved_, false)) resume_.owe_save(time, std::nullopt);
+  }
+  if (recovery_.awaits_screen()) {
+    if (resume_.superseded()) recovery_.waive_place();
+    recovery_.on_shown(time, frame, acknowledged(witness_.lecture));
+    screen_rate_.on_recovery(time);
   }
   settled_ = Settled{frame + 1, speed_};
   screen_rate_.on_frame(time);
   meter_.on_shown(time);
-  resume_.on_played(time, frame_time_);
+  resume_.on_played(time, frame, frame_time_);
 }
 
 void ViewerChecker::on_ended(Time now) {
@@ -151,16 +173,8 @@ void ViewerChecker::on_ended(Time now) {
 }
 
 void ViewerChecker::on_save_sent(Time now, std::uint64_t sequence, Frame position) {
-  const Duration time = now - start_;
-  if (!resume_.on_save_sent(time, sequence, position)) return;
-  const std::optional<Frame> screen = screen_order_.next();
-  const bool right = position == std::min(screen.value_or(position), lecture_frames_) ||
-                     (settled_ && position == settled_->position) ||
-                     (recovery_.waiting() && position == socket_order_.next());
-  if (right) return;
-  witness_.violation(
-      Promise::kResume, time,
-      fmt::format("saved frame {} with the screen at frame {}", position, screen.value_or(0)));
+  resume_.on_save_sent(now - start_, sequence, position,
+                       recovery_.awaits_socket() ? socket_order_.next() : std::nullopt);
 }
 
 void ViewerChecker::on_saved(Time now, std::uint64_t sequence, Frame position) {
@@ -192,7 +206,7 @@ void ViewerChecker::start_screen(Duration time) {
 }
 
 void ViewerChecker::end_feed(Duration time) {
-  if (fed_at_ && time - *fed_at_ > kSilence && socket_rate_.flowing()) note_outage(time, "silence");
+  check_silence(time);
   recovery_.abandon(time);
   socket_rate_.end_run(time);
   fed_at_.reset();
@@ -207,20 +221,21 @@ void ViewerChecker::end_viewing(Duration time) {
   seek_unsaved_ = false;
 }
 
-void ViewerChecker::note_outage(Duration time, std::string_view cause) {
-  if (!fed_at_) return;
-  // A viewer who is waiting for a first frame stands nowhere yet.
-  const std::optional<Frame> screen =
-      has_shown_ && !starts_.waiting() ? screen_order_.next() : std::nullopt;
-  const std::int64_t ahead = std::int64_t{socket_order_.next().value_or(0)} - screen.value_or(0);
-  recovery_.on_lost(time, *fed_at_, cause, screen, ahead * frame_time_);
+void ViewerChecker::check_silence(Duration time) {
+  if (fed_at_ && time - *fed_at_ > kSilence && socket_rate_.flowing()) note_outage(time, "silence");
 }
 
-void ViewerChecker::owe_save(Duration time) {
-  seek_unsaved_ = false;
-  const std::optional<Frame> position = screen_order_.next();
+void ViewerChecker::note_outage(Duration time, std::string_view cause) {
+  // A player that is waiting patiently for a stream to pass loses nothing.
+  if (!fed_at_ || (!socket_rate_.flowing() && !starts_.waiting())) return;
+  recovery_.on_lost(time, *fed_at_, cause, starts_.waiting() ? std::nullopt : place_to_save());
+}
+
+std::optional<Frame> ViewerChecker::place_to_save() const {
   // A viewing that has shown nothing must not take the position from the one before.
-  if (has_shown_ && position) resume_.owe_save(time, std::min(*position, lecture_frames_));
+  const std::optional<Frame> position = screen_order_.next();
+  if (!has_shown_ || !position) return std::nullopt;
+  return std::min(*position, lecture_frames_);
 }
 
 }  // namespace convoy::check

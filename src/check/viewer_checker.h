@@ -51,7 +51,7 @@ class ViewerChecker final : public ViewerEvents {
  private:
   // The screen as it was before the actions that are still waiting for an answer.
   struct Settled {
-    Frame position;
+    std::optional<Frame> position;
     SpeedPercent speed;
   };
 
@@ -60,7 +60,9 @@ class ViewerChecker final : public ViewerEvents {
   void end_feed(Duration time);
   void end_viewing(Duration time);
   void note_outage(Duration time, std::string_view cause);
-  void owe_save(Duration time);
+  void check_silence(Duration time);
+  void resume_feed(Duration time, Frame frame);
+  std::optional<Frame> place_to_save() const;
 
   Time start_;
   Witness witness_;
@@ -75,11 +77,13 @@ class ViewerChecker final : public ViewerEvents {
 
   std::optional<Duration> fed_at_;  // The last sign of a feed that is owed. Absent if none is.
   std::optional<Settled> settled_;
+  std::optional<Frame> rewound_to_;
   Duration frame_time_{};
   Frame lecture_frames_ = 0;
   SpeedPercent speed_ = kNormalSpeed;
   bool paused_ = true;
-  bool showing_ = false;  // A run is open on the screen.
+  bool showing_ = false;       // A run is open on the screen.
+  bool has_received_ = false;  // In this viewing.
   bool has_shown_ = false;
   bool seek_unsaved_ = false;
 };

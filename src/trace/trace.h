@@ -53,5 +53,7 @@ Trace read_trace(std::istream& input, Duration until = Duration::max());
 Trace read_trace_file(const std::string& path, Duration until = Duration::max());
 
 void write_trace(const Trace& trace, std::ostream& output);
+// In quotes, if it needs them.
+std::string csv_field(std::string_view text);
 
 }  // namespace convoy

@@ -8,14 +8,12 @@
 #include "trace/trace.h"
 
 namespace convoy {
-namespace {
 
-std::string quoted_if_needed(const std::string& field) {
+std::string csv_field(std::string_view text) {
+  std::string field(text);
   if (field.find_first_of(",\"\r\n") == std::string::npos) return field;
   return '"' + boost::replace_all_copy(field, "\"", "\"\"") + '"';
 }
-
-}  // namespace
 
 std::string_view name_of(Action action) {
   constexpr std::array<std::string_view, 7> kNames{"play",  "seek",   "skip", "speed",
@@ -29,7 +27,7 @@ void write_trace(const Trace& trace, std::ostream& output) {
   for (const TraceRow& row : trace.rows) {
     line.clear();
     fmt::format_to(fmt::appender(line), FMT_COMPILE("{},{},{},{},"), to_seconds(row.time),
-                   quoted_if_needed(trace.students[row.student]), name_of(row.action), row.lecture);
+                   csv_field(trace.students[row.student]), name_of(row.action), row.lecture);
     if (row.value != TraceRow::kNoValue) {
       const double per_unit = row.action == Action::kSpeed ? kNormalSpeed : kFramesPerSecond;
       fmt::format_to(fmt::appender(line), FMT_COMPILE("{}"), row.value / per_unit);
