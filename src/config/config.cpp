@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 #include <cstdlib>
 #include <regex>
 #include <set>
@@ -57,6 +58,7 @@ void for_each_node_setting(auto& node, auto&& setting) {
   setting("advertise", node.advertise, check_address);
   setting("admin_listen", node.admin_listen, check_address);
   setting("data", node.data);
+  setting("capacity", node.capacity, Range{1, 1'000'000});
 }
 
 // Turns TOML values into settings.
@@ -104,18 +106,23 @@ class Reader {
     value = text.empty() ? fs::path() : (folder_ / text).lexically_normal();
   }
 
-  void read(const toml::node& node, std::optional<double>& value, Range range) const {
-    value = node.value<double>();
-    if (!value || !(*value >= range.low && *value <= range.high)) {
+  void read(const toml::node& node, double& value, Range range) const {
+    value = node.value_or(std::nan(""));
+    if (!(value >= range.low && value <= range.high)) {
       fail(node, fmt::format("must be a number from {} to {}", range.low, range.high));
     }
   }
 
   void read(const toml::node& node, std::uint32_t& value, Range range) const {
     if (!node.is_integer()) fail(node, "must be a whole number");
-    std::optional<double> number;
+    double number = 0;
     read(node, number, range);
-    value = static_cast<std::uint32_t>(node.as_integer()->get());
+    value = static_cast<std::uint32_t>(number);
+  }
+
+  template <typename Number>
+  void read(const toml::node& node, std::optional<Number>& value, Range range) const {
+    read(node, value.emplace(), range);
   }
 
   template <typename Item>
@@ -224,7 +231,7 @@ struct Writer {
       put(table, key, (inside ? relative : value).string());
     } else if constexpr (std::is_same_v<Value, std::string>) {
       if (!value.empty()) table.insert(key, value);
-    } else if constexpr (std::is_same_v<Value, std::optional<double>>) {
+    } else if constexpr (requires { value.has_value(); }) {
       if (value) table.insert(key, *value);
     } else if constexpr (std::is_integral_v<Value>) {
       table.insert(key, value);

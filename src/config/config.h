@@ -20,6 +20,7 @@ struct NodeConfig {
   Address advertise;
   Address admin_listen;
   std::filesystem::path data;
+  std::optional<std::uint32_t> capacity;  // Takes the place of stream.slots or edge.capacity.
   bool operator==(const NodeConfig&) const = default;
 };
 
@@ -53,7 +54,7 @@ struct Config {
     std::uint32_t slots = 300;
   } stream;
   struct Edge {
-    std::uint32_t capacity = 4500;
+    std::uint32_t capacity = 4000;
     std::string policy;                      // Empty for the planner's default.
     std::optional<double> steering_percent;  // Absent for the planner's default.
   } edge;

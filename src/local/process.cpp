@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -21,22 +23,18 @@ void redirect(int descriptor, const char* file, int flags) {
   if (opened < 0 || dup2(opened, descriptor) < 0) _exit(kCannotExecute);
 }
 
-// The parent may have threads, so nothing here allocates.
-[[noreturn]] void become(char* const* arguments, const char* log, const char* output, pid_t parent,
-                         std::string_view failure) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(kCannotExecute);  // It died before the line above.
-  setpgid(0, 0);
-  redirect(STDIN_FILENO, "/dev/null", O_RDONLY);
-  redirect(STDOUT_FILENO, output, O_WRONLY | O_CREAT | O_APPEND);
-  redirect(STDERR_FILENO, log, O_WRONLY | O_CREAT | O_APPEND);
-  closefrom(STDERR_FILENO + 1);
-  execvp(arguments[0], arguments);
-  std::ignore = write(STDERR_FILENO, failure.data(), failure.size());
-  _exit(kCannotExecute);
+// Like fork(2), for a child that cannot outlive its parent.
+pid_t fork_dependent() {
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(kCannotExecute);  // It died before the line above.
+    setpgid(0, 0);
+  }
+  return child;
 }
-
-}  // namespace
 
 ResourceUsage read_usage(pid_t pid) {
   ResourceUsage usage;
@@ -52,16 +50,33 @@ ResourceUsage read_usage(pid_t pid) {
   return usage;
 }
 
+}  // namespace
+
 Process::Process(std::vector<std::string> arguments, const std::filesystem::path& log,
                  const std::filesystem::path& output) {
   std::vector<char*> pointers(arguments.size() + 1, nullptr);
   for (std::size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
   const std::string failure = fmt::format("cannot run {}: is it installed?\n", arguments.at(0));
-  const pid_t parent = getpid();
-  pid_ = fork();
-  if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
-  if (pid_ == 0) {
-    become(pointers.data(), log.c_str(), (output.empty() ? log : output).c_str(), parent, failure);
+  pid_ = fork_dependent();
+  if (pid_ != 0) return;
+  // The parent may have threads, so nothing here allocates.
+  redirect(STDIN_FILENO, "/dev/null", O_RDONLY);
+  redirect(STDOUT_FILENO, (output.empty() ? log : output).c_str(), O_WRONLY | O_CREAT | O_APPEND);
+  redirect(STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND);
+  closefrom(STDERR_FILENO + 1);
+  execvp(pointers[0], pointers.data());
+  std::ignore = write(STDERR_FILENO, failure.data(), failure.size());
+  _exit(kCannotExecute);
+}
+
+Process::Process(const std::function<int()>& body) : pid_(fork_dependent()) {
+  if (pid_ != 0) return;
+  // Unwinding here would run the parent's clean-up.
+  try {
+    _exit(body());
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+    _exit(EXIT_FAILURE);
   }
 }
 
@@ -97,7 +112,10 @@ ResourceUsage Process::usage() {
 
 void Process::reap(int options) {
   int status = 0;
-  if (exit_code_ || waitpid(pid_, &status, options) != pid_) return;
+  rusage used{};
+  if (exit_code_ || wait4(pid_, &status, options, &used) != pid_) return;
+  usage_.cpu_seconds = static_cast<double>(used.ru_utime.tv_sec + used.ru_stime.tv_sec) +
+                       static_cast<double>(used.ru_utime.tv_usec + used.ru_stime.tv_usec) / 1e6;
   exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,8 +16,17 @@ struct ResourceUsage {
   std::uint64_t peak_memory_bytes = 0;
 };
 
-// What the kernel has charged a live process so far.
-ResourceUsage read_usage(pid_t pid);
+struct RoleUsage {
+  std::size_t processes = 0;
+  double cpu_seconds = 0;
+  std::uint64_t peak_memory_bytes = 0;  // Of the largest process.
+
+  void add(const ResourceUsage& process) {
+    ++processes;
+    cpu_seconds += process.cpu_seconds;
+    peak_memory_bytes = std::max(peak_memory_bytes, process.peak_memory_bytes);
+  }
+};
 
 // A child process. It is killed with this object, and when the thread that made it ends in any
 // way. It has a process group of its own, so Ctrl-C reaches the parent alone.
@@ -26,6 +36,9 @@ class Process {
   // `output` names another file.
   Process(std::vector<std::string> arguments, const std::filesystem::path& log,
           const std::filesystem::path& output = {});
+  // Runs `body` in a copy of this process, which must have no other thread. Its result is the exit
+  // code.
+  explicit Process(const std::function<int()>& body);
   ~Process();
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
@@ -34,7 +47,7 @@ class Process {
   // Absent while it runs. As in a shell, death by a signal is 128 plus the signal's number.
   std::optional<int> exit_code();
   int wait();
-  // After its end, the last reading.
+  // What the kernel has charged it so far.
   ResourceUsage usage();
 
  private:

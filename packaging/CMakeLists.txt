@@ -1,0 +1,38 @@
+# `cmake --build build --target deb` writes the Debian package into build/.
+
+install(TARGETS convoy RUNTIME DESTINATION /usr/bin)
+install(FILES convoy.toml DESTINATION /etc/convoy)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION /usr/share/doc/convoy)
+foreach(role stream edge store director)
+  set(capabilities "")
+  if(role STREQUAL edge)
+    set(capabilities CAP_NET_BIND_SERVICE)
+  endif()
+  set(unit ${CMAKE_CURRENT_BINARY_DIR}/convoy-${role}@.service)
+  configure_file(convoy-role@.service.in ${unit} @ONLY)
+  install(FILES ${unit} DESTINATION /lib/systemd/system)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_SET_DESTDIR ON)
+set(CPACK_PACKAGE_CONTACT "Aulavista")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "video-on-demand cluster that merges nearby streams")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Convoy serves lectures to many viewers at once. It steers streams that are\n"
+    "close together until they merge, and keeps each student's resume position.")
+string(REPLACE ";" "" CPACK_PACKAGE_DESCRIPTION "${CPACK_PACKAGE_DESCRIPTION}")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, ffmpeg")
+foreach(file conffiles postinst prerm)
+  list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+endforeach()
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
+
+# Unlike CPack's own target, this builds the program alone and not the tests.
+add_custom_target(deb COMMAND ${CMAKE_CPACK_COMMAND} DEPENDS convoy
+                  WORKING_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,141 @@
+#include "local/sizing.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <regex>
+
+#include "core/synthetic_library.h"
+
+namespace convoy::local {
+namespace {
+
+constexpr std::size_t kViewersPerEdge = 3000;
+constexpr std::size_t kViewersPerServer = 1000;
+constexpr std::size_t kViewersPerShard = 30'000;
+constexpr std::size_t kLeastSlots = 300;
+constexpr std::size_t kLeastCapacity = 200;
+// Unmerged at double speed, with an old and a new stream overlapping at some seeks.
+constexpr std::size_t kSlotsPerViewer = 3;
+
+constexpr std::size_t divide_up(std::size_t amount, std::size_t parts) {
+  return (amount + parts - 1) / parts;
+}
+
+// Where a viewer stands, and when they will leave if they do nothing more.
+struct Presence {
+  double since = 0;
+  double leaves = -1;
+  double position = 0;
+  double rate = 0;
+  bool paused = false;
+
+  void apply(const TraceRow& row) {
+    const double now = to_seconds(row.time);
+    if (!paused) position += (now - since) * rate;
+    since = now;
+    if (row.action == Action::kPlay) {
+      *this = {.since = now, .position = std::max<double>(row.value, 0), .rate = kFramesPerSecond};
+    }
+    if (row.action == Action::kSeek) position = row.value;
+    if (row.action == Action::kSkip) position = std::max(position + row.value, 0.0);
+    if (row.action == Action::kSpeed) rate = nominal_frames_per_second(row.value);
+    if (row.action == Action::kPause) paused = true;
+    if (row.action == Action::kResume) paused = false;
+    leaves = paused ? HUGE_VAL : now + std::max(kSyntheticFrames - position, 0.0) / rate;
+    if (row.action == Action::kStop) leaves = now;
+  }
+};
+
+std::size_t count_faults(const Demand& demand, std::string_view role) {
+  return std::ranges::count(demand.faults, role, &PlannedFault::role);
+}
+
+// The nodes of a role that outlive the faults. All of them dying is the user's own choice.
+std::size_t survivors(const Demand& demand, std::string_view role, std::size_t nodes) {
+  const std::size_t faults = count_faults(demand, role);
+  if (faults > nodes) {
+    throw std::invalid_argument(fmt::format("{} faults for {} {} nodes", faults, nodes, role));
+  }
+  return std::max<std::size_t>(nodes - faults, 1);
+}
+
+std::vector<std::uint32_t> share_slots(const Demand& demand, std::size_t servers) {
+  const std::size_t enough =
+      divide_up(demand.viewers * kSlotsPerViewer, survivors(demand, "stream", servers));
+  const std::size_t total = demand.total_slots.value_or(std::max(enough, kLeastSlots) * servers);
+  if (total < servers) throw std::invalid_argument("there are fewer slots than stream servers");
+  std::vector<std::uint32_t> slots(servers, total / servers);
+  for (std::size_t i = 0; i < total % servers; ++i) ++slots[i];
+  return slots;
+}
+
+}  // namespace
+
+PlannedFault parse_fault(const std::string& text) {
+  static const std::regex shape(
+      R"((\d{1,7}(?:\.\d{0,9})?):(kill|freeze):(stream|edge|store|director|etcd))");
+  std::smatch parts;
+  if (!std::regex_match(text, parts, shape)) {
+    throw std::invalid_argument(
+        "a fault is SECONDS:KIND:ROLE, where KIND is kill or freeze and ROLE is stream, edge, "
+        "store, director or etcd");
+  }
+  return {from_seconds(std::stod(parts[1])), parts[2], parts[3]};
+}
+
+std::size_t peak_viewers(const Trace& trace) {
+  // The change in the audience at the start of each step.
+  constexpr double kSteps = 10'000;
+  const double step = std::max(to_seconds(trace.end()), 1.0) / kSteps;
+  std::vector<std::int64_t> changes(static_cast<std::size_t>(kSteps) + 3);
+  const auto step_after = [&](double time) {
+    return static_cast<std::size_t>(std::min(time / step, kSteps + 1)) + 1;
+  };
+  std::vector<Presence> students(trace.students.size());
+  for (const TraceRow& row : trace.rows) {
+    Presence& student = students[row.student];
+    const double now = to_seconds(row.time);
+    if (student.leaves > now) {
+      ++changes[step_after(student.leaves)];
+    } else if (row.action == Action::kPlay) {
+      ++changes[step_after(now) - 1];
+    } else {
+      continue;
+    }
+    student.apply(row);
+    --changes[step_after(student.leaves)];
+  }
+  std::int64_t present = 0;
+  std::int64_t peak = 0;
+  for (const std::int64_t change : changes) peak = std::max(peak, present += change);
+  return peak;
+}
+
+Sizing size_cluster(const Demand& demand, std::size_t cores) {
+  ClusterShape shape;
+  const std::size_t edges = std::max(shape.edges, divide_up(demand.viewers, kViewersPerEdge));
+  shape.edges = demand.edges.value_or(edges + count_faults(demand, "edge"));
+  const std::size_t servers = std::max(
+      shape.stream_servers, std::min(divide_up(demand.viewers, kViewersPerServer), cores / 2));
+  shape.stream_servers = demand.stream_servers.value_or(std::min<std::size_t>(
+      servers + count_faults(demand, "stream"), demand.total_slots.value_or(UINT32_MAX)));
+  shape.shards = std::max<std::size_t>(1, divide_up(demand.viewers, kViewersPerShard));
+  survivors(demand, "store", shape.shards * 3);
+  shape.directors = 1 + count_faults(demand, "director");
+  shape.etcd_members = 1 + 2 * count_faults(demand, "etcd");
+
+  // The director fills an edge to four fifths before it uses the next. So a given number of edges
+  // gets no more room than it needs, or some of them would stay empty.
+  std::size_t share = divide_up(demand.viewers, survivors(demand, "edge", shape.edges));
+  if (!demand.edges) share = std::max(share, kViewersPerEdge);
+  const auto capacity = static_cast<std::uint32_t>(std::max(share * 4 / 3, kLeastCapacity));
+  return {shape, capacity, share_slots(demand, shape.stream_servers)};
+}
+
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace convoy::local
