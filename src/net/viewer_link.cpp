@@ -131,11 +131,7 @@ class AcceptedWebSocket final : public WebSocket {
   // answer over the WebSocket.
   void on_start(Time now) override {
     const auto handshake = std::move(handshake_);
-    connection().write(
-        fmt::format("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n"
-                    "Connection: Upgrade\r\nSec-WebSocket-Accept: {}\r\n"
-                    "Sec-WebSocket-Protocol: {}\r\n\r\n",
-                    accept_key(handshake->key), kSubprotocol));
+    connection().write(accept_handshake(handshake->key));
     open();
     const std::optional<Grant> grant = context_.check_token(handshake->token);
     if (!grant) {
@@ -203,6 +199,13 @@ class DialledWebSocket final : public WebSocket {
 };
 
 }  // namespace
+
+std::string accept_handshake(std::string_view client_key) {
+  return fmt::format(
+      "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+      "Sec-WebSocket-Accept: {}\r\nSec-WebSocket-Protocol: {}\r\n\r\n",
+      accept_key(client_key), kSubprotocol);
+}
 
 std::variant<std::unique_ptr<Protocol>, HttpResponse> accept_viewer_link(
     const HttpRequest& request, const ViewerLinkContext& context) {

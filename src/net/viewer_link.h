@@ -18,6 +18,9 @@ struct ViewerLinkContext {
   LoopCounters& counters;
 };
 
+// The HTTP answer that opens a WebSocket.
+std::string accept_handshake(std::string_view client_key);
+
 // The protocol that takes the connection over, or the answer to a request that is no handshake.
 std::variant<std::unique_ptr<Protocol>, HttpResponse> accept_viewer_link(
     const HttpRequest& request, const ViewerLinkContext& context);

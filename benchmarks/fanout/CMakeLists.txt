@@ -1,0 +1,14 @@
+# Built on request: benchmarks/fanout/run.sh names the targets.
+set_property(DIRECTORY PROPERTY EXCLUDE_FROM_ALL TRUE)
+
+add_library(fanout_common STATIC feed.cpp sender.cpp)
+target_include_directories(fanout_common PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
+target_link_libraries(fanout_common PUBLIC convoy_auth convoy_net convoy_wire)
+
+add_executable(fanout main.cpp audience.cpp servers.cpp)
+target_link_libraries(fanout PRIVATE fanout_common convoy_check convoy_local)
+
+foreach(sender bare transport)
+  add_executable(fanout_${sender} ${sender}_sender.cpp)
+  target_link_libraries(fanout_${sender} PRIVATE fanout_common)
+endforeach()

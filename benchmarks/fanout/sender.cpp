@@ -1,0 +1,107 @@
+#include "fanout/sender.h"
+
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <iostream>
+#include <thread>
+
+#include "core/invariant.h"
+#include "net/event_loop.h"
+#include "net/http_codec.h"
+#include "net/viewer_link.h"
+#include "net/websocket_frames.h"
+
+namespace convoy::fanout {
+namespace {
+
+int listen_on(int port) {
+  const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{AF_INET, htons(port), in_addr{htonl(INADDR_LOOPBACK)}};
+  const int on = 1;
+  ::setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  ::setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  invariant(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+                ::listen(listener, SOMAXCONN) == 0,
+            "the port is free");
+  return listener;
+}
+
+net::HttpRequest read_request(const BlockingViewer& viewer) {
+  std::array<char, 4096> space{};
+  const std::size_t size = viewer.tls ? viewer.tls->read(space).bytes
+                                      : ::recv(viewer.socket, space.data(), space.size(), 0);
+  net::RequestParser parser;
+  parser.put(std::span(space).first(size));
+  invariant(parser.state() == net::ParseState::kDone, "a handshake arrives in one piece");
+  return parser.take_request().value();
+}
+
+}  // namespace
+
+std::vector<std::string> SenderSettings::to_arguments() const {
+  return {std::to_string(port),
+          std::to_string(viewers),
+          std::to_string(feed.streams),
+          std::to_string(feed.frames_per_message),
+          std::to_string(feed.frame_bytes),
+          tls ? tls->path.string() : ""};
+}
+
+net::Tls SenderSettings::server_tls() const {
+  return tls ? net::make_server_tls(tls->certificate(), tls->private_key()) : nullptr;
+}
+
+int sender_main(int argc, char** argv, void (*send)(const SenderSettings&)) {
+  try {
+    const std::vector<std::string> words(argv, argv + argc);
+    if (words.size() != 7) throw std::runtime_error("the fanout program starts this one");
+    SenderSettings settings{std::stoi(words[1]),
+                            std::stoul(words[2]),
+                            {std::stoul(words[3]), std::stoul(words[4]), std::stoul(words[5])}};
+    if (!words[6].empty()) settings.tls = {words[6]};
+    send(settings);
+    return 0;
+  } catch (const std::exception& error) {
+    std::cerr << error.what() << '\n';
+    return 2;
+  }
+}
+
+void BlockingViewer::write(std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const auto written = tls ? static_cast<ssize_t>(tls->write(bytes).bytes)
+                             : ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (written <= 0) return;
+    bytes.remove_prefix(written);
+  }
+}
+
+std::vector<std::vector<BlockingViewer>> accept_viewers(const SenderSettings& settings) {
+  const int listener = listen_on(settings.port);
+  const net::Tls tls = settings.server_tls();
+  std::vector<std::vector<BlockingViewer>> streams(settings.feed.streams);
+  for (std::size_t count = 0; count < settings.viewers; ++count) {
+    BlockingViewer viewer{::accept(listener, nullptr, nullptr)};
+    if (tls) viewer.tls = std::make_unique<net::TlsSession>(tls, viewer.socket, "");
+    const net::HttpRequest request = read_request(viewer);
+    viewer.write(net::accept_handshake(request.header("sec-websocket-key")));
+    streams.at(std::stoul(request.query.at("first"))).push_back(std::move(viewer));
+  }
+  return streams;
+}
+
+std::string websocket_frame(const std::string& message) {
+  return std::string(net::frame_header(net::Opcode::kBinary, message.size()).view()) + message;
+}
+
+void run_turns(const std::function<Time(Time)>& turn) {
+  while (true) {
+    const Time next = turn(net::EventLoop::now());
+    std::this_thread::sleep_for(
+        std::chrono::ceil<std::chrono::milliseconds>(next - net::EventLoop::now()));
+  }
+}
+
+}  // namespace convoy::fanout

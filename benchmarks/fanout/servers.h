@@ -1,0 +1,31 @@
+#pragma once
+
+#include "fanout/sender.h"
+#include "local/process.h"
+
+namespace convoy::fanout {
+
+struct ServerSettings {
+  std::string name;  // "edge", "nchan", or NAME for the program fanout_NAME.
+  std::size_t viewers = 0;
+  FeedShape feed;
+  bool tls = false;
+  int core = 0;
+  std::filesystem::path folder;
+  std::filesystem::path convoy;
+
+  auth::KeyFolder keys() const { return {folder / "keys"}; }
+};
+
+// The one single-threaded process under test, alone on its core, with whatever feeds it.
+class Server {
+ public:
+  virtual ~Server() = default;
+  virtual Address address() const = 0;
+  virtual local::ResourceUsage usage() = 0;
+};
+
+// Moves the calling thread, and what it starts later, off the server's core.
+std::unique_ptr<Server> start_server(const ServerSettings& settings);
+
+}  // namespace convoy::fanout
