@@ -82,19 +82,21 @@ Time Caller::poll(Time now) {
 void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   const Address address = addresses_.at(link);
   pb::Reply reply;
+  const bool parsed = reply.ParseFromArray(message.data(), message.size());
+  if (parsed && reply.has_newer_layout()) {
+    const Layout newer = from_message(reply.newer_layout());
+    if (newer.supersedes(layout_)) on_newer_layout_(now, newer);
+  }
   // A replica reached under two names must not vote twice.
-  if (!reply.ParseFromArray(message.data(), message.size()) || reply.address() != address) {
+  if (!parsed || reply.address() != address) {
     network_.close(link);
     return on_close(now, link);
   }
   Line& line = lines_.at(address);
   line.heard = now;
   const auto call = line.waiting.extract(reply.id());
-  if (reply.has_newer_layout()) {
-    const Layout newer = from_message(reply.newer_layout());
-    if (newer.supersedes(layout_)) on_newer_layout_(now, newer);
-  } else if (reply.layout_number() < layout_.number &&
-             (reply.layout_number() == 0 || reply.store() == layout_.store)) {
+  if (reply.layout_number() < layout_.number &&
+      (reply.layout_number() == 0 || reply.store() == layout_.store)) {
     share_layout(now, address, line);
   }
   if (call) call.mapped()(now, &reply);

@@ -56,6 +56,7 @@ struct KeyRange {
   std::string from;
   std::string to;
   bool empty() const { return from >= to; }
+  Slot slots() const { return empty() ? 0 : slot_of(to) - slot_of(from); }
   bool operator==(const KeyRange&) const = default;
 };
 

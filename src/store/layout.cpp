@@ -75,6 +75,12 @@ std::vector<Address> Layout::addresses() const {
   return all;
 }
 
+bool Layout::has_two_in_every_shard(const std::function<bool(const Address&)>& counts) const {
+  return std::ranges::all_of(shards, [&](const Shard& shard) {
+    return std::ranges::count_if(shard, counts, &Member::address) >= 2;
+  });
+}
+
 Route Layout::route(Slot slot) const {
   return {owner(slot, shards.size() - (moving ? 1 : 0)), owner(slot, shards.size())};
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "core/types.h"
@@ -52,6 +53,7 @@ struct Layout {
   const Member& at(Seat seat) const { return shards[seat.shard][seat.index]; }
   std::optional<Seat> seat_of(const Address& address) const;
   std::vector<Address> addresses() const;
+  bool has_two_in_every_shard(const std::function<bool(const Address&)>& counts) const;
 
   Route route(Slot slot) const;
   // The keys that a shard must hold, in pieces of at most `max_slots`, and the others.

@@ -2,8 +2,6 @@
 
 #include <stdexcept>
 
-#include "store/planted_bugs.h"
-
 namespace convoy::store {
 
 LayoutKeeper::LayoutKeeper(Disk& disk, Address self, Disk::Saved on_saved)
@@ -16,9 +14,8 @@ LayoutKeeper::LayoutKeeper(Disk& disk, Address self, Disk::Saved on_saved)
 }
 
 bool LayoutKeeper::is_current(std::uint64_t store, std::uint64_t number) const {
-  if (!saved_layout_.known() || store != saved_layout_.store) return false;
-  if (planted(Bug::kAcceptOldLayout) && number < saved_layout_.number) return true;
-  return number == saved_layout_.number && number == newest_layout_.number;
+  return saved_layout_.known() && store == saved_layout_.store && number == saved_layout_.number &&
+         number == newest_layout_.number;
 }
 
 void LayoutKeeper::adopt(const Layout& layout) {
@@ -55,7 +52,8 @@ void LayoutKeeper::vote(const pb::Request& request, std::function<void(pb::Reply
 void LayoutKeeper::save(std::function<void(bool)> done) {
   std::vector<KeyRange> discard;
   const std::optional<Seat> seat = newest_layout_.seat_of(self_);
-  if (seat && newest_layout_ != saved_layout_) discard = newest_layout_.ranges_not_held(seat->shard);
+  if (seat && newest_layout_ != saved_layout_)
+    discard = newest_layout_.ranges_not_held(seat->shard);
   disk_.save_state(state_.SerializeAsString(), std::move(discard),
                    [this, layout = newest_layout_, done = std::move(done)](Time now, bool saved) {
                      if (saved) saved_layout_ = layout;

@@ -25,9 +25,7 @@ Pull::Pull(const Surroundings& surroundings, Address peer, const std::vector<Key
 
 Slot Pull::slots_left() const {
   Slot slots = 0;
-  for (const Piece& piece : pieces_) {
-    if (!piece.left.empty()) slots += slot_of(piece.left.to) - slot_of(piece.left.from);
-  }
+  for (const Piece& piece : pieces_) slots += piece.left.slots();
   return slots;
 }
 
@@ -62,7 +60,8 @@ void Pull::fetch(Time now, std::size_t piece, const Page& local) {
   Caller& caller = surroundings_.caller;
   const bool sent = caller.call(now, peer_, caller.encode(std::move(request)),
                                 [weak = weak_from_this(), piece](Time then, const auto* reply) {
-                                  if (const auto self = weak.lock()) self->apply(then, piece, reply);
+                                  if (const auto self = weak.lock())
+                                    self->apply(then, piece, reply);
                                 });
   if (!sent) postpone(now, piece);
 }

@@ -1,4 +1,5 @@
 #include "store/digests.h"
+#include "store/planted_bugs.h"
 #include "store/replica.h"
 
 namespace convoy::store {
@@ -14,6 +15,9 @@ void Replica::on_message(Time /*now*/, LinkId link, Encoding /*encoding*/,
                          std::string_view message) {
   pb::Request request;
   if (!request.ParseFromArray(message.data(), message.size())) return network_.close(link);
+  if (planted(Bug::kAcceptOldLayout) && request.has_merge()) {
+    request.set_layout_number(std::max(request.layout_number(), layout().number));
+  }
   const Ticket ticket{.link = link,
                       .id = request.id(),
                       .store = request.store(),
@@ -30,7 +34,8 @@ void Replica::on_message(Time /*now*/, LinkId link, Encoding /*encoding*/,
     case pb::Request::kPrepare:
     case pb::Request::kAccept:
       if (!can_honour(ticket)) return answer(ticket, {});
-      return keeper_.vote(request, [this, ticket](pb::Reply vote) { answer(ticket, std::move(vote)); });
+      return keeper_.vote(request,
+                          [this, ticket](pb::Reply vote) { answer(ticket, std::move(vote)); });
     case pb::Request::kShare:
       keeper_.adopt(from_message(request.share()));
       return report_status(ticket);

@@ -2,7 +2,7 @@
 # this copy of the store has the planted bugs.
 set(store ${PROJECT_SOURCE_DIR}/src/store)
 add_library(convoy_store_support OBJECT simulated_disk.cpp simulated_node.cpp
-            ${store}/layout_keeper.cpp ${store}/quorum.cpp ${store}/replica.cpp
+            ${store}/quorum.cpp ${store}/replica.cpp ${store}/replica_requests.cpp
             ${store}/store_client.cpp)
 target_compile_definitions(convoy_store_support PUBLIC CONVOY_PLANTED_BUGS)
 target_link_libraries(convoy_store_support PUBLIC convoy_store convoy_test_support)
