@@ -1,5 +1,7 @@
 #include "check/usage.h"
 
+#include <cmath>
+
 namespace convoy::check {
 namespace {
 
@@ -23,6 +25,12 @@ void Series::add(const Series& other) {
 
 void Series::add_span(Duration from, Duration to) {
   for_each_second(from, to, [&](Duration second, Duration part) { add(second, part.count()); });
+}
+
+void Series::spread(Duration from, Duration to, double amount) {
+  for_each_second(from, to, [&](Duration second, Duration part) {
+    add(second, std::llround(amount * to_seconds(part) / to_seconds(to - from)));
+  });
 }
 
 double Series::sum(Duration from, Duration to) const {

@@ -21,6 +21,8 @@ struct Series {
   void add(const Series& other);
   // Adds to each second the microseconds of it that lie in [from, to).
   void add_span(Duration from, Duration to);
+  // Shares `amount` out evenly over [from, to).
+  void spread(Duration from, Duration to, double amount);
   // The sum over [from, to), in which a second that is partly covered counts in proportion.
   double sum(Duration from, Duration to) const;
 };

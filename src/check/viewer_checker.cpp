@@ -108,6 +108,7 @@ void ViewerChecker::on_rewound(Time now, Frame frame) {
   recovery_.on_rewound(now - start_, frame, acknowledged(witness_.lecture));
   // The socket goes back too, unless the player still has those frames.
   rewound_to_ = frame;
+  if (settled_) settled_->position = std::min(frame, settled_->position.value_or(frame));
   if (!starts_.waiting())
     screen_order_.expect(std::min(frame, screen_order_.next().value_or(frame)));
 }

@@ -41,11 +41,15 @@ struct LoadOptions {
   bool fresh_store = false;
   std::filesystem::path record;  // If not empty, gets every viewer's events.
   std::stop_token stop;          // Ends the run early. It is measured up to then.
+  bool stop_on_signal = false;   // So do SIGINT and SIGTERM.
   // Both are called on the caller's thread and must return soon. on_start comes once, beforehand,
   // with the moment at which the trace's time will be 0: a Fault's `at` counts from it.
   std::function<void(Time start)> on_start;
   std::function<void(const Progress&)> on_progress;  // Every second.
 };
+
+// How many processes the limit on open files calls for.
+std::uint32_t parts_needed(const Trace& trace);
 
 // Replays the trace against the running cluster and returns when it is over. Edges are found
 // through cluster.edges, and streams are counted at the admin addresses of the stream servers in

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <istream>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <ostream>
 
@@ -65,12 +65,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, frames_received, frames_shown, over
 
 namespace convoy::load {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, actions, worst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerCounts, servers, servers_heard, streams,
                                    top_lecture_streams, payload_bytes, message_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_rows, timeshift,
-                                   frame_bytes, top_lecture, part_count, parts, findings, servers,
-                                   last_hop_bytes, lag, threads, cpu, busiest_thread)
+                                   frame_bytes, top_lecture, part_count, parts, nodes, findings,
+                                   servers, last_hop_bytes, lag, threads, cpu, busiest_thread)
 
 constexpr const char* kFormat = "convoy-measurement-1";
 
@@ -88,6 +89,7 @@ void Measurement::add(const Measurement& other) {
     throw std::runtime_error(fmt::format("part {} is given twice", part + 1));
   }
   end = std::min(end, other.end);
+  nodes.insert(other.nodes.begin(), other.nodes.end());
   findings.add(other.findings);
   if (other.servers.servers > 0) servers = other.servers;
   last_hop_bytes.add(other.last_hop_bytes);
@@ -111,6 +113,24 @@ Measurement read_measurement(std::istream& input) try {
   return object.get<Measurement>();
 } catch (const nlohmann::json::exception& error) {
   throw std::runtime_error(fmt::format("the file is damaged or cut short: {}", error.what()));
+}
+
+Measurement merge_measurements(const std::vector<std::string>& files) {
+  Measurement run;
+  for (const std::string& name : files) {
+    try {
+      std::ifstream file(name);
+      Measurement part = read_measurement(file);
+      if (&name == &files.front()) {
+        run = std::move(part);
+      } else {
+        run.add(part);
+      }
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("{}: {}", name, error.what()));
+    }
+  }
+  return run;
 }
 
 }  // namespace convoy::load

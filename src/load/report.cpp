@@ -1,6 +1,7 @@
 #include "load/report.h"
 
 #include <cmath>
+#include <regex>
 
 #include "check/fraction.h"
 #include "check/verdict.h"
@@ -265,6 +266,24 @@ class ReportBuilder {
 };
 
 }  // namespace
+
+check::Fault parse_fault(const std::string& text, const Measurement& run) {
+  constexpr double kEarliestUnixTime = 1e9;
+  std::smatch match;
+  if (!std::regex_match(text, match,
+                        std::regex(R"((\d{1,10}(?:\.\d{1,9})?):(\w{1,32}):(\S{1,128}))"))) {
+    throw std::invalid_argument("--fault takes T:KIND:NODE, as in 420.5:kill:edge-3");
+  }
+  const double seconds = std::stod(match[1]);
+  check::Fault fault{
+      .kind = match[2], .role = "stream", .node = match[3], .at = from_seconds(seconds)};
+  if (seconds >= kEarliestUnixTime) fault.at -= Duration(run.start_unix_micros);
+  if (const auto known = run.nodes.find(fault.node); known != run.nodes.end()) {
+    fault.role = known->second.role;
+    fault.address = known->second.address;
+  }
+  return fault;
+}
 
 Report make_report(const Measurement& measurement, const ReportOptions& options) {
   return ReportBuilder(measurement, options).build();

@@ -16,6 +16,11 @@ struct ReportOptions {
   std::string habit;
 };
 
+// Reads T:KIND:NODE, with T in seconds of the run or as Unix time. A name that the run does not
+// know is taken for a stream server's, as the map does not list those. Throws
+// std::invalid_argument.
+check::Fault parse_fault(const std::string& text, const Measurement& run);
+
 // docs/measuring.md gives the fields.
 using Report = nlohmann::ordered_json;
 
