@@ -133,7 +133,7 @@ class Nchan final : public Program, LinkHandler {
         }) {
     std::ofstream(settings.folder / "nginx.conf")
         << fmt::format(fmt::runtime(kNginxConfig),
-                       fmt::arg("connections", settings.viewers + settings.feed.streams + 100),
+                       fmt::arg("connections", 2 * (settings.viewers + settings.feed.streams)),
                        fmt::arg("tls_buffer", settings.feed.frame_bytes > 512 ? "16k" : "4k"),
                        fmt::arg("viewers", address()), fmt::arg("publishers", loopback(port + 1)),
                        fmt::arg("ssl", settings.tls ? "ssl" : ""));

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <list>
+#include <thread>
 #include <utility>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -52,19 +53,36 @@ struct EventLoop::State {
     return deadline;
   }
 
-  // Returns the time up to which the sockets have been heard.
-  Time handle_ready_events(Time last_heard) {
-    Time batch_end = now() + kBatchTime;
+  struct Batch {
+    Time heard_until;
+    std::size_t events = 0;
+    bool drained = false;
+  };
+
+  Batch handle_ready_events(Time heard_until) {
+    Batch batch{heard_until};
+    Time end = now() + kBatchTime;
+    bool catching_up = false;
     while (true) {
-      const bool handled = io.poll_one() != 0;
+      batch.drained = io.poll_one() == 0;
+      if (!batch.drained) ++batch.events;
       const Time time = now();
-      if (time - std::exchange(last_heard, time) > kStall && !catching_up) {
+      if (time - std::exchange(batch.heard_until, time) > kStall && !catching_up) {
         catching_up = true;
-        batch_end = time + kCatchUpTime;
-      } else if (!handled || time >= batch_end) {
-        catching_up = false;
-        return time;
+        end = time + kCatchUpTime;
+      } else if (batch.drained || time >= end) {
+        return batch;
       }
+    }
+  }
+
+  void wait(const Batch& last, Time deadline) {
+    if (!last.drained) return;
+    if (last.events > 0 && options.gather_time > 0s) {
+      std::this_thread::sleep_until(std::min(deadline, last.heard_until + options.gather_time));
+    } else {
+      // Asio counts in nanoseconds, in which kNever would overflow.
+      io.run_one_until(std::min(deadline, last.heard_until + 1h));
     }
   }
 
@@ -114,7 +132,6 @@ struct EventLoop::State {
   std::list<asio::signal_set> signals;
   std::vector<Actor*> actors;
   Tls system_tls;
-  bool catching_up = false;
   std::atomic<bool> stopping = false;
 };
 
@@ -131,14 +148,13 @@ void EventLoop::remove(Actor& actor) { std::ranges::replace(state_->actors, &act
 
 void EventLoop::run() {
   State& state = *state_;
-  Time time = now();
+  State::Batch batch{now()};
   while (true) {
-    time = state.handle_ready_events(time);
-    const Time deadline = state.poll_actors(time);
+    batch = state.handle_ready_events(batch.heard_until);
+    const Time deadline = state.poll_actors(batch.heard_until);
     state.connections.flush();
     if (state.stopping.exchange(false)) return;
-    // Asio counts in nanoseconds, in which kNever would overflow.
-    state.io.run_one_until(std::min(deadline, time + 1h));
+    state.wait(batch, deadline);
   }
 }
 

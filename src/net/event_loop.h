@@ -25,6 +25,9 @@ struct LoopOptions {
   Tls edge_tls;
   // For a link to open, or for an HTTP request to arrive in full.
   Duration handshake_timeout = 5s;
+  // While events keep coming, the loop sleeps this long between batches instead of waking for each.
+  // That adds as much delay, and spares a sender on the same machine the cost of waking it.
+  Duration gather_time{};
 };
 
 // What the token allows, or nothing if it is not valid.
