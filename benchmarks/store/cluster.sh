@@ -1,0 +1,69 @@
+# shellcheck shell=bash
+# Starts and stops store nodes on this machine, in a folder that is deleted at the end.
+
+build=${BUILD:-$(dirname "${BASH_SOURCE[0]}")/../../build}
+first_port=${FIRST_PORT:-9600}
+folder=$(mktemp -d)
+export CONVOY_CONFIG=$folder/convoy.toml
+declare -A pids=()
+
+clean_up() {
+  local running
+  mapfile -t running < <(jobs -p)
+  if ((${#running[@]})); then kill -9 "${running[@]}" 2>/dev/null || true; fi
+  wait 2>/dev/null || true
+  rm -rf "$folder"
+}
+trap clean_up EXIT
+
+address() { echo "127.0.0.1:$((first_port + 2 * $1))"; }
+
+start_node() {
+  "$build/convoy" store --name "store-$1" --listen "$(address "$1")" \
+    --admin-listen "127.0.0.1:$((first_port + 2 * $1 + 1))" --data "$folder/data-$1" \
+    2>>"$folder/store-$1.log" &
+  pids[$1]=$!
+}
+
+kill_node() {
+  kill -9 "${pids[$1]}"
+  wait "${pids[$1]}" 2>/dev/null || true
+}
+
+await_serving() {
+  until "$build/convoy" positions status 2>/dev/null | grep -E " $(address "$1") +serving$" >/dev/null; do
+    kill -0 "${pids[$1]}" || { cat "$folder/store-$1.log" && exit 2; }
+    sleep 0.1
+  done
+}
+
+# Shard n has the nodes 3n, 3n + 1 and 3n + 2.
+start_store() {
+  local shards=$1 node
+  {
+    # No director runs, and the store needs none.
+    printf '[cluster]\ndirectors = ["%s"]\n' "$(address 99)"
+    printf '[keys]\nfolder = "keys"\n[store]\nshards = [\n'
+    for ((node = 0; node < 3 * shards; node += 3)); do
+      echo "[\"$(address $node)\", \"$(address $((node + 1)))\", \"$(address $((node + 2)))\"],"
+    done
+    echo ']'
+  } >"$CONVOY_CONFIG"
+  "$build/convoy" keys create >/dev/null
+  for ((node = 0; node < 3 * shards; node++)); do start_node $node; done
+  for ((node = 0; node < 3 * shards; node++)); do await_serving $node; done
+}
+
+load() { "$build/store_load" "$@" --ledger "$folder/ledger"; }
+
+# Prints how long a command takes.
+timed() {
+  local TIMEFORMAT="$1: %1R s"
+  shift
+  { time "$@"; } 2>&1
+}
+
+cpu_ticks() {
+  local pid
+  for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{sum += $14 + $15} END {print sum}'
+}

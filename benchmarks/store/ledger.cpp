@@ -1,0 +1,40 @@
+#include "store/ledger.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <boost/interprocess/file_mapping.hpp>
+#include <fstream>
+#include <random>
+
+namespace convoy::store_load {
+namespace {
+
+namespace ipc = boost::interprocess;
+
+std::uint64_t scramble(std::uint64_t number, std::uint64_t salt) {
+  return XXH3_64bits_withSeed(&number, sizeof number, salt);
+}
+
+}  // namespace
+
+Ledger::Ledger(const std::filesystem::path& file, std::uint64_t positions) {
+  if (!std::filesystem::exists(file)) {
+    const Line name{.sent = std::random_device()()};
+    std::ofstream(file, std::ios::binary).write(reinterpret_cast<const char*>(&name), sizeof name);
+    std::filesystem::resize_file(file, (positions + 1) * sizeof(Line));
+  }
+  region_ = ipc::mapped_region(ipc::file_mapping(file.c_str(), ipc::read_write), ipc::read_write);
+}
+
+PositionKey Ledger::key(std::uint64_t index) const {
+  return {fmt::format("{:08x}-{:07}", lines()[0].sent, index / 5),
+          static_cast<LectureId>(scramble(index, 0) % 2400 * 5 + index % 5)};
+}
+
+PositionRecord Ledger::record(std::uint64_t index, std::uint32_t sequence) {
+  return {{.epoch = 1, .viewing = scramble(index, 0) >> 11, .sequence = sequence},
+          static_cast<Frame>(scramble(index, sequence) % 90'000)};
+}
+
+}  // namespace convoy::store_load

@@ -1,0 +1,83 @@
+#!/bin/bash
+# Benchmarks the position store with real processes on this machine. Every answer is checked, and
+# each scenario ends by reading every position back.
+#
+#   benchmarks/store/run.sh writes|catch-up|operations
+#
+# Needs the targets convoy and store_load, and about 250 bytes of disk under $TMPDIR a position.
+set -euo pipefail
+# shellcheck source=benchmarks/store/cluster.sh
+source "$(dirname "$0")/cluster.sh"
+
+positions=${POSITIONS:-20000000}
+runs=${RUNS:-3}
+
+# A million viewers save every 5 s.
+writes() {
+  start_store "${SHARDS:-3}"
+  load fill --positions "$positions" --threads 2
+  local run before seconds=${SECONDS_EACH:-30}
+  for ((run = 0; run < runs; run++)); do
+    before=$(cpu_ticks)
+    load write --rate "${RATE:-200000}" --active 1000000 --seconds "$seconds" --threads 2
+    echo "store nodes: $((($(cpu_ticks) - before) / seconds))% of a core in all"
+  done
+}
+
+# The load of 90,000 viewers, while a command runs.
+under_load() {
+  local seconds=$1
+  shift
+  load write --rate "${RATE:-18000}" --active 90000 --seconds "$seconds" &
+  local writer=$!
+  "$@"
+  wait $writer
+}
+
+restart() {
+  start_node "$1"
+  await_serving "$1"
+}
+
+absence() {
+  kill_node 0
+  sleep 30
+  timed "catch-up after 30 s away" restart 0
+}
+
+catch_up() {
+  start_store 1
+  load fill --positions "$positions" --threads 2
+  local run
+  for ((run = 0; run < runs; run++)); do under_load 50 absence; done
+  kill_node 0
+  rm -r "$folder/data-0"
+  under_load 60 timed "catch-up with an empty disk" restart 0
+  kill_node 0 && kill_node 1 && kill_node 2
+  start_node 1 && start_node 2
+  timed "all three start together" restart 0
+  await_serving 1 && await_serving 2
+  kill_node 1 # So that every read needs the replica that came back.
+}
+
+operations() {
+  start_store 1
+  load fill --positions "$positions" --threads 2
+  local convoy=$build/convoy node
+  for node in 3 4 5 6; do start_node $node; done
+  under_load 30 timed backup "$convoy" positions backup "$folder/backup"
+  du -h "$folder/backup" | cut -f1
+  under_load 60 timed add-shard "$convoy" positions add-shard "$(address 3)" "$(address 4)" "$(address 5)"
+  kill_node 0
+  under_load 30 timed replace "$convoy" positions replace "$(address 0)" "$(address 6)"
+  under_load 60 timed restore "$convoy" positions restore "$folder/backup"
+  kill_node 1
+}
+
+case ${1:-} in
+  writes) writes ;;
+  catch-up) catch_up ;;
+  operations) operations ;;
+  *) echo "usage: $0 writes|catch-up|operations" >&2 && exit 2 ;;
+esac
+load verify --threads 2
