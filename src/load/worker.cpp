@@ -40,7 +40,7 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
                const net::Tls& tls, const HeardMap& map)
     : mint_(mint),
       start_(settings.start),
-      loop_({.edge_tls = tls}),
+      loop_({.edge_tls = tls, .gather_time = 1ms}),
       router_(map.published.map),
       clock_offset_(clock_offset_of(map)),
       swarm_(loop_, trace, *this, with_own_record(std::move(settings))),

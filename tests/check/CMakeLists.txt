@@ -1,0 +1,1 @@
+convoy_test(check convoy_check)

@@ -1,0 +1,135 @@
+#include "check/scripted_viewer.h"
+
+namespace convoy::check {
+namespace {
+
+class Failure : public ScriptedViewer {
+ protected:
+  void SetUp() override {
+    play(0);
+    flow(22s);
+    server.at = edge.at = elapsed();
+  }
+
+  void interrupt(Duration gap, bool saved_first = true) {
+    events.on_feed_lost(now + 100ms, "interrupted");
+    now += gap;
+    if (saved_first) save();
+    events.on_served_by(now, "edge:1", "stream-2");
+    deliver();
+  }
+
+  Fault server{.kind = "kill", .role = "stream", .node = "stream-1"};
+  Fault edge{.kind = "freeze", .role = "edge", .node = "edge-1", .address = "edge:1"};
+};
+
+TEST_F(Failure, OfTheServingNodeBreaksTheRun) {
+  interrupt(1500ms);
+  flow(15s);
+  const Verdict result = verdict({server});
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_EQ(result.excused[Promise::kRate], 2);
+  EXPECT_EQ(result.victims, 1);
+  EXPECT_EQ(result.recovery.max, 1500ms);
+  EXPECT_LT(findings.worst_socket_rate, 0.001);
+}
+
+TEST_F(Failure, AServersWordExcusesNothing) {
+  interrupt(800ms);
+  flow(15s);
+  EXPECT_EQ(verdict().violations[Promise::kRate], 2);
+  EXPECT_EQ(verdict().unexplained_outages, 1);
+  EXPECT_EQ(verdict().victims, 0);
+}
+
+TEST_F(Failure, OfAnotherNodeOrAtAnotherTimeExcusesNothing) {
+  interrupt(800ms);
+  flow(15s);
+  const auto broken = [&](const Fault& fault) { return verdict({fault}).violations.total(); };
+  EXPECT_EQ(broken(server), 0);
+  EXPECT_EQ(broken({.node = "stream-9", .address = "edge:9", .at = server.at}), 2);
+  EXPECT_EQ(broken({.node = "stream-1", .at = server.at - 4s}), 2);
+  EXPECT_EQ(broken({.node = "stream-1", .at = server.at + 2s}), 2);
+}
+
+TEST_F(Failure, DoesNotExcuseWhatFollowsTheRecovery) {
+  interrupt(200ms);
+  for (int frame = 0; frame < 20; ++frame) deliver();
+  flow(15s);
+  EXPECT_THAT(violations({server}), ElementsAre(broke("rate", "+8.00%"), broke("rate", "+8.00%")));
+}
+
+TEST_F(Failure, DoesNotExcuseASkippedFrame) {
+  ++next;
+  interrupt(200ms);
+  EXPECT_EQ(verdict({server}).violations[Promise::kOrder], 2);
+}
+
+TEST_F(Failure, RecoveryMustTakeAtMostThreeSeconds) {
+  events.on_feed_lost(now + 700ms, "silent");
+  now += 3100ms;
+  save();
+  admit(next, true, "edge:2");
+  flow(1s);
+  EXPECT_THAT(violations({edge}), ElementsAre(broke("resume", "no frame for 3.140 s")));
+}
+
+TEST_F(Failure, AVictimWhoNeverRecoversIsCaught) {
+  now += 1min;
+  EXPECT_THAT(violations({edge}), ElementsAre(broke("resume", "no frame for 60.000 s")));
+}
+
+TEST_F(Failure, ThePlaceMustBeAcknowledgedBeforeTheViewerGoesOn) {
+  interrupt(300ms, false);
+  EXPECT_THAT(violations({server}),
+              ElementsAre(broke("resume",
+                                "from frame 551 after a failure, with the acknowledged "
+                                "position 501")));
+}
+
+TEST_F(Failure, APlayerMayHoldTheScreenUntilItsPlaceIsAcknowledged) {
+  shows = false;
+  interrupt(300ms, false);
+  now += 10ms;
+  save(next - 1);
+  events.on_shown(now, next - 1, payload_of(next - 1));
+  EXPECT_THAT(violations({server}), IsEmpty());
+  EXPECT_EQ(verdict({server}).recovery.max, 310ms);
+}
+
+TEST_F(Failure, ARewindNeedsAFailureAndMayNotPassTheAcknowledgedPosition) {
+  events.on_feed_lost(now, "interrupted");
+  now += 400ms;
+  events.on_rewound(now, next = 501);
+  flow(1s);
+  EXPECT_EQ(judge(findings, {&server, 1}).violations.total(), 0);
+  EXPECT_EQ(judge(findings, {}).violations[Promise::kOrder], 1);
+  events.on_feed_lost(now, "interrupted");
+  events.on_rewound(now, next = 502);
+  EXPECT_THAT(violations({server}), Contains(broke("resume", "past the acknowledged position")));
+}
+
+TEST_F(Failure, ARefusedSeekAfterARewindGoesOnFromTheRewoundFrame) {
+  events.on_feed_lost(now, "interrupted");
+  events.on_rewound(now, next = 480);
+  events.on_seek(now, 9000);
+  events.on_refused(now, "no_slot", 1s);
+  flow(1s);
+  EXPECT_THAT(violations({server}), IsEmpty());
+}
+
+TEST_F(Failure, ExcusesALateStartOnlyOnANodeThatServedIt) {
+  seek(9000, 900ms);
+  EXPECT_THAT(violations({edge}), IsEmpty());
+  stop();
+  now += 1s;
+  edge.at = elapsed();
+  events.on_play(now, kLecture, 0, speed);
+  now += 900ms;
+  admit(0, false, "edge:2");
+  show_first_frame();
+  EXPECT_THAT(violations({edge}), Contains(broke("start", "a play got its first frame")));
+}
+
+}  // namespace
+}  // namespace convoy::check
