@@ -93,6 +93,7 @@ TEST_F(Resume, APauseIsSavedExactly) {
 
 TEST_F(Resume, ASeekAndAStopAreSaved) {
   play(0);
+  saves = false;
   events.on_seek(now, 900);
   admit(900);
   flow(1s);
