@@ -73,6 +73,10 @@ Command::Action define_ingest(CLI::App& app) {
       app.add_option_function<std::string>("--captions", path(request->captions), "A WebVTT file");
   app.add_option("--language", request->captions_language, "Of the captions, such as en or pt-BR")
       ->needs(captions);
+  app.add_option("--key-interval", request->key_interval,
+                 "Frames from one key frame to the next: more make the file smaller, and seeks dearer")
+      ->check(CLI::Range(1, 4 * kFramesPerSecond))
+      ->capture_default_str();
   return [request, media_folder = add_folder_options(app)] {
     const MediaFolder folder = media_folder();
     Lecture lecture;

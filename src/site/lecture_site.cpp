@@ -25,7 +25,7 @@ constexpr std::string_view kLecturesPath = "/v1/lectures";
 constexpr std::size_t kPageLectures = 48;
 constexpr std::size_t kMaxWaiting = 1024;
 constexpr const char* kPagePolicy =
-    "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' blob:; media-src blob:; "
+    "default-src 'self'; connect-src * ws: wss:; img-src 'self' blob:; media-src blob:; "
     "base-uri 'none'; form-action 'none'";
 
 enum class Part : std::uint8_t { kList, kDescription, kCaptions, kPoster };

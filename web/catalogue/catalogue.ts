@@ -1,0 +1,70 @@
+// The page that an edge serves at "/". It uses the player as any course page would.
+
+import { Api, type Lecture } from "../player/api.js";
+import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
+import { part, Shelf } from "./shelf.js";
+import { findToken } from "./token.js";
+
+const SEARCH_DELAY_MS = 150;
+const STREAM_LINE_MS = 500;
+
+function describeStream(diagnostics: Diagnostics | undefined): string {
+  if (diagnostics?.edge === undefined) return "";
+  const { stream, shared, secondsAhead } = diagnostics;
+  const ahead = secondsAhead >= 2 ? ` · ${Math.round(secondsAhead)} s buffered` : "";
+  if (stream === undefined) return `No stream in use${ahead}`;
+  const name = stream.toString(16).slice(-6);
+  return `Stream ${name}, ${shared ? "shared with other viewers" : "yours alone"}${ahead}`;
+}
+
+/** Shows the lecture that the address names, if any. */
+function showLecture(token: string): ConvoyPlayer | undefined {
+  const id = new URLSearchParams(location.search).get("lecture");
+  part("#watch").hidden = id === null;
+  part("#stage").replaceChildren();
+  part("#title").textContent = "";
+  document.title = "Lectures";
+  if (id === null) return undefined;
+  const player = document.createElement("convoy-player");
+  player.setAttribute("lecture", id);
+  player.setAttribute("token", token);
+  player.addEventListener("ready", (event) => {
+    document.title = part("#title").textContent = (event as CustomEvent<Lecture>).detail.title;
+  });
+  part("#stage").append(player);
+  player.focus({ preventScroll: true });
+  return player;
+}
+
+function run(token: string): void {
+  const shelf = new Shelf(new Api(new URL(location.href), { token }));
+  const search = part<HTMLInputElement>("#search");
+  let searchTimer = 0;
+  search.oninput = () => {
+    clearTimeout(searchTimer);
+    searchTimer = window.setTimeout(() => void shelf.show(search.value), SEARCH_DELAY_MS);
+  };
+  part("#more").onclick = () => void shelf.show(search.value, true);
+  void shelf.show("");
+  void shelf.showSamples();
+
+  let player = showLecture(token);
+  window.onpopstate = () => (player = showLecture(token));
+  // Staying on the page keeps the click, without which a browser would play no sound.
+  document.body.onclick = (event) => {
+    const link = (event.target as Element).closest("a");
+    if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    history.pushState(null, "", link.href);
+    player = showLecture(token);
+    player?.play();
+    scrollTo(0, 0);
+  };
+  setInterval(() => (part("#stream").textContent = describeStream(player?.diagnostics)), STREAM_LINE_MS);
+}
+
+// A link with a new token changes only the fragment, which loads nothing by itself.
+window.onhashchange = () => location.reload();
+const token = await findToken();
+if (token) run(token);
+else part("#message").textContent = "Open this page from your course: its link signs you in.";

@@ -1,0 +1,302 @@
+import type { Environment } from "./environment.js";
+import { type Link, type LinkEvents, SILENCE_MS } from "./link.js";
+import { RateLimit } from "./pacing.js";
+import type { EdgeMessage, Frames, Message, Play, RefusalReason, Save } from "./protocol.js";
+import { Request } from "./request.js";
+import type { Routes } from "./routes.js";
+
+const URGENT_HEDGE_MS = 150;
+// Asking two edges parts companions, so a request that no viewer's action waits for holds on.
+const CALM_HEDGE_MS = 700;
+const SAVE_SILENCE_MS = 2000;
+const IDLE_SILENCE_MS = 11_000;
+const UNREACHABLE_RETRY_MS = 200;
+const MOST_EARLY_MESSAGES = 100;
+
+export type Refusal = RefusalReason | "unreachable";
+export type Notice = Message<"saved" | "unsaved" | "interrupted" | "rewound">;
+
+/** These may call the feed. */
+export interface FeedListener {
+  /** The fields that every `play` of this viewing has. */
+  identity(): Play;
+  onAdmitted(play: Play, admitted: Message<"admitted">): void;
+  onRefused(reason: Refusal, retry: number): void;
+  onFrames(frames: Frames): void;
+  /** The frames have stopped, and will not go on without a request. */
+  onLost(retry: number): void;
+  onNotice(notice: Notice): void;
+  /** Answers that the old edge owed will not come. */
+  onLinkChanged(): void;
+}
+
+/**
+ * One viewing's connections: the present edge, at most one request, and a handover's old edge. It
+ * turns them into one run of frames. Whether and when to ask is the listener's decision.
+ */
+export class Feed implements LinkEvents {
+  flowing = false;
+  stream = 0;
+  shared = false;
+  private link?: Link;
+  private request?: Request;
+  /** The old edge sends the frames before `boundary`. The new edge's wait in `early`. */
+  private predecessor?: { link: Link; boundary: number; early: Frames[] };
+  // A little under what edges allow, as the network may bunch requests together.
+  private readonly limit = new RateLimit(16, 110);
+  private lastRequest = 0;
+  private next = 0;
+  private saveOwed = false;
+  /** The present edge sends frames that nobody wants. */
+  private stray = false;
+
+  constructor(
+    private readonly environment: Environment,
+    private readonly routes: Routes,
+    private readonly lectureFrames: number,
+    private readonly listener: FeedListener,
+  ) {}
+
+  get edge(): string | undefined {
+    return this.link?.edge;
+  }
+
+  get asking(): boolean {
+    return this.request !== undefined && this.request.play.reason !== "handover";
+  }
+
+  /** If so, admission ends the present frames whether or not the request is still wanted. */
+  get askedPresentEdge(): boolean {
+    return this.request?.wasPutTo(this.link) ?? false;
+  }
+
+  /** Replaces any request. What is flowing goes on until it is admitted. */
+  ask(play: Play, near: number, urgent: boolean): void {
+    const edges = this.routes.choose(near, play.speed);
+    this.begin(play, edges, urgent ? URGENT_HEDGE_MS : CALM_HEDGE_MS);
+  }
+
+  /** Ends the request. If the present edge may have admitted it, that ends the frames as well. */
+  withdraw(): void {
+    if (this.askedPresentEdge) this.halt();
+    this.endRequest();
+  }
+
+  halt(): void {
+    if (this.flowing || this.stray || this.askedPresentEdge) this.link?.send({ type: "halt" });
+    this.stray = false;
+    this.endRequest();
+    this.endFrames();
+  }
+
+  save(save: Save): void {
+    if (this.silenceLimit() === IDLE_SILENCE_MS) this.link?.startWaiting();
+    this.link?.send({ type: "save", ...save });
+    this.saveOwed = true;
+  }
+
+  close(): void {
+    this.endRequest();
+    this.endFrames();
+    this.replaceLink(undefined)?.close();
+  }
+
+  advance(): void {
+    if (this.link?.isSilent(this.silenceLimit())) this.loseLink();
+    if (this.predecessor?.link.isSilent()) this.onClose(this.predecessor.link);
+    const { request } = this;
+    if (request && (request.started || this.limit.take(this.environment.now()))) {
+      const owed = this.silenceLimit() === SILENCE_MS;
+      request.advance(this.link, this, this.routes.handshake);
+      if (!owed && this.askedPresentEdge) this.link?.startWaiting();
+    }
+    if (request?.exhausted) {
+      const { edgeFull } = request;
+      this.failRequest(edgeFull?.reason ?? "unreachable", edgeFull?.retry_ms ?? UNREACHABLE_RETRY_MS);
+    }
+    if (this.stray && !this.askedPresentEdge) {
+      this.link?.send({ type: "halt" });
+      this.stray = false;
+    }
+    this.link?.beatIfDue();
+  }
+
+  onOpen(handshake: number): void {
+    this.routes.handshake = Math.min(this.routes.handshake, handshake);
+  }
+
+  onMessage(link: Link, message: EdgeMessage | Frames): void {
+    if (link === this.link) this.saveOwed = false;
+    switch (message.type) {
+      case "frames":
+        return this.onFrames(link, message);
+      case "admitted":
+        return this.onAdmitted(link, message);
+      case "refused":
+        return this.onRefused(link, message);
+      case "saved":
+      case "unsaved":
+        return this.listener.onNotice(message);
+      case "error":
+        return this.onClose(link);
+      default:
+        if (link === this.link) return this.onPresentEdge(message);
+        if (message.type === "interrupted" || message.type === "detached") this.onClose(link);
+    }
+  }
+
+  onClose(link: Link): void {
+    if (link === this.link) return this.loseLink();
+    if (link !== this.predecessor?.link) return this.request?.giveUpOn(link);
+    this.stray = true;
+    this.loseFrames(0);
+  }
+
+  private silenceLimit(): number {
+    if (this.flowing || this.askedPresentEdge) return SILENCE_MS;
+    return this.saveOwed ? SAVE_SILENCE_MS : IDLE_SILENCE_MS;
+  }
+
+  private begin(play: Play, edges: string[], hedgeAfter: number): void {
+    this.endRequest();
+    this.request = new Request(this.environment, ++this.lastRequest, play, edges, hedgeAfter);
+  }
+
+  private endRequest(winner?: Link): void {
+    this.request?.finish(winner);
+    this.request = undefined;
+  }
+
+  private failRequest(reason: Refusal, retry: number): void {
+    const { asking } = this;
+    this.endRequest();
+    if (asking) this.listener.onRefused(reason, retry);
+  }
+
+  private endFrames(): void {
+    this.dropPredecessor();
+    this.flowing = false;
+  }
+
+  private dropPredecessor(): void {
+    this.predecessor?.link.close();
+    this.predecessor = undefined;
+  }
+
+  private replaceLink(link: Link | undefined): Link | undefined {
+    const old = this.link;
+    this.link = link;
+    this.saveOwed = this.stray = false;
+    return old;
+  }
+
+  private onPresentEdge(message: EdgeMessage): void {
+    if (message.type === "route") this.routes.learn(message);
+    if (message.type === "handover") this.beginHandover(message);
+    if (!this.flowing) return;
+    if (message.type === "detached") this.loseFrames(message.retry_ms);
+    if (message.type === "rewound") {
+      this.dropPredecessor();
+      this.next = message.frame;
+    }
+    if (message.type === "rewound" || message.type === "interrupted") {
+      this.listener.onNotice(message);
+    }
+  }
+
+  private onAdmitted(link: Link, admitted: Message<"admitted">): void {
+    if (this.request?.id !== admitted.request) {
+      // A withdrawn request got in first, and has ended the frames that were flowing.
+      this.endFrames();
+      this.stray = true;
+      return;
+    }
+    const { play } = this.request;
+    this.endRequest(link);
+    if (play.reason === "handover") return this.acceptHandover(play, link);
+    this.endFrames();
+    const old = this.replaceLink(link);
+    if (old !== link) {
+      old?.close();
+      if (!play.save) this.listener.onLinkChanged();
+    }
+    this.shared = false;
+    this.next = admitted.frame;
+    this.flowing = play.feed !== false && this.next < this.lectureFrames;
+    this.listener.onAdmitted(play, admitted);
+  }
+
+  private onRefused(link: Link, refused: Message<"refused">): void {
+    if (this.request?.id !== refused.request) return;
+    if (refused.reason !== "edge_full") return this.failRequest(refused.reason, refused.retry_ms);
+    this.request.edgeFull = refused;
+    this.request.giveUpOn(link);
+  }
+
+  private onFrames(link: Link, frames: Frames): void {
+    const { predecessor } = this;
+    if (link === predecessor?.link) {
+      const wanted = Math.max(predecessor.boundary - frames.first, 0);
+      this.deliver({ ...frames, payloads: frames.payloads.slice(0, wanted) });
+      if (this.next >= predecessor.boundary) this.finishHandover();
+    } else if (link === this.link) {
+      if (!predecessor) return this.deliver(frames);
+      if (predecessor.early.push(frames) > MOST_EARLY_MESSAGES) this.onClose(predecessor.link);
+    }
+  }
+
+  private deliver(frames: Frames): void {
+    if (!this.flowing || frames.payloads.length === 0) return;
+    if (!frames.leadIn) {
+      if (frames.first !== this.next) return this.loseLink();
+      this.next += frames.payloads.length;
+      this.stream = frames.stream;
+      this.shared = frames.shared;
+      if (this.next >= this.lectureFrames) this.flowing = false;
+    }
+    this.listener.onFrames(frames);
+  }
+
+  private loseFrames(retry: number): void {
+    const { flowing } = this;
+    if (!this.asking) this.endRequest();
+    this.endFrames();
+    if (flowing) this.listener.onLost(retry);
+  }
+
+  private loseLink(): void {
+    const link = this.replaceLink(undefined);
+    if (!link) return;
+    link.close();
+    this.routes.suspect(link.edge);
+    this.request?.giveUpOn(link);
+    this.listener.onLinkChanged();
+    this.loseFrames(0);
+  }
+
+  private beginHandover({ edge, stream, frame, due_in_ms = 0 }: Message<"handover">): void {
+    if (this.request || this.predecessor || edge === this.edge) return;
+    if (this.flowing !== (frame !== undefined)) return;
+    const left = Math.max(Math.round(due_in_ms - this.routes.handshake), 0);
+    const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
+    this.begin({ ...play, reason: "handover", due_in_ms: left }, [edge], CALM_HEDGE_MS);
+    // Not held back by the rate limit: a late handover is no use.
+    this.request!.advance(undefined, this, this.routes.handshake);
+  }
+
+  private acceptHandover({ feed, frame: boundary = 0 }: Play, link: Link): void {
+    if (feed !== this.flowing || (feed && this.next > boundary)) return link.close();
+    const old = this.replaceLink(link);
+    this.listener.onLinkChanged();
+    if (!feed || !old) return old?.close();
+    old.send({ type: "halt", before: boundary });
+    this.predecessor = { link: old, boundary, early: [] };
+    if (this.next === boundary) this.finishHandover();
+  }
+
+  private finishHandover(): void {
+    const early = this.predecessor?.early ?? [];
+    this.dropPredecessor();
+    for (const frames of early) this.deliver(frames);
+  }
+}

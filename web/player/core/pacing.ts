@@ -1,0 +1,47 @@
+import type { Environment } from "./environment.js";
+
+/** Allows `burst` events at once, and then one per `interval`. */
+export class RateLimit {
+  private nextAllowed = -Infinity;
+
+  constructor(
+    private readonly burst: number,
+    private readonly interval: number,
+  ) {}
+
+  take(now: number): boolean {
+    if (now < this.nextAllowed) return false;
+    const credit = (this.burst - 1) * this.interval;
+    this.nextAllowed = Math.max(this.nextAllowed, now - credit) + this.interval;
+    return true;
+  }
+}
+
+// Companions must reach a successor together, also when the first successor dies.
+const FREE_FAILURES = 2;
+const FIRST_DELAY_MS = 250;
+const LONGEST_DELAY_MS = 4000;
+const QUIET_SPELL_MS = 10_000;
+
+/**
+ * Delays that grow and spread out while failures keep coming. Only a quiet spell resets them, so
+ * an edge that admits and then drops a player cannot start a storm.
+ */
+export class Backoff {
+  private failures = 0;
+  private calmAt = -Infinity;
+
+  constructor(private readonly environment: Pick<Environment, "now" | "random">) {}
+
+  /** When to try again. `atLeast` is the edge's wish, and gets jitter of its own. */
+  afterFailure(atLeast: number): number {
+    const now = this.environment.now();
+    if (now > this.calmAt) this.failures = 0;
+    const doublings = this.failures++ - FREE_FAILURES;
+    const growing = doublings < 0 ? 0 : Math.min(FIRST_DELAY_MS * 2 ** doublings, LONGEST_DELAY_MS);
+    const spread = Math.max(growing, atLeast / 2);
+    const retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
+    this.calmAt = retry + QUIET_SPELL_MS;
+    return retry;
+  }
+}

@@ -1,0 +1,101 @@
+// The messages of docs/protocol.md. Times are in milliseconds throughout the player.
+
+export const FRAMES_PER_SECOND = 25;
+export const SPEEDS = [75, 100, 125, 150, 175, 200] as const;
+export const NORMAL_SPEED = 100;
+
+export function nominalPeriod(speed: number): number {
+  return 1000 / ((FRAMES_PER_SECOND * speed) / 100);
+}
+
+export interface Save {
+  sequence: number;
+  position: number;
+}
+
+export interface Play {
+  lecture: number;
+  speed: number;
+  reason: "start" | "seek" | "recover" | "handover";
+  frame?: number;
+  viewing?: number;
+  epoch?: number;
+  feed?: boolean;
+  patience_ms?: number;
+  stream?: number;
+  save?: Save;
+  acknowledged?: number;
+  due_in_ms?: number;
+}
+
+export type PlayerMessage =
+  | ({ type: "play"; request: number } & Play)
+  | ({ type: "save" } & Save)
+  | { type: "halt"; before?: number }
+  | { type: "beat" };
+
+export interface Route {
+  speed: number;
+  frames: number;
+  bands: { start: number; edges: string[] }[];
+}
+
+export type RefusalReason =
+  "edge_full" | "no_slot" | "no_quorum" | "too_many_requests" | "not_found" | "forbidden";
+
+export type EdgeMessage =
+  | { type: "admitted"; request: number; frame: number; frames: number; viewing: number }
+  | { type: "refused"; request: number; reason: RefusalReason; retry_ms: number }
+  | { type: "saved"; sequence: number; position: number; epoch: number }
+  | { type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" }
+  | { type: "interrupted"; frame: number }
+  | { type: "rewound"; frame: number }
+  | { type: "detached"; reason: string; retry_ms: number }
+  | { type: "handover"; edge: string; stream?: number; frame?: number; due_in_ms?: number }
+  | { type: "error"; code: string; message: string }
+  | ({ type: "route" } & Route)
+  | { type: "source"; server: string }
+  | { type: "ended" }
+  | { type: "beat" };
+
+export type Message<Type extends EdgeMessage["type"]> = Extract<EdgeMessage, { type: Type }>;
+
+export interface Frames {
+  type: "frames";
+  leadIn: boolean;
+  shared: boolean;
+  first: number;
+  stream: number;
+  period: number;
+  payloads: Uint8Array[];
+}
+
+const HEADER_BYTES = 20;
+
+/** Throws if the message is malformed. */
+export function decode(data: string | ArrayBuffer): EdgeMessage | Frames {
+  if (typeof data === "string") {
+    const message = JSON.parse(data) as EdgeMessage;
+    if (typeof message.type !== "string") throw new TypeError("a message needs a type");
+    return message;
+  }
+  const view = new DataView(data);
+  const kind = view.getUint8(0);
+  if (kind !== 1 && kind !== 2) throw new RangeError(`unknown kind of frames: ${kind}`);
+  const payloads = [];
+  let offset = HEADER_BYTES;
+  for (let left = view.getUint16(2, true); left > 0; left--) {
+    const size = view.getUint32(offset, true);
+    payloads.push(new Uint8Array(data, offset + 4, size));
+    offset += 4 + size;
+  }
+  return {
+    type: "frames",
+    leadIn: kind === 2,
+    shared: (view.getUint8(1) & 1) === 1,
+    first: view.getUint32(4, true),
+    stream: Number(view.getBigUint64(8, true)),
+    period: view.getUint32(16, true) / 1000,
+    payloads,
+  };
+}

@@ -1,0 +1,52 @@
+import type { Environment } from "./environment.js";
+import { nominalPeriod, type Route } from "./protocol.js";
+
+const SUSPICION_MS = 5000;
+
+/** The owner and the successors for a frame, by a route that is `age` old. */
+export function edgesFor(route: Route, frame: number, age: number): string[] {
+  const moved = frame - age / nominalPeriod(route.speed);
+  const phase = ((moved % route.frames) + route.frames) % route.frames;
+  const band = route.bands.filter(({ start }) => start <= phase).at(-1) ?? route.bands.at(-1);
+  return band?.edges ?? [];
+}
+
+/** What the player knows about one lecture's edges. */
+export class Routes {
+  /** The quickest handshake so far: the time in which a new connection can get an answer. */
+  handshake: number;
+  private readonly bySpeed = new Map<number, { route: Route; received: number }>();
+  private suspected = { edge: "", until: 0 };
+
+  constructor(
+    private readonly environment: Environment,
+    private latest: Route,
+    roundTrip: number,
+  ) {
+    this.handshake = 2 * roundTrip;
+    this.learn(latest);
+  }
+
+  learn(route: Route): void {
+    this.latest = route;
+    this.bySpeed.set(route.speed, { route, received: this.environment.now() });
+  }
+
+  /** Moves an edge that has just failed to the end of the line for a while. */
+  suspect(edge: string): void {
+    this.suspected = { edge, until: this.environment.now() + SUSPICION_MS };
+  }
+
+  /** Another speed's route will do: any edge serves, and the right one is offered later. */
+  choose(frame: number, speed: number): string[] {
+    const now = this.environment.now();
+    const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
+    const last = now < this.suspected.until ? this.suspected.edge : "";
+    const edges = edgesFor(route, frame, now - received);
+    return [...edges.filter((edge) => edge !== last), ...edges.filter((edge) => edge === last)];
+  }
+
+  all(): string[] {
+    return [...new Set(this.latest.bands.flatMap((band) => band.edges))];
+  }
+}

@@ -1,0 +1,58 @@
+// When a player with a time-shift buffer needs the cluster: the rules of src/timeshift, which
+// gives the reasons. test/timeshift-cases.csv holds both to the same answers.
+
+import { nominalPeriod } from "./protocol.js";
+
+const RESERVE_MS = 3000;
+const LEAST_USEFUL_WAIT_MS = 5000;
+const PAUSED_PATIENCE_MS = 3_600_000;
+const FULL = 0.8;
+const REFILL = 0.6;
+
+export interface BufferState {
+  capacity: number;
+  /** Frames from `oldest` up to `end` are in memory. */
+  oldest: number;
+  end: number;
+  /** The next frame to show, after the action. */
+  screen: number;
+  lectureFrames: number;
+  speed: number;
+  paused: boolean;
+  /** A stream is arriving, or has been asked for. */
+  fed: boolean;
+  shared: boolean;
+}
+
+export type FeedOrder =
+  { kind: "keep" | "halt" | "restart" } | { kind: "extend"; patience: number };
+
+function holdsScreen({ capacity, oldest, end, screen }: BufferState): boolean {
+  return capacity > 0 && screen >= oldest && screen <= end;
+}
+
+function patience({ paused, end, screen, speed }: BufferState): number {
+  if (paused) return PAUSED_PATIENCE_MS;
+  return Math.max((end - screen) * nominalPeriod(speed) - RESERVE_MS, 0);
+}
+
+/** After the viewer's pause, resume or seek. Unless it says "restart", the buffer absorbs it. */
+export function afterAction(state: BufferState): FeedOrder {
+  if (!holdsScreen(state)) {
+    if (!state.paused) return { kind: "restart" };
+    return { kind: state.fed ? "halt" : "keep" };
+  }
+  if (state.fed && !state.shared && patience(state) >= LEAST_USEFUL_WAIT_MS) {
+    return { kind: "halt" };
+  }
+  return afterProgress(state);
+}
+
+/** As frames arrive and are shown. */
+export function afterProgress(state: BufferState): FeedOrder {
+  if (!holdsScreen(state) || state.end >= state.lectureFrames) return { kind: "keep" };
+  const ahead = state.end - state.screen;
+  if (state.fed) return { kind: ahead >= Math.floor(state.capacity * FULL) ? "halt" : "keep" };
+  if (ahead > Math.floor(state.capacity * REFILL)) return { kind: "keep" };
+  return { kind: "extend", patience: patience(state) };
+}

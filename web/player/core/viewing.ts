@@ -1,0 +1,393 @@
+import type { Environment } from "./environment.js";
+import { Feed, type FeedListener, type Notice, type Refusal } from "./feed.js";
+import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
+import { Backoff } from "./pacing.js";
+import { Playhead } from "./playhead.js";
+import { type Frames, type Message, nominalPeriod, type Play } from "./protocol.js";
+import type { Routes } from "./routes.js";
+import { Saver } from "./saver.js";
+import { afterAction, afterProgress, type BufferState } from "./timeshift.js";
+
+// With less video than this and no stream, the screen would stall before a request could help.
+const LEAST_USEFUL_VIDEO_MS = 500;
+const STANDING_REACH_MS = 1000;
+const LAST_SAVE_LIMIT_MS = 10_000;
+
+/** What the viewer may need to be told. */
+export type Trouble =
+  | { kind: "refused"; reason: Refusal; retrying: boolean }
+  | { kind: "rewound" }
+  | { kind: "superseded" };
+
+export interface ViewingOptions {
+  lecture: { id: number; frames: number; key_interval: number };
+  /** Absent means the saved position, which is probably `near`. */
+  frame?: number;
+  near: number;
+  speed: number;
+  limits: BufferLimits;
+  onTrouble: (trouble: Trouble) => void;
+}
+
+/** An action that waits for the cluster. Until it is admitted the screen holds its old place. */
+interface Jump {
+  target?: number;
+  speed: number;
+  /** Video was playing before it, and goes on if it is refused. Otherwise it is tried again. */
+  optional: boolean;
+  retryAt?: number;
+}
+
+/**
+ * One lecture, from play until its last save is settled. It decides what the feed asks for, what
+ * the screen does and what is saved. Call `tick` often, and after every action and socket event.
+ */
+export class Viewing implements FeedListener {
+  readonly buffer: FrameBuffer;
+  readonly playhead = new Playhead();
+  readonly feed: Feed;
+  readonly saver: Saver;
+  paused = false;
+  /** The frame that belongs on the screen. */
+  onScreen?: number;
+  /** Where the present run of frames began. A new object marks each break. */
+  cut = { frame: 0 };
+  private readonly backoff: Backoff;
+  private id = 0;
+  private playingSpeed: number;
+  private jump?: Jump;
+  /** No request of the player's own accord before this. */
+  private askAt = -Infinity;
+  private stoppedAt?: number;
+  private shownAny = false;
+  private saveFirstFrame = false;
+  /** The edge may be holding the first frame back. */
+  private patient = false;
+  /** The feed needs a `recover`. */
+  private lost = false;
+  /** No frame has come since a failure. */
+  private interrupted = false;
+  /** After a stall, the screen waits for its place to be acknowledged. */
+  private gated = false;
+
+  constructor(
+    private readonly environment: Environment,
+    routes: Routes,
+    private readonly options: ViewingOptions,
+  ) {
+    const { lecture, frame, speed, limits } = options;
+    this.buffer = new FrameBuffer(lecture.key_interval, limits);
+    this.feed = new Feed(environment, routes, lecture.frames, this);
+    this.saver = new Saver(environment);
+    this.backoff = new Backoff(environment);
+    this.playingSpeed = speed;
+    this.askJump({ target: frame, speed, optional: false });
+  }
+
+  get position(): number {
+    return this.jump ? (this.jump.target ?? this.options.near) : this.playhead.position;
+  }
+
+  get speed(): number {
+    return this.jump?.speed ?? this.playingSpeed;
+  }
+
+  get ended(): boolean {
+    return this.position >= this.options.lecture.frames;
+  }
+
+  get stopped(): boolean {
+    return this.stoppedAt !== undefined;
+  }
+
+  /** Stopped, with its connections closed. It needs no more ticks. */
+  get finished(): boolean {
+    if (this.stoppedAt === undefined) return false;
+    const late = this.environment.now() >= this.stoppedAt + LAST_SAVE_LIMIT_MS;
+    return late || this.saver.unsettled === undefined;
+  }
+
+  pause(): void {
+    if (this.paused) return;
+    this.paused = true;
+    if (this.jump) return this.savePlace();
+    this.move(this.position, this.speed, true);
+  }
+
+  resume(): void {
+    if (!this.paused) return;
+    this.paused = false;
+    if (!this.jump) this.move(this.position, this.speed, false);
+  }
+
+  seek(frame: number): void {
+    const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
+    // A paused viewer still wants to see where they are.
+    if (this.paused && target < this.options.lecture.frames && !this.canShow(target)) {
+      this.askJump({ target, speed: this.speed, optional: false });
+      return this.savePlace();
+    }
+    this.move(target, this.speed, !this.paused);
+    if (this.paused && !this.ended) this.onScreen = target;
+  }
+
+  setSpeed(speed: number): void {
+    if (speed === this.speed) return;
+    if (this.jump) return this.askJump({ ...this.jump, speed });
+    this.move(this.position, speed, !this.paused);
+  }
+
+  /** For a page that may be about to vanish. */
+  savePlace(): void {
+    this.save(this.position);
+  }
+
+  stop(): void {
+    if (this.stopped) return;
+    this.savePlace();
+    this.playhead.position = this.position;
+    this.playhead.hold();
+    this.halt();
+    this.jump = undefined;
+    this.gated = false;
+    this.paused = true;
+    this.stoppedAt = this.environment.now();
+  }
+
+  tick(): void {
+    if (this.finished) return this.feed.close();
+    const now = this.environment.now();
+    if (this.gated && this.isPlaceSettled()) {
+      this.gated = false;
+      if (!this.jump) this.runScreen();
+    }
+    this.advanceScreen();
+    this.feed.advance();
+    if (this.playhead.moving && this.saver.periodicDue) this.save(this.standingPlace());
+    if (!this.jump) {
+      if (!this.stopped && now >= this.askAt) this.keepFed();
+    } else if (!this.paused && now >= (this.jump.retryAt ?? Infinity)) {
+      this.askJump(this.jump);
+    }
+    if (this.saver.sendDue) this.sendSave();
+    this.feed.advance();
+  }
+
+  identity(): Play {
+    const play = { lecture: this.options.lecture.id, speed: this.playingSpeed };
+    if (this.id === 0) return { ...play, reason: "start" };
+    return { ...play, reason: "seek", viewing: this.id, epoch: this.saver.epoch };
+  }
+
+  onAdmitted(play: Play, admitted: Message<"admitted">): void {
+    this.id ||= admitted.viewing;
+    if (play.feed === false) return;
+    this.lost = false;
+    this.buffer.continueFrom(admitted.frame);
+    if (!this.jump) return;
+    this.jump = undefined;
+    this.patient = this.interrupted = this.gated = false;
+    this.playingSpeed = play.speed;
+    this.placeScreen(admitted.frame);
+    if (this.ended) this.paused = true;
+    if (this.paused) this.onScreen ??= admitted.frame;
+    else this.runScreen();
+  }
+
+  onRefused(reason: Refusal, retry: number): void {
+    if (reason === "not_found" || reason === "forbidden") {
+      this.stop();
+      this.saver.unsettled = undefined;
+      return this.options.onTrouble({ kind: "refused", reason, retrying: false });
+    }
+    const retryAt = this.backoff.afterFailure(retry);
+    const retrying = !this.jump?.optional || this.paused;
+    if (!this.jump) {
+      this.patient = false;
+      this.askAt = retryAt;
+    } else if (retrying) {
+      this.jump.retryAt = retryAt;
+    } else {
+      this.jump = undefined;
+      if (!this.gated) this.runScreen();
+    }
+    this.options.onTrouble({ kind: "refused", reason, retrying });
+  }
+
+  onFrames(frames: Frames): void {
+    if (frames.leadIn) return this.buffer.prepend(frames.first, frames.payloads);
+    this.advanceScreen();
+    const { playhead } = this;
+    const stalled = playhead.running && playhead.position >= this.buffer.end;
+    if (this.interrupted && stalled && !this.isPlaceSettled()) {
+      this.gated = true;
+      playhead.hold();
+      this.save(playhead.position);
+    }
+    this.patient = this.interrupted = false;
+    playhead.noteArrival(this.environment.now(), frames.first, frames.period);
+    this.buffer.append(frames.payloads, playhead.position);
+    // A stream that was opened for a paused viewer's picture has done its job.
+    const previewed = this.paused && !this.jump && frames.first === playhead.position;
+    const full = afterProgress(this.bufferState(playhead.position)).kind === "halt";
+    if (previewed || (full && !this.jump)) this.halt();
+  }
+
+  onLost(retry: number): void {
+    // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
+    this.lost = this.interrupted = !this.patient;
+    this.patient = false;
+    this.askAt = this.backoff.afterFailure(retry);
+  }
+
+  onNotice(notice: Notice): void {
+    if (notice.type === "interrupted") {
+      this.interrupted = true;
+      // The edge waits for this answer, even from a viewer who has seen nothing yet.
+      return this.saver.want(this.standingPlace());
+    }
+    if (notice.type === "rewound") {
+      this.buffer.continueFrom(notice.frame);
+      return this.rewind(notice.frame);
+    }
+    const { superseded } = this.saver;
+    this.saver.onAnswer(notice);
+    if (this.saver.superseded && !superseded) this.options.onTrouble({ kind: "superseded" });
+    if (notice.type === "unsaved" && this.gated && !this.isPlaceSettled()) {
+      this.rewind(this.saver.acknowledged ?? 0);
+    }
+  }
+
+  onLinkChanged(): void {
+    this.saver.sendAgain();
+  }
+
+  private canShow(frame: number): boolean {
+    return frame >= this.buffer.oldest && frame < this.buffer.end;
+  }
+
+  private isPlaceSettled(): boolean {
+    const { superseded, acknowledged = Infinity } = this.saver;
+    return superseded || acknowledged >= this.playhead.position;
+  }
+
+  private move(target: number, speed: number, wasPlaying: boolean): void {
+    const jump = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
+    this.playhead.hold();
+    if (target >= this.options.lecture.frames) this.paused = true;
+    if (this.id === 0 && !this.paused) return this.askJump(jump);
+    // The patience was reckoned from where the screen was before.
+    if (this.patient) this.halt();
+    const state = this.bufferState(target, speed);
+    if (speed !== this.playingSpeed || (this.jump && this.feed.askedPresentEdge)) state.fed = false;
+    const useful = target + LEAST_USEFUL_VIDEO_MS / nominalPeriod(speed);
+    const tooLittle = !state.fed && state.end < Math.min(useful, state.lectureFrames);
+    const order = afterAction(state);
+    if (!this.paused && (order.kind === "restart" || tooLittle)) return this.askJump(jump);
+    if (this.jump) this.feed.withdraw();
+    if (!state.fed || order.kind !== "keep") this.halt();
+    this.jump = undefined;
+    this.gated = false;
+    this.playingSpeed = speed;
+    this.placeScreen(target);
+    if (this.paused) this.save(target);
+    else this.runScreen();
+  }
+
+  private askJump(jump: Jump): void {
+    const { target, speed } = jump;
+    this.jump = { ...jump, retryAt: undefined };
+    this.feed.ask({ ...this.identity(), frame: target, speed }, this.position, true);
+  }
+
+  private halt(): void {
+    this.feed.halt();
+    this.patient = this.lost = this.interrupted = false;
+  }
+
+  private placeScreen(frame: number): void {
+    if (frame === this.playhead.position) return;
+    this.playhead.position = frame;
+    this.onScreen = undefined;
+    this.cut = { frame };
+  }
+
+  private runScreen(): void {
+    this.saveFirstFrame = true;
+    this.playhead.run(this.playingSpeed);
+  }
+
+  private advanceScreen(): void {
+    if (!this.feed.flowing) this.playhead.relax();
+    if (!this.playhead.advance(this.environment.now(), this.buffer.end)) return;
+    this.shownAny = true;
+    this.onScreen = this.playhead.position - 1;
+    if (this.ended) return this.pause();
+    if (this.saveFirstFrame) this.save(this.standingPlace());
+    this.saveFirstFrame = false;
+  }
+
+  private save(position: number): void {
+    // Someone who leaves before the first frame must not disturb the saved position.
+    if (this.shownAny) this.saver.want(position);
+  }
+
+  private standingPlace(): number {
+    const { position } = this.playhead;
+    const ahead = (this.buffer.end - position) * nominalPeriod(this.playingSpeed);
+    const aboutToStall = this.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
+    return aboutToStall ? Math.max(this.buffer.end, position) : position;
+  }
+
+  private bufferState(screen: number, speed = this.playingSpeed): BufferState {
+    const { capacity, oldest, end } = this.buffer;
+    const fed = this.feed.flowing || this.lost || this.patient;
+    const lectureFrames = this.options.lecture.frames;
+    const { paused } = this;
+    return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared: this.feed.shared };
+  }
+
+  private keepFed(): void {
+    if (this.lost) return this.feed.asking ? undefined : this.recover();
+    const order = afterProgress(this.bufferState(this.playhead.position));
+    if (order.kind === "keep") return;
+    this.halt();
+    if (order.kind !== "extend") return;
+    this.patient = true;
+    const { end } = this.buffer;
+    // Any patience at all tells the edge that a screen depends on this, so overload spares it.
+    const patience_ms = Math.max(Math.floor(order.patience), 1);
+    this.feed.ask({ ...this.identity(), frame: end, patience_ms }, end, order.patience === 0);
+  }
+
+  private recover(): void {
+    this.save(this.standingPlace());
+    const { end } = this.buffer;
+    const evidence = { stream: this.feed.stream, acknowledged: this.saver.acknowledged };
+    const play = { ...this.identity(), ...evidence, frame: end, save: this.saver.take() };
+    this.feed.ask({ ...play, reason: "recover" }, end, false);
+  }
+
+  private rewind(frame: number): void {
+    if (frame < this.playhead.position) {
+      this.placeScreen(frame);
+      if (this.playhead.running) this.runScreen();
+      this.options.onTrouble({ kind: "rewound" });
+    }
+    this.save(this.playhead.position);
+    if (frame === this.buffer.end || this.canShow(frame)) return;
+    this.halt();
+    this.buffer.continueFrom(frame);
+  }
+
+  private sendSave(): void {
+    if (this.feed.edge !== undefined) {
+      const save = this.saver.take();
+      if (save) this.feed.save(save);
+    } else if (!this.feed.asking && !this.jump && !this.lost) {
+      if (this.environment.now() < this.askAt) return;
+      const { position } = this.playhead;
+      this.feed.ask({ ...this.identity(), feed: false, frame: position }, position, true);
+    }
+  }
+}

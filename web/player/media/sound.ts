@@ -1,0 +1,106 @@
+import type { FrameBuffer } from "../core/frame-buffer.js";
+import { nominalPeriod, NORMAL_SPEED } from "../core/protocol.js";
+import type { Viewing } from "../core/viewing.js";
+import type { SoundMessage, Timeline } from "../sound-worklet.js";
+import { splitPayload } from "./payload.js";
+import { makeStereo, SAMPLE_RATE, SAMPLES_PER_FRAME } from "./stretcher.js";
+
+const DECODE_AHEAD_FRAMES = 40;
+// An Opus decoder that starts in the middle needs 80 ms to settle.
+const PRE_ROLL_FRAMES = 2;
+// For the network's jitter, decoding and the stretcher's search. The speaker's delay comes on top.
+const CUSHION_MS = 120;
+const MOST_SPEAKER_DELAY_MS = 400;
+
+/** Decodes an ingested lecture's sound, and keeps it on the playhead. */
+export class Sound {
+  private readonly context = new AudioContext({ sampleRate: SAMPLE_RATE });
+  private readonly gain = new GainNode(this.context);
+  private node?: AudioWorkletNode;
+  private decoder?: AudioDecoder;
+  private cut?: Viewing["cut"];
+  private unfed = 0;
+  private sounding = false;
+
+  /** Rejects if the browser cannot make sound. */
+  async load(worklet: URL, onTick: () => void): Promise<void> {
+    await this.context.audioWorklet.addModule(worklet);
+    this.node = new AudioWorkletNode(this.context, "convoy-sound", {
+      numberOfInputs: 0,
+      outputChannelCount: [2],
+    });
+    this.node.port.onmessage = onTick;
+    this.node.connect(this.gain).connect(this.context.destination);
+  }
+
+  /** Browsers allow sound only after a click or a key. */
+  wake(): void {
+    void this.context.resume();
+  }
+
+  setVolume(volume: number): void {
+    // Loudness is not linear, and a step in it would click.
+    this.gain.gain.setTargetAtTime(volume ** 2, this.context.currentTime, 0.01);
+  }
+
+  follow({ playhead, buffer, cut }: Viewing): void {
+    if (!this.node) return;
+    const speakerDelay = 1000 * (this.context.baseLatency + (this.context.outputLatency || 0));
+    playhead.cushion = CUSHION_MS + Math.min(speakerDelay, MOST_SPEAKER_DELAY_MS);
+    // What the speaker is playing at this instant, on both clocks.
+    const { contextTime, performanceTime } = this.context.getOutputTimestamp();
+    if (!playhead.moving || !contextTime || !performanceTime) return this.setTimeline(undefined);
+    const behind = this.unfed < playhead.position - PRE_ROLL_FRAMES;
+    if (cut !== this.cut || !this.sounding || behind || this.decoder?.state !== "configured") {
+      this.cut = cut;
+      this.restartDecoder(buffer, playhead.position);
+    }
+    this.decode(buffer, playhead.position + DECODE_AHEAD_FRAMES);
+    this.setTimeline({
+      time: contextTime,
+      place: playhead.placeAt(performanceTime) * SAMPLES_PER_FRAME,
+      rate: nominalPeriod(NORMAL_SPEED) / playhead.period,
+    });
+  }
+
+  close(): void {
+    if (this.decoder?.state === "configured") this.decoder.close();
+    void this.context.close();
+  }
+
+  private setTimeline(timeline: Timeline | undefined): void {
+    if (timeline || this.sounding) this.tell({ type: "timeline", timeline });
+    this.sounding = timeline !== undefined;
+  }
+
+  private tell(message: SoundMessage): void {
+    this.node?.port.postMessage(message);
+  }
+
+  private restartDecoder(buffer: FrameBuffer, first: number): void {
+    if (this.decoder?.state === "configured") this.decoder.close();
+    this.unfed = first;
+    while (this.unfed > first - PRE_ROLL_FRAMES && buffer.at(this.unfed - 1)) this.unfed--;
+    let start = this.unfed * SAMPLES_PER_FRAME;
+    this.tell({ type: "samples", start: 0, samples: makeStereo(0) });
+    this.decoder = new AudioDecoder({
+      output: (data) => {
+        const samples = makeStereo(data.numberOfFrames);
+        samples.forEach((plane, planeIndex) => data.copyTo(plane, { planeIndex, format: "f32-planar" }));
+        if (start >= first * SAMPLES_PER_FRAME) this.tell({ type: "samples", start, samples });
+        start += data.numberOfFrames;
+        data.close();
+      },
+      error: console.error,
+    });
+    this.decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 2 });
+  }
+
+  private decode(buffer: FrameBuffer, end: number): void {
+    for (let payload; this.unfed < end && (payload = buffer.at(this.unfed)); this.unfed++) {
+      const timestamp = this.unfed * nominalPeriod(NORMAL_SPEED) * 1000;
+      const data = splitPayload(payload).sound;
+      this.decoder?.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
+    }
+  }
+}

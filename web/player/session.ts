@@ -1,0 +1,196 @@
+import { type Api, HttpError, type Lecture, type Start } from "./api.js";
+import type { Environment, Socket, SocketEvents } from "./core/environment.js";
+import type { BufferLimits } from "./core/frame-buffer.js";
+import type { PlayerMessage } from "./core/protocol.js";
+import { Routes } from "./core/routes.js";
+import { type Trouble, Viewing } from "./core/viewing.js";
+
+const TICK_MS = 25;
+const TOKEN_CHECK_MS = 5000;
+// A change of speed waits this long for that speed's route, and otherwise goes by the old one.
+const ROUTE_WAIT_MS = 200;
+
+export interface SessionOptions {
+  lecture: number;
+  /** Absent means where the student left off. */
+  frame?: number;
+  speed: number;
+  limits: BufferLimits;
+  onTick: () => void;
+  onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
+}
+
+/** One lecture on a page: it gives the viewing real sockets and timers, and keeps routes fresh. */
+export class Session implements Environment {
+  /** Absent until the first play. */
+  viewing?: Viewing;
+  /** Stopped, and waiting for the answer to their last save. */
+  private retired: Viewing[] = [];
+  private readonly routes: Routes;
+  private readonly timers: number[];
+  private readonly savedPosition: number;
+  private closed = false;
+  private fetchingRoute = false;
+
+  static async open(api: Api, options: SessionOptions): Promise<Session> {
+    const began = performance.now();
+    const [lecture, start] = await Promise.all([
+      api.json<Lecture>(`lectures/${options.lecture}`),
+      api.json<Start>(`lectures/${options.lecture}/start?speed=${options.speed}`),
+    ]);
+    return new Session(api, lecture, start, performance.now() - began, options);
+  }
+
+  private constructor(
+    private readonly api: Api,
+    readonly lecture: Lecture,
+    start: Start,
+    exchangeTime: number,
+    private readonly options: SessionOptions,
+  ) {
+    // The exchange took two round trips or more: a preflight or a handshake, then the request.
+    this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
+    api.otherEdges = this.routes.all();
+    this.savedPosition = (start.position ?? 0) < lecture.frames ? (start.position ?? 0) : 0;
+    if (options.frame !== undefined) this.seek(options.frame);
+    this.timers = [
+      window.setInterval(() => this.tick(), TICK_MS),
+      window.setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS),
+    ];
+  }
+
+  get position(): number {
+    return this.viewing?.position ?? this.options.frame ?? this.savedPosition;
+  }
+
+  get speed(): number {
+    return this.viewing?.speed ?? this.options.speed;
+  }
+
+  get paused(): boolean {
+    return this.viewing?.paused ?? true;
+  }
+
+  play(): void {
+    if (this.position >= this.lecture.frames) this.seek(0);
+    if (this.viewing?.stopped === false) this.act((viewing) => viewing.resume());
+    else this.beginViewing();
+  }
+
+  pause(): void {
+    this.act((viewing) => viewing.pause());
+  }
+
+  seek(frame: number): void {
+    this.options.frame = Math.min(Math.max(Math.round(frame), 0), this.lecture.frames);
+    this.act((viewing) => viewing.seek(Math.round(frame)));
+  }
+
+  async setSpeed(speed: number): Promise<void> {
+    this.options.speed = speed;
+    const patience = new Promise((resolve) => setTimeout(resolve, ROUTE_WAIT_MS));
+    await Promise.race([this.fetchRoute(), patience]);
+    this.act((viewing) => viewing.setSpeed(this.options.speed));
+  }
+
+  savePlace(): void {
+    this.act((viewing) => viewing.savePlace());
+  }
+
+  /** A new viewing also takes the saved position back from another device. */
+  beginViewing(): void {
+    const { lecture, position, options } = this;
+    const frame = this.viewing ? position : options.frame;
+    const { speed, limits } = options;
+    const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
+    this.retire();
+    this.viewing = new Viewing(this, this.routes, { lecture, frame, near: position, speed, limits, onTrouble });
+    this.tick();
+  }
+
+  /** The connection stays until the last save is answered. */
+  close(): void {
+    this.closed = true;
+    this.retire();
+    this.tick();
+  }
+
+  /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
+  tick(): void {
+    this.viewing?.tick();
+    this.retired = this.retired.filter((viewing) => {
+      const { finished } = viewing;
+      viewing.tick();
+      return !finished;
+    });
+    if (!this.closed) this.options.onTick();
+    else if (this.retired.length === 0) this.timers.forEach((timer) => clearInterval(timer));
+  }
+
+  now(): number {
+    return performance.now();
+  }
+
+  random(): number {
+    return Math.random();
+  }
+
+  dial(edge: string, first: PlayerMessage, events: SocketEvents): Socket {
+    const socket = this.api.openSocket(edge, JSON.stringify(first));
+    socket.binaryType = "arraybuffer";
+    const listening = new AbortController();
+    const listen = (type: string, handle: (event: MessageEvent<string | ArrayBuffer>) => void): void => {
+      const listener = (event: Event): void => {
+        handle(event as MessageEvent<string | ArrayBuffer>);
+        this.tick();
+      };
+      socket.addEventListener(type, listener, { signal: listening.signal });
+    };
+    listen("open", () => events.opened());
+    listen("message", (event) => events.received(event.data));
+    listen("close", () => events.closed());
+    return {
+      send: (text) => socket.send(text),
+      close: () => {
+        listening.abort();
+        socket.close();
+      },
+    };
+  }
+
+  private act(action: (viewing: Viewing) => void): void {
+    if (!this.viewing || this.viewing.stopped) return;
+    this.viewing.tick();
+    action(this.viewing);
+    this.tick();
+  }
+
+  private retire(): void {
+    this.viewing?.stop();
+    if (this.viewing) this.retired.push(this.viewing);
+    this.viewing = undefined;
+  }
+
+  private onTrouble(trouble: Trouble): void {
+    if (this.closed) return;
+    this.options.onTrouble(trouble);
+    // The route may be stale. Or the token is refused, which a socket does not say and HTTP does.
+    if (trouble.kind === "refused" && trouble.reason === "unreachable" && !this.fetchingRoute) {
+      void this.fetchRoute();
+    }
+  }
+
+  private async fetchRoute(): Promise<void> {
+    this.fetchingRoute = true;
+    try {
+      const path = `lectures/${this.lecture.id}/start?speed=${this.options.speed}`;
+      this.api.otherEdges = this.routes.all();
+      this.routes.learn((await this.api.json<Start>(path)).route);
+    } catch (error) {
+      const expired = error instanceof HttpError && error.status === 401;
+      if (expired && !this.closed) this.options.onTrouble({ kind: "expired" });
+    } finally {
+      this.fetchingRoute = false;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+// Runs on the browser's audio thread, so a busy page does not make the sound stutter.
+
+import { HOP, makeStereo, SAMPLE_RATE, type Stereo, Stretcher } from "./media/stretcher.js";
+
+/** At `time` on the audio clock, sample `place` of the lecture is due. */
+export interface Timeline {
+  time: number;
+  place: number;
+  rate: number;
+}
+
+export type SoundMessage =
+  { type: "samples"; start: number; samples: Stereo } | { type: "timeline"; timeline?: Timeline };
+
+declare const currentTime: number;
+declare function registerProcessor(name: string, processor: new () => unknown): void;
+declare class AudioWorkletProcessor {
+  readonly port: MessagePort;
+}
+
+const HOPS_PER_TICK = 10;
+
+class SoundProcessor extends AudioWorkletProcessor {
+  private readonly stretcher = new Stretcher();
+  private readonly hop = makeStereo(HOP);
+  private timeline?: Timeline;
+  private used = HOP;
+  private hops = 0;
+
+  constructor() {
+    super();
+    this.port.onmessage = ({ data }: MessageEvent<SoundMessage>) => {
+      if (data.type === "samples") this.stretcher.add(data.start, data.samples);
+      else this.timeline = data.timeline;
+    };
+  }
+
+  process(_inputs: unknown, [[left, right]]: [Stereo]): boolean {
+    for (let index = 0; index < left.length; index++, this.used++) {
+      if (this.used === HOP) this.renderHop(currentTime + index / SAMPLE_RATE);
+      left[index] = this.hop[0][this.used]!;
+      right[index] = this.hop[1][this.used]!;
+    }
+    return true;
+  }
+
+  private renderHop(now: number): void {
+    const line = this.timeline;
+    this.stretcher.render(line && line.place + (now - line.time) * line.rate * SAMPLE_RATE, this.hop);
+    this.used = 0;
+    // The page's own timers are throttled while its tab is hidden. This clock is not.
+    if (line && ++this.hops % HOPS_PER_TICK === 0) this.port.postMessage("tick");
+  }
+}
+
+registerProcessor("convoy-sound", SoundProcessor);

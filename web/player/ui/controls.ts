@@ -1,0 +1,204 @@
+import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
+import type { Session } from "../session.js";
+import { type Commands, handleKey } from "./keys.js";
+import { MESSAGES } from "./messages.js";
+import { Notice } from "./notice.js";
+import styles from "./player.css";
+import markup from "./player.html";
+import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
+import { formatTime, linkToFrame } from "./time.js";
+
+const IDLE_AFTER_MS = 3000;
+
+export interface ControlsOwner {
+  readonly session?: Session;
+  play(): void;
+  onPreferences(preferences: Preferences): void;
+}
+
+/** Writes only what has changed, so screen readers and the layout are left in peace. */
+function setAttribute(element: Element, name: string, value: string): void {
+  if (element.getAttribute(name) !== value) element.setAttribute(name, value);
+}
+
+function setText(element: Element, text: string): void {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** The player's markup, and what its buttons and keys do. */
+export class Controls implements Commands {
+  readonly notice: Notice;
+  readonly preferences = loadPreferences();
+  private readonly frame: HTMLElement;
+  private readonly scrub: HTMLInputElement;
+  private readonly volume: HTMLInputElement;
+  private readonly speed: HTMLSelectElement;
+  private scrubbing = false;
+  private activeAt = 0;
+
+  constructor(
+    private readonly root: ShadowRoot,
+    private readonly owner: ControlsOwner,
+  ) {
+    // Unlike a style element, an adopted sheet needs no exception in a page's security policy.
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync(styles);
+    root.adoptedStyleSheets = [sheet];
+    root.append(document.createRange().createContextualFragment(markup));
+    this.frame = this.part("frame");
+    this.scrub = this.part("scrub");
+    this.volume = this.part("volume");
+    this.speed = this.part("speed");
+    this.notice = new Notice(this.part("notice"));
+    this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
+    this.part("fullscreen").hidden = !document.fullscreenEnabled;
+    this.listen();
+  }
+
+  part<Part extends HTMLElement>(id: string): Part {
+    return this.root.getElementById(id) as Part;
+  }
+
+  render(): void {
+    const { session } = this.owner;
+    const { muted, volume, captions } = this.preferences;
+    const paused = session?.paused ?? true;
+    const flags = {
+      ready: session !== undefined,
+      paused,
+      // Not at every pause: students pause to read the slide.
+      inviting: !session?.viewing || session.viewing.ended,
+      waiting: !paused && !session?.viewing?.playhead.moving,
+      idle: !paused && !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
+      muted: muted || volume === 0,
+      captioned: captions,
+      "has-captions": Boolean(session?.lecture.captions),
+      "has-sound": Boolean(session?.lecture.sound),
+      "sound-only": session?.lecture.picture === null && !session.lecture.synthetic,
+    };
+    for (const [name, on] of Object.entries(flags)) this.frame.classList.toggle(name, on);
+    setAttribute(this.part("play"), "aria-label", paused ? "Play" : "Pause");
+    setAttribute(this.part("mute"), "aria-pressed", String(flags.muted));
+    setAttribute(this.part("cc"), "aria-pressed", String(captions));
+    this.volume.valueAsNumber = muted ? 0 : volume;
+    this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
+    if (session) this.renderLecture(session);
+  }
+
+  togglePlay(): void {
+    if (this.owner.session?.paused) this.owner.play();
+    else this.owner.session?.pause();
+  }
+
+  skip(seconds: number): void {
+    this.owner.session?.seek(this.owner.session.position + seconds * FRAMES_PER_SECOND);
+  }
+
+  stepFrame(direction: 1 | -1): void {
+    const { session } = this.owner;
+    session?.pause();
+    session?.seek((session.viewing?.onScreen ?? session.position) + direction);
+  }
+
+  seekToShare(share: number): void {
+    this.owner.session?.seek(share * this.owner.session.lecture.frames);
+  }
+
+  setSpeed(speed: number): void {
+    this.prefer({ speed });
+    void this.owner.session?.setSpeed(speed);
+  }
+
+  stepSpeed(direction: 1 | -1): void {
+    const speed = SPEEDS[SPEEDS.findIndex((offered) => offered === this.preferences.speed) + direction];
+    if (speed) this.setSpeed(speed);
+  }
+
+  stepVolume(direction: 1 | -1): void {
+    const tenths = Math.round(this.preferences.volume * 10) + direction;
+    this.prefer({ volume: Math.min(Math.max(tenths, 0), 10) / 10, muted: false });
+  }
+
+  toggleMute(): void {
+    const { muted, volume } = this.preferences;
+    this.prefer({ muted: !muted && volume > 0, volume: volume || 1 });
+  }
+
+  toggleCaptions(): void {
+    this.prefer({ captions: !this.preferences.captions });
+  }
+
+  toggleFullscreen(): void {
+    if (this.root.fullscreenElement) void document.exitFullscreen();
+    else if (document.fullscreenEnabled) void this.frame.requestFullscreen();
+  }
+
+  private listen(): void {
+    const clicks = {
+      play: () => this.togglePlay(),
+      start: () => {
+        this.frame.focus();
+        this.togglePlay();
+      },
+      back: () => this.skip(-10),
+      forward: () => this.skip(10),
+      mute: () => this.toggleMute(),
+      cc: () => this.toggleCaptions(),
+      link: () => void this.copyLink(),
+      fullscreen: () => this.toggleFullscreen(),
+    };
+    for (const [id, run] of Object.entries(clicks)) this.part(id).onclick = run;
+    // On a touch screen, a tap on the picture only brings the controls back.
+    this.part("picture").onpointerup = ({ pointerType, button }) => {
+      if (pointerType === "mouse" && button === 0) this.togglePlay();
+    };
+    this.part("picture").ondblclick = () => this.toggleFullscreen();
+    for (const type of ["pointermove", "pointerdown", "keydown", "focusin"]) {
+      this.frame.addEventListener(type, () => (this.activeAt = performance.now()));
+    }
+    this.frame.onkeydown = (event) => handleKey(event, this);
+    this.volume.oninput = () => this.prefer({ volume: this.volume.valueAsNumber, muted: false });
+    this.speed.onchange = () => this.setSpeed(Number(this.speed.value));
+    // A drag seeks once, at its end: every seek outside the buffer costs a stream.
+    this.scrub.oninput = () => (this.scrubbing = true);
+    this.scrub.onchange = () => this.owner.session?.seek(this.scrub.valueAsNumber);
+    for (const type of ["change", "blur", "pointercancel"]) {
+      this.scrub.addEventListener(type, () => (this.scrubbing = false));
+    }
+  }
+
+  private prefer(changes: Partial<Preferences>): void {
+    Object.assign(this.preferences, changes);
+    storePreferences(this.preferences);
+    this.owner.onPreferences(this.preferences);
+  }
+
+  private async copyLink(): Promise<void> {
+    const link = linkToFrame(location.href, this.owner.session?.position ?? 0);
+    try {
+      await navigator.clipboard.writeText(link);
+      this.notice.show(MESSAGES.copied, { until: "read" });
+    } catch {
+      this.notice.show(link);
+    }
+  }
+
+  private renderLecture({ lecture, position, speed, viewing }: Session): void {
+    setAttribute(this.frame, "aria-label", `Player: ${lecture.title}`);
+    setText(this.part("title"), lecture.title);
+    setAttribute(this.scrub, "max", String(lecture.frames));
+    if (!this.scrubbing) this.scrub.valueAsNumber = position;
+    const shown = this.scrub.valueAsNumber;
+    const [now, length] = [formatTime(shown), formatTime(lecture.frames)];
+    setText(this.part("now"), now);
+    setText(this.part("length"), length);
+    setAttribute(this.scrub, "aria-valuetext", `${now} of ${length}`);
+    const marks = { played: shown, buffered: Math.max(shown, viewing?.buffer.end ?? 0) };
+    for (const [name, frame] of Object.entries(marks)) {
+      this.scrub.style.setProperty(`--${name}`, `${((100 * frame) / lecture.frames).toFixed(1)}%`);
+    }
+    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
+    setText(this.part("invitation"), position === 0 ? "Play" : invitation);
+    if (this.root.activeElement !== this.speed) this.speed.value = String(speed);
+  }
+}

@@ -1,0 +1,50 @@
+/** What the keys and the buttons can do. */
+export interface Commands {
+  togglePlay(): void;
+  skip(seconds: number): void;
+  stepFrame(direction: 1 | -1): void;
+  seekToShare(share: number): void;
+  stepSpeed(direction: 1 | -1): void;
+  stepVolume(direction: 1 | -1): void;
+  toggleMute(): void;
+  toggleCaptions(): void;
+  toggleFullscreen(): void;
+}
+
+const BINDINGS: Record<string, (commands: Commands) => void> = {
+  " ": (commands) => commands.togglePlay(),
+  k: (commands) => commands.togglePlay(),
+  j: (commands) => commands.skip(-10),
+  l: (commands) => commands.skip(10),
+  arrowleft: (commands) => commands.skip(-5),
+  arrowright: (commands) => commands.skip(5),
+  pagedown: (commands) => commands.skip(-60),
+  pageup: (commands) => commands.skip(60),
+  ",": (commands) => commands.stepFrame(-1),
+  ".": (commands) => commands.stepFrame(1),
+  home: (commands) => commands.seekToShare(0),
+  end: (commands) => commands.seekToShare(1),
+  "<": (commands) => commands.stepSpeed(-1),
+  ">": (commands) => commands.stepSpeed(1),
+  arrowdown: (commands) => commands.stepVolume(-1),
+  arrowup: (commands) => commands.stepVolume(1),
+  m: (commands) => commands.toggleMute(),
+  c: (commands) => commands.toggleCaptions(),
+  f: (commands) => commands.toggleFullscreen(),
+};
+
+/** A focused control keeps the keys that operate it. */
+function belongsToControl({ target, key }: KeyboardEvent): boolean {
+  if (!(target instanceof Element)) return false;
+  if (target.matches("button")) return key === " ";
+  return target.matches("select, #volume") && (key === " " || key.length > 1);
+}
+
+export function handleKey(event: KeyboardEvent, commands: Commands): void {
+  if (event.ctrlKey || event.metaKey || event.altKey || belongsToControl(event)) return;
+  const binding = BINDINGS[event.key.toLowerCase()];
+  if (binding) binding(commands);
+  else if (/^\d$/.test(event.key)) commands.seekToShare(Number(event.key) / 10);
+  else return;
+  event.preventDefault();
+}

@@ -1,0 +1,34 @@
+import { HttpError } from "../api.js";
+
+/** Everything that the player says to a student. */
+export const MESSAGES = {
+  busy: "A lot of people are watching right now. Trying again…",
+  notNow: "That isn’t possible right now, so the lecture carries on. Try again in a moment.",
+  unreachable: "Can’t reach the video service. Trying again…",
+  noPosition: "Can’t look up where you left off. Trying again…",
+  notFound: "This lecture isn’t available.",
+  forbidden: "You don’t have access to this lecture.",
+  expired: "Your sign-in has expired. Open the lecture again from your course page.",
+  rewound: "The connection was lost, so the lecture went back to your last saved place.",
+  superseded: "This lecture is open somewhere else, and your place is being saved there.",
+  insecure: "This page must be opened over HTTPS to play the lecture.",
+  picture: "This browser can’t play the lecture. Try a recent Chrome, Edge or Firefox.",
+  sound: "The sound couldn’t be started.",
+  captions: "The captions couldn’t be loaded.",
+  copied: "Link copied.",
+} as const;
+
+export function messageForRefusal(reason: string, retrying: boolean): string {
+  if (reason === "not_found") return MESSAGES.notFound;
+  if (reason === "forbidden") return MESSAGES.forbidden;
+  if (!retrying) return MESSAGES.notNow;
+  if (reason === "unreachable") return MESSAGES.unreachable;
+  return reason === "no_quorum" ? MESSAGES.noPosition : MESSAGES.busy;
+}
+
+/** Undefined if asking again may help. */
+export function messageForFinalError(error: unknown): string | undefined {
+  const status = error instanceof HttpError ? error.status : 503;
+  if (status >= 500 || status === 429) return undefined;
+  return { 401: MESSAGES.expired, 403: MESSAGES.forbidden }[status] ?? MESSAGES.notFound;
+}
