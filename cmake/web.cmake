@@ -13,7 +13,7 @@ function(convoy_embed_web target function)
   list(FILTER scripts INCLUDE REGEX "\\.ts$")
   list(FILTER entries EXCLUDE REGEX "\\.ts$")
   set(patterns ${scripts})
-  list(TRANSFORM patterns REPLACE "[^/]*$" "*")
+  list(TRANSFORM patterns REPLACE "[^/]+$" "*")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
   add_custom_command(
     OUTPUT ${bundle}.cpp

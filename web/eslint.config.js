@@ -11,7 +11,11 @@ export default typescript.config(
       eqeqeq: "error",
       "@typescript-eslint/no-floating-promises": [
         "error",
-        { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: ["test", "describe"] }] },
+        {
+          allowForKnownSafeCalls: [
+            { from: "package", package: "node:test", name: ["test", "describe"] },
+          ],
+        },
       ],
       // Users' text stays text.
       "no-restricted-properties": ["error", { property: "innerHTML" }, { property: "outerHTML" }],

@@ -57,7 +57,7 @@ def psnr(payloads: list[bytes], source: Path) -> float:
 
 def measure(convoy: str, source: Path, interval: int) -> str:
     media = source.parent / "media"
-    added = run(convoy, "ingest", source, "--folder", media, "--key-interval", str(interval))
+    added = run(convoy, "ingest", source, "--media", media, "--key-interval", str(interval))
     payloads = read_payloads(media / "lectures" / added.stdout.strip())
     sizes = [len(payload) for payload in payloads]
     per_second = sum(sizes) / len(sizes) * FPS

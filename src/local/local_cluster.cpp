@@ -130,7 +130,7 @@ void LocalCluster::save_config() const {
   }
   const fs::path draft = folder_ / "convoy.toml.new";
   fs::remove(draft);
-  media::write_file(draft, text);
+  write_file(draft, text);
   fs::rename(draft, config_file());
 }
 

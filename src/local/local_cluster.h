@@ -6,12 +6,12 @@
 #include <set>
 
 #include "config/config.h"
+#include "core/file.h"
 #include "core/time.h"
 #include "local/node_probe.h"
 #include "local/ports.h"
 #include "local/process.h"
 #include "local/sizing.h"
-#include "media/file.h"
 
 namespace convoy::local {
 
@@ -61,7 +61,7 @@ class LocalCluster {
 
   std::filesystem::path folder_;
   std::filesystem::path program_;
-  media::File lock_;
+  File lock_;
   PortPool ports_;
   Config config_;
   NodeProbe probe_{config_};

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "media/file.h"
+#include "core/file.h"
 #include "media/lecture.h"
 
 // A lecture's `frames` and `index` files, as docs/lectures.md lays them out.

@@ -13,10 +13,10 @@ namespace {
 // Adds the options that find the media folder. Call the result from the command's action.
 std::function<MediaFolder()> add_folder_options(CLI::App& app) {
   auto folder = std::make_shared<std::string>();
-  app.add_option("--folder", *folder, "The media folder. Default: library.folder in the settings");
+  app.add_option("--media", *folder, "The media folder. Default: library.folder in the settings");
   return [folder, config = add_config_option(app)] {
     const auto path = folder->empty() ? config().library.folder : std::filesystem::path(*folder);
-    if (path.empty()) throw std::runtime_error("set library.folder, or pass --folder");
+    if (path.empty()) throw std::runtime_error("set library.folder, or pass --media");
     return MediaFolder(path);
   };
 }
@@ -73,8 +73,9 @@ Command::Action define_ingest(CLI::App& app) {
       app.add_option_function<std::string>("--captions", path(request->captions), "A WebVTT file");
   app.add_option("--language", request->captions_language, "Of the captions, such as en or pt-BR")
       ->needs(captions);
-  app.add_option("--key-interval", request->key_interval,
-                 "Frames from one key frame to the next: more make the file smaller, and seeks dearer")
+  app.add_option(
+         "--key-interval", request->key_interval,
+         "Frames from one key frame to the next: more make the file smaller, and seeks dearer")
       ->check(CLI::Range(1, 4 * kFramesPerSecond))
       ->capture_default_str();
   return [request, media_folder = add_folder_options(app)] {

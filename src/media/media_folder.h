@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "media/file.h"
+#include "core/file.h"
 #include "media/lecture.h"
 
 namespace convoy::media {

@@ -111,7 +111,7 @@ HttpResponse read_part(const DiskLibrary& library, Target target) {
                     (captions ? media::kCaptionsFile : media::kPosterFile);
   if (!std::filesystem::exists(file)) return net::text_response(404, "The lecture has none");
   return {.content_type = captions ? "text/vtt; charset=utf-8" : "image/jpeg",
-          .body = media::read_file(file),
+          .body = read_file(file),
           .headers = {{"Cache-Control", "private, max-age=3600"}, {"Vary", "Authorization"}}};
 }
 

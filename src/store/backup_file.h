@@ -4,13 +4,11 @@
 #include <optional>
 #include <string>
 
-#include "media/file.h"
+#include "core/file.h"
 
 // The backup format of docs/store.md. Everything here throws std::runtime_error on failure.
 
 namespace convoy::store {
-
-using media::File;
 
 // The file appears under its name only when it is complete and synced.
 class BackupFileWriter {

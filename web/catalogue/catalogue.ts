@@ -60,7 +60,10 @@ function run(token: string): void {
     player?.play();
     scrollTo(0, 0);
   };
-  setInterval(() => (part("#stream").textContent = describeStream(player?.diagnostics)), STREAM_LINE_MS);
+  setInterval(
+    () => (part("#stream").textContent = describeStream(player?.diagnostics)),
+    STREAM_LINE_MS,
+  );
 }
 
 // A link with a new token changes only the fragment, which loads nothing by itself.

@@ -4,7 +4,10 @@ import { formatTime } from "../player/ui/time.js";
 
 const SAMPLE_LECTURES = [0, 1, 2, 3];
 
-export function part<Part extends HTMLElement>(selector: string, within: ParentNode = document): Part {
+export function part<Part extends HTMLElement>(
+  selector: string,
+  within: ParentNode = document,
+): Part {
   return within.querySelector<Part>(selector)!;
 }
 
@@ -31,14 +34,17 @@ export class Shelf {
       );
       if (query !== this.latestQuery) return;
       const list = part("#lectures");
-      list[more ? "append" : "replaceChildren"](...page.lectures.map((lecture) => this.card(lecture)));
+      list[more ? "append" : "replaceChildren"](
+        ...page.lectures.map((lecture) => this.card(lecture)),
+      );
       this.last = page.lectures.at(-1)?.id;
       part("#more").hidden = !page.more;
       const nothing = title ? "No title matches." : "There are no recordings here yet.";
       part("#message").textContent = list.childElementCount === 0 ? nothing : "";
     } catch (error) {
       part("#message").textContent =
-        messageForFinalError(error) ?? "Can’t reach the video service. Reload the page to try again.";
+        messageForFinalError(error) ??
+        "Can’t reach the video service. Reload the page to try again.";
     }
   }
 

@@ -31,7 +31,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   /** A page may set this before the element is defined, so it has no initial value here. */
   declare refreshToken?: () => Promise<string>;
   session?: Session;
-  private readonly controls = new Controls(this.attachShadow({ mode: "open", delegatesFocus: true }), this);
+  private readonly controls = new Controls(
+    this.attachShadow({ mode: "open", delegatesFocus: true }),
+    this,
+  );
   private presentation?: Presentation;
   /** Ends when the lecture changes or the element leaves the page. */
   private lifetime?: AbortController;
@@ -228,11 +231,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         return notice.show(MESSAGES.expired, { until: "playing" });
       case "refused": {
         const text = messageForRefusal(trouble.reason, trouble.retrying);
-        if (!trouble.retrying) return notice.show(text, { until: viewing?.stopped ? "playing" : "read" });
+        if (!trouble.retrying)
+          return notice.show(text, { until: viewing?.stopped ? "playing" : "read" });
         // Trouble that the buffer hides is not worth a word.
-        if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(MESSAGES.expired)) return;
+        if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(MESSAGES.expired))
+          return;
         const action = { label: "Start from the beginning", run: () => this.session?.seek(0) };
-        notice.show(text, { until: "playing", action: trouble.reason === "no_quorum" ? action : undefined });
+        notice.show(text, {
+          until: "playing",
+          action: trouble.reason === "no_quorum" ? action : undefined,
+        });
       }
     }
   }

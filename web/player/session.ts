@@ -104,7 +104,14 @@ export class Session implements Environment {
     const { speed, limits } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     this.retire();
-    this.viewing = new Viewing(this, this.routes, { lecture, frame, near: position, speed, limits, onTrouble });
+    this.viewing = new Viewing(this, this.routes, {
+      lecture,
+      frame,
+      near: position,
+      speed,
+      limits,
+      onTrouble,
+    });
     this.tick();
   }
 
@@ -139,7 +146,10 @@ export class Session implements Environment {
     const socket = this.api.openSocket(edge, JSON.stringify(first));
     socket.binaryType = "arraybuffer";
     const listening = new AbortController();
-    const listen = (type: string, handle: (event: MessageEvent<string | ArrayBuffer>) => void): void => {
+    const listen = (
+      type: string,
+      handle: (event: MessageEvent<string | ArrayBuffer>) => void,
+    ): void => {
       const listener = (event: Event): void => {
         handle(event as MessageEvent<string | ArrayBuffer>);
         this.tick();

@@ -46,7 +46,10 @@ class SoundProcessor extends AudioWorkletProcessor {
 
   private renderHop(now: number): void {
     const line = this.timeline;
-    this.stretcher.render(line && line.place + (now - line.time) * line.rate * SAMPLE_RATE, this.hop);
+    this.stretcher.render(
+      line && line.place + (now - line.time) * line.rate * SAMPLE_RATE,
+      this.hop,
+    );
     this.used = 0;
     // The page's own timers are throttled while its tab is hidden. This clock is not.
     if (line && ++this.hops % HOPS_PER_TICK === 0) this.port.postMessage("tick");

@@ -112,7 +112,10 @@ export class Feed implements LinkEvents {
     }
     if (request?.exhausted) {
       const { edgeFull } = request;
-      this.failRequest(edgeFull?.reason ?? "unreachable", edgeFull?.retry_ms ?? UNREACHABLE_RETRY_MS);
+      this.failRequest(
+        edgeFull?.reason ?? "unreachable",
+        edgeFull?.retry_ms ?? UNREACHABLE_RETRY_MS,
+      );
     }
     if (this.stray && !this.askedPresentEdge) {
       this.link?.send({ type: "halt" });

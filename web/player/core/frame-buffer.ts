@@ -52,7 +52,7 @@ export class FrameBuffer {
 
   /** Puts a lead-in before what is here. Frames that are here already are left alone. */
   prepend(first: number, payloads: Uint8Array[]): void {
-    for (let payload; (payload = payloads[this.first - 1 - first]); ) {
+    for (let payload; (payload = payloads[this.first - 1 - first]);) {
       this.keep(this.first - 1, payload);
     }
   }

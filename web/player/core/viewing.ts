@@ -344,7 +344,17 @@ export class Viewing implements FeedListener {
     const fed = this.feed.flowing || this.lost || this.patient;
     const lectureFrames = this.options.lecture.frames;
     const { paused } = this;
-    return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared: this.feed.shared };
+    return {
+      capacity,
+      oldest,
+      end,
+      screen,
+      lectureFrames,
+      speed,
+      paused,
+      fed,
+      shared: this.feed.shared,
+    };
   }
 
   private keepFed(): void {

@@ -73,7 +73,8 @@ export class Presentation {
 
   private async showPoster(api: Api, id: number, context: CanvasRenderingContext2D): Promise<void> {
     const poster = await createImageBitmap(await api.blob(`lectures/${id}/poster`));
-    if (this.posterWanted) context.drawImage(poster, 0, 0, context.canvas.width, context.canvas.height);
+    if (this.posterWanted)
+      context.drawImage(poster, 0, 0, context.canvas.width, context.canvas.height);
     poster.close();
   }
 }

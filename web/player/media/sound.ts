@@ -86,7 +86,9 @@ export class Sound {
     this.decoder = new AudioDecoder({
       output: (data) => {
         const samples = makeStereo(data.numberOfFrames);
-        samples.forEach((plane, planeIndex) => data.copyTo(plane, { planeIndex, format: "f32-planar" }));
+        samples.forEach((plane, planeIndex) =>
+          data.copyTo(plane, { planeIndex, format: "f32-planar" }),
+        );
         if (start >= first * SAMPLES_PER_FRAME) this.tell({ type: "samples", start, samples });
         start += data.numberOfFrames;
         data.close();

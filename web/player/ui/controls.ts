@@ -110,7 +110,8 @@ export class Controls implements Commands {
   }
 
   stepSpeed(direction: 1 | -1): void {
-    const speed = SPEEDS[SPEEDS.findIndex((offered) => offered === this.preferences.speed) + direction];
+    const speed =
+      SPEEDS[SPEEDS.findIndex((offered) => offered === this.preferences.speed) + direction];
     if (speed) this.setSpeed(speed);
   }
 

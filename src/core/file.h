@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace convoy::media {
+namespace convoy {
 
 // An open file or folder. Every failure throws an error that names it.
 class File {
@@ -32,4 +32,4 @@ class File {
 std::string read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, std::string_view content);
 
-}  // namespace convoy::media
+}  // namespace convoy

@@ -1,4 +1,4 @@
-#include "media/file.h"
+#include "core/file.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -7,7 +7,7 @@
 
 #include <system_error>
 
-namespace convoy::media {
+namespace convoy {
 
 File::File(std::filesystem::path path, int flags)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
@@ -61,4 +61,4 @@ void write_file(const std::filesystem::path& path, std::string_view content) {
   File(path, O_WRONLY | O_CREAT | O_TRUNC).append(content);
 }
 
-}  // namespace convoy::media
+}  // namespace convoy
