@@ -1,0 +1,75 @@
+/** The director's admin API. Times are seconds of the cluster clock. */
+
+export interface Counts {
+  admitted: number;
+  refused: number;
+  slow_starts: number;
+  late_frames: number;
+  interrupted: number;
+  saved: number;
+  unsaved: number;
+}
+
+export interface Moment extends Counts {
+  time: number;
+  viewers: number;
+  receiving: number;
+  streams: number;
+}
+
+export interface ClusterNode {
+  name: string;
+  role: string;
+  address: string;
+  state: string;
+  used: number;
+  capacity: number;
+}
+
+export interface BusyLecture {
+  lecture: number;
+  speed: number;
+  receiving: number;
+  streams: number;
+  edges: number;
+}
+
+export interface Status {
+  director: string;
+  etcd_answers: boolean;
+  totals: Moment;
+  lectures: BusyLecture[];
+  nodes: ClusterNode[];
+}
+
+export interface Sighting {
+  id: number;
+  edge: string;
+  speed: number;
+  time: number;
+  position: number;
+  length: number;
+  viewers: number;
+}
+
+export class Unauthorized extends Error {}
+
+export class NotElected extends Error {
+  /** `elected` is the elected director's admin address, if this one knows it. */
+  constructor(readonly elected?: string) {
+    super("This director is not the elected one.");
+  }
+}
+
+export async function get<Answer>(path: string, token: string): Promise<Answer> {
+  const response = await fetch(`v1/admin/${path}`, {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(3000),
+  });
+  if (response.status === 401 || response.status === 403) throw new Unauthorized();
+  if (response.status === 503) {
+    throw new NotElected(((await response.json()) as { elected?: string }).elected);
+  }
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  return (await response.json()) as Answer;
+}

@@ -1,0 +1,99 @@
+import type { Sighting } from "./api.js";
+import { find } from "./dom.js";
+import { minutes } from "./format.js";
+import { Plot, timeStep } from "./plot.js";
+import { TRACE_SECONDS, Traces } from "./traces.js";
+
+const SPEEDS = [75, 100, 125, 150, 175, 200];
+const SPANS = [5, 10, 20, 60, 300, 3600];
+const STREAMS_WORTH_SHOWING = 10;
+const GOLDEN_ANGLE = 137.5;
+
+/** The picture of one lecture's streams, and its controls. */
+export class Convergence {
+  private readonly lectureInput = find<HTMLInputElement>("#lecture");
+  private readonly speedInput = find<HTMLSelectElement>("#speed");
+  private readonly spanInput = find<HTMLSelectElement>("#span");
+  private readonly placeInput = find<HTMLInputElement>("#place");
+  private readonly hues = new Map<string, number>();
+  /** The lecture shown. It changes once a new number is entered, not while one is being typed. */
+  lecture?: number;
+  private traces = new Traces(100);
+  /** The middle of the picture, which moves on with the lecture. Absent until streams are seen. */
+  private middle?: { time: number; position: number };
+
+  constructor() {
+    this.speedInput.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, `${speed}`)));
+    this.speedInput.value = "100";
+    this.spanInput.append(...SPANS.map((span) => new Option(minutes(span), `${span}`)));
+    this.lectureInput.onchange = this.speedInput.onchange = () => this.restart();
+    this.spanInput.onchange = () => this.draw();
+    this.placeInput.oninput = () => {
+      this.middle = { time: this.traces.now, position: this.placeInput.valueAsNumber };
+      this.draw();
+    };
+  }
+
+  show(lecture: number, speed: number): void {
+    this.lectureInput.value = `${lecture}`;
+    this.speedInput.value = `${speed}`;
+    this.restart();
+  }
+
+  add(sightings: Sighting[]): void {
+    this.traces.add(sightings);
+    const pastTheEnd = this.middle && this.traces.project(this.middle) > this.traces.length;
+    if (this.traces.now > 0 && (!this.middle || pastTheEnd)) this.findCrowd();
+    this.draw();
+  }
+
+  private restart(): void {
+    const { value, validity, valueAsNumber } = this.lectureInput;
+    this.lecture = value !== "" && validity.valid ? valueAsNumber : undefined;
+    this.traces = new Traces(Number(this.speedInput.value));
+    this.middle = undefined;
+    this.draw();
+  }
+
+  private findCrowd(): void {
+    const enough = Math.min(STREAMS_WORTH_SHOWING, this.traces.densest(Infinity).streams);
+    const span = SPANS.find((each) => this.traces.densest(each).streams >= enough) ?? 3600;
+    this.spanInput.value = `${span}`;
+    this.middle = { time: this.traces.now, position: this.traces.densest(span).middle };
+  }
+
+  private colourOf(edge: string): string {
+    if (!this.hues.has(edge)) this.hues.set(edge, 215 + this.hues.size * GOLDEN_ANGLE);
+    return `hsl(${this.hues.get(edge)} 70% 50%)`;
+  }
+
+  private draw(): void {
+    const { traces } = this;
+    const span = Number(this.spanInput.value);
+    const middle = this.middle ? traces.project(this.middle) : 0;
+    this.placeInput.max = `${traces.length}`;
+    this.placeInput.value = `${middle}`;
+    const paths = traces.all();
+    const oldest = paths.reduce((time, path) => Math.min(time, path[0]?.time ?? time), traces.now);
+    const low = Math.max(0, middle - span * 0.55);
+    const plot = new Plot(find("#convergence"), {
+      seconds: Math.min(TRACE_SECONDS, Math.max(20, traces.now - oldest)),
+      low,
+      high: low + span * 1.1,
+      step: timeStep(span, 6),
+      label: minutes,
+    });
+    const point = (seen: Sighting): [number, number] => [
+      traces.now - seen.time,
+      traces.project(seen),
+    ];
+    for (const path of paths) {
+      path.forEach((seen, index) => {
+        const before = path[index - 1];
+        if (!before || Math.abs(traces.project(seen) - low) > span * 2) return;
+        const width = 1 + Math.log2(Math.max(seen.viewers, 1)) / 2;
+        plot.line([point(before), point(seen)], this.colourOf(seen.edge), width);
+      });
+    }
+  }
+}
