@@ -1,0 +1,1 @@
+convoy_test(director convoy_simulated_etcd)

@@ -1,0 +1,1 @@
+convoy_test(routing convoy_routing convoy_wire)
