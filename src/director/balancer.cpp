@@ -109,7 +109,8 @@ void Balancer::make(const Move& move) {
   move.group->changed = true;
   edges_[move.from].load -= move.stretch.expected;
   edges_[move.to].load += move.stretch.expected;
-  edges_[move.to].received += move.stretch.present;
+  move.group->moved += move.stretch.present;
+  if (move.stretch.present > 0) edges_[move.to].received += move.stretch.expected;
 }
 
 void Balancer::fold_small_bands(Group& group) {

@@ -15,11 +15,12 @@ class Balancer {
     double capacity = 0;
     double load = 0;       // Expected viewers. The balancer adds those of the groups.
     double tolerance = 0;  // Viewers by which `load` may be overstated.
-    double received = 0;   // Present viewers given to it in this round.
+    double received = 0;   // Viewers given to it in this round.
   };
   struct Group {
     BandLayout layout;
     bool changed = false;
+    double moved = 0;  // Present viewers.
   };
 
   // There is at least one edge. The groups are changed in place.

@@ -36,11 +36,13 @@ std::vector<Demand> Forecast::update(Duration clock, SpeedPercent speed, Frame f
   }
   audiences_.emplace_back(clock, audience);
   if (audiences_.size() > kRememberedAudiences) audiences_.pop_front();
+  const double measured = viewers_gained_per_second();
+  growth_ = clock < distrusted_until_ ? std::min(growth_, measured) : measured;
 
   // Newcomers at the start fill the phases just behind it. Other growth is taken to be spread like
   // the present audience.
   const double gain =
-      std::min(viewers_gained_per_second() * kHorizonSeconds, kLargestGain * audience);
+      std::min(growth_ * kHorizonSeconds, kLargestGain * audience);
   const double at_start = std::min(gain, just_arrived * kHorizonSeconds / kArrivalSeconds);
   const double scale = audience > 0 ? 1 + (gain - at_start) / audience : 1;
 

@@ -161,6 +161,7 @@ MapDelta Placement::decide(Duration clock, const Router& router,
       history.last_folded = clock;
       balancer.fold_small_bands(group);
     }
+    if (group.moved > 0) history.forecast.distrust_until(clock + kHandoverTime);
     const GroupPlacement* standing = standing_placement(router, key);
     if (standing != nullptr && clock - history.last_busy >= kPatience) {
       delta.placements[key] = std::nullopt;

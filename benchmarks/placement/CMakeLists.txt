@@ -1,0 +1,2 @@
+add_executable(placement_bench main.cpp)
+target_link_libraries(placement_bench PRIVATE convoy_audience_model convoy_wire)

@@ -1,0 +1,2 @@
+convoy_library(audience_model convoy_director)
+target_include_directories(convoy_audience_model PUBLIC ${PROJECT_SOURCE_DIR}/tests)
