@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Starts idle clusters of real processes on this machine, and measures their control plane.
+
+Each node gets a loopback address of its own. Bytes are TCP payload, read from the kernel by `ss`.
+A change counts as seen when an edge's /v1/map shows it.
+"""
+
+import argparse
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+PORT = 7400
+ADMIN_PORT = PORT + 1000
+STEADY_SECONDS = 10
+
+
+class Cluster:
+    def __init__(self, convoy: Path, folder: Path, size: int, cleanup: ExitStack) -> None:
+        self.convoy, self.folder, self.cleanup = convoy, folder, cleanup
+        edges = max(3, size // 6)
+        counts = {"director": 2, "store": 3, "edge": edges, "stream": size - 5 - edges}
+        self.names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
+        network = f"127.{random.randrange(2, 250)}"
+        self.hosts = {
+            name: f"{network}.{n // 250}.{n % 250 + 1}"
+            for n, name in enumerate(["etcd", *self.names])
+        }
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.config = folder / "convoy.toml"
+        self.config.write_text(self.settings())
+        self.command("keys", "create")
+        self.admin_token = self.command("token", "--admin", "benchmark")
+        self.viewer_token = self.command("token", "benchmark")
+
+    def addresses(self, role: str) -> str:
+        return json.dumps([f"{self.hosts[n]}:{PORT}" for n in self.names if n.startswith(role)])
+
+    def settings(self) -> str:
+        return f"""version = 1
+            cluster = {{ etcd = ["{self.hosts["etcd"]}:{PORT}"], directors = {self.addresses("director")} }}
+            keys = {{ folder = "keys" }}
+            store = {{ shards = [{self.addresses("store")}] }}
+            """
+
+    def command(self, *words: str) -> str:
+        environment = {**os.environ, "CONVOY_CONFIG": str(self.config)}
+        return subprocess.check_output([self.convoy, *words], env=environment, text=True).strip()
+
+    def spawn(self, name: str, words: list[str]) -> None:
+        with (self.folder / f"{name}.log").open("w") as log:
+            process = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log)
+        self.processes[name] = process
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.kill)
+
+    def start(self) -> None:
+        client, peer = (f"http://{self.hosts['etcd']}:{port}" for port in (PORT, ADMIN_PORT))
+        etcd = ["etcd", f"--initial-cluster=default={peer}"]
+        etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
+        etcd += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
+        self.spawn("etcd", etcd)
+        for name in self.names:
+            role = name.split("-")[0]
+            words = [str(self.convoy), role, f"--name={name}", f"--config={self.config}"]
+            words += [f"--listen={self.hosts[name]}:{PORT}"]
+            self.spawn(name, words + [f"--data={name}"] * (role == "store"))
+
+    def get(self, name: str, port: int, path: str, token: str) -> Any:
+        url = f"http://{self.hosts[name]}:{port}{path}"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=2) as answer:
+            return json.load(answer)
+
+    def published_map(self) -> Any:
+        return self.get("edge-0", PORT, "/v1/map", self.viewer_token)
+
+    def shows(self, edge: str) -> bool:
+        return any(entry["name"] == edge for entry in self.published_map()["edges"])
+
+    def nodes_up(self, director: str) -> int:
+        try:
+            status = self.get(director, ADMIN_PORT, "/v1/admin/status", self.admin_token)
+        except OSError:
+            return 0
+        return sum(node["state"] == "up" for node in status["nodes"])
+
+    def traffic(self, director: str) -> tuple[int, int, int]:
+        """The director's links, and the bytes that it has sent and received on them."""
+        words = ["ss", "-Htin", "state", "established", "src", f"{self.hosts[director]}:{PORT}"]
+        text = subprocess.check_output(words, text=True)
+        sent, received = (
+            [int(number) for number in re.findall(rf"{field}:(\d+)", text)]
+            for field in ("bytes_sent", "bytes_received")
+        )
+        return len(received), sum(sent), sum(received)
+
+    def cpu_seconds(self, name: str) -> float:
+        fields = Path(f"/proc/{self.processes[name].pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def seconds_until(condition: Callable[[], bool]) -> float:
+    start = time.monotonic()
+    while not condition():
+        if time.monotonic() - start > 60:
+            raise TimeoutError("the cluster did not get there within a minute")
+        time.sleep(0.02)
+    return round(time.monotonic() - start, 2)
+
+
+def measure(cluster: Cluster) -> dict[str, float]:
+    size = len(cluster.names)
+    directors = ["director-0", "director-1"]
+    cluster.start()
+    seconds_until(lambda: any(cluster.nodes_up(director) == size for director in directors))
+    standby, leader = sorted(directors, key=cluster.nodes_up)
+    time.sleep(3)
+
+    version, cpu = cluster.published_map()["version"], cluster.cpu_seconds(leader)
+    _, sent, received = cluster.traffic(leader)
+    start = time.monotonic()
+    time.sleep(STEADY_SECONDS)
+    links, sent_later, received_later = cluster.traffic(leader)
+    seconds = time.monotonic() - start
+    figures = {
+        "nodes": links,
+        "sent_per_node_bytes_s": round((received_later - received) / seconds / size, 1),
+        "received_per_node_bytes_s": round((sent_later - sent) / seconds / size, 1),
+        "director_cpu_percent": round((cluster.cpu_seconds(leader) - cpu) / seconds * 100, 1),
+        "map_changes_while_steady": cluster.published_map()["version"] - version,
+    }
+
+    cluster.processes["edge-1"].kill()
+    figures["killed_edge_seen_s"] = seconds_until(lambda: not cluster.shows("edge-1"))
+    cluster.processes["edge-2"].send_signal(signal.SIGSTOP)
+    figures["frozen_edge_seen_s"] = seconds_until(lambda: not cluster.shows("edge-2"))
+    cluster.processes[leader].kill()
+    figures["all_joined_new_director_s"] = seconds_until(
+        lambda: cluster.nodes_up(standby) > 0 and cluster.traffic(standby)[0] == size - 3
+    )
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sizes", nargs="*", type=int, default=[10, 100, 1000], metavar="NODES")
+    parser.add_argument("--convoy", type=Path, default=Path("build/convoy"))
+    arguments = parser.parse_args()
+    if min(arguments.sizes) < 9:
+        parser.error("a cluster has at least 9 nodes")
+    for size in arguments.sizes:
+        with ExitStack() as cleanup:
+            folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+            cluster = Cluster(arguments.convoy.resolve(), folder, size, cleanup)
+            print(json.dumps(measure(cluster)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
