@@ -18,13 +18,12 @@ std::size_t parts_for(std::size_t viewers) {
   return 1 + viewers / (files.rlim_max / 2);
 }
 
-std::shared_ptr<load::Progress> map_shared(std::size_t count) {
-  const std::size_t bytes = count * sizeof(load::Progress);
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+template <typename Value>
+std::shared_ptr<Value> share_with_children() {
+  void* memory =
+      mmap(nullptr, sizeof(Value), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
-  auto* first = static_cast<load::Progress*>(memory);
-  std::uninitialized_default_construct_n(first, count);
-  return {first, [bytes](load::Progress* mapped) { munmap(mapped, bytes); }};
+  return {new (memory) Value, [](Value* mapped) { munmap(mapped, sizeof(Value)); }};
 }
 
 }  // namespace
@@ -36,25 +35,38 @@ Audience::Audience(const Config& config, const Trace& trace, std::size_t viewers
   const Duration preparation = 1s + trace.rows.size() * 1us;
   start_ = net::EventLoop::now() + preparation;
   options.start = std::chrono::system_clock::now() + preparation;
-  progress_ = map_shared(count);
   const std::filesystem::path record = options.record;
   for (std::uint32_t part = 0; part < count; ++part) {
     options.part = {part, count};
-    options.on_progress = [slot = progress_.get() + part](const auto& latest) { *slot = latest; };
     if (count > 1 && !record.empty()) options.record = fmt::format("{}.{}", record.string(), part);
-    parts_.push_back(std::make_unique<Process>([&] {
-      std::ofstream result(result_of(part), std::ios::binary);
-      load::write_measurement(load::run_load(config, trace, options), result);
-      if (!result.flush()) throw std::runtime_error("cannot write " + result_of(part).string());
-      return 0;
-    }));
+    mailboxes_.push_back(share_with_children<Mailbox>());
+    parts_.push_back(std::make_unique<Process>([&] { return run_part(config, trace, options); }));
   }
 }
 
+int Audience::run_part(const Config& config, const Trace& trace, load::LoadOptions options) const {
+  Mailbox& mailbox = *mailboxes_[options.part.index];
+  std::stop_source stop;
+  options.stop = stop.get_token();
+  options.on_progress = [&](const load::Progress& latest) {
+    mailbox.progress = latest;
+    if (mailbox.wind_down) stop.request_stop();
+  };
+  const std::filesystem::path file = result_of(options.part.index);
+  std::ofstream result(file, std::ios::binary);
+  load::write_measurement(load::run_load(config, trace, options), result);
+  if (!result.flush()) throw std::runtime_error("cannot write " + file.string());
+  return 0;
+}
+
+void Audience::wind_down() {
+  for (const auto& mailbox : mailboxes_) mailbox->wind_down = true;
+}
+
 load::Progress Audience::progress() const {
-  load::Progress total = *progress_;
+  load::Progress total = mailboxes_.front()->progress;
   for (std::size_t part = 1; part < parts_.size(); ++part) {
-    const load::Progress& other = progress_.get()[part];
+    const load::Progress& other = mailboxes_[part]->progress;
     total.viewers += other.viewers;
     total.playing += other.playing;
     total.refused += other.refused;
@@ -78,13 +90,9 @@ bool Audience::finished() {
 }
 
 load::Measurement Audience::measurement() const {
-  const auto read = [this](std::size_t part) {
-    std::ifstream result(result_of(part), std::ios::binary);
-    return load::read_measurement(result);
-  };
-  load::Measurement total = read(0);
-  for (std::size_t part = 1; part < parts_.size(); ++part) total.add(read(part));
-  return total;
+  std::vector<std::string> files(parts_.size());
+  for (std::size_t part = 0; part < files.size(); ++part) files[part] = result_of(part);
+  return load::merge_measurements(files);
 }
 
 RoleUsage Audience::usage() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "load/load_run.h"
@@ -19,6 +20,8 @@ class Audience {
   Time start() const { return start_; }
   // Summed over the parts, as of the last second that the first one has finished.
   load::Progress progress() const;
+  // Asks every viewer to stop, ahead of the trace's end.
+  void wind_down();
   // Throws std::runtime_error if a part has failed.
   bool finished();
   // Once finished.
@@ -26,12 +29,18 @@ class Audience {
   RoleUsage usage();
 
  private:
+  // In memory that a part shares with this process.
+  struct Mailbox {
+    load::Progress progress;  // For display alone, so nothing guards it.
+    std::atomic<bool> wind_down = false;
+  };
+
+  int run_part(const Config& config, const Trace& trace, load::LoadOptions options) const;
   std::filesystem::path result_of(std::size_t part) const;
 
   std::filesystem::path folder_;
   Time start_;
-  // One for each part, in memory that the parts share. For display alone, so nothing guards it.
-  std::shared_ptr<load::Progress> progress_;
+  std::vector<std::shared_ptr<Mailbox>> mailboxes_;
   std::vector<std::unique_ptr<Process>> parts_;
 };
 

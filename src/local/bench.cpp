@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "load/audience.h"
 #include "local/audience.h"
 #include "local/interruption.h"
 #include "local/local_cluster.h"
@@ -110,7 +111,7 @@ int run_bench(BenchOptions options) {
   if (options.report.to != Duration::max()) options.load.at_least = options.report.to;
   options.load.fresh_store = true;
   check_times(options, trace);
-  options.demand.viewers = peak_viewers(trace);
+  options.demand.viewers = load::forecast_audience(trace, trace.end()).peak_viewers;
   const Sizing sizing = size_cluster(options.demand, usable_cores());
 
   catch_interruptions();

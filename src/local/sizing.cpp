@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <regex>
-
-#include "core/synthetic_library.h"
 
 namespace convoy::local {
 namespace {
@@ -21,31 +20,6 @@ constexpr std::size_t kSlotsPerViewer = 3;
 constexpr std::size_t divide_up(std::size_t amount, std::size_t parts) {
   return (amount + parts - 1) / parts;
 }
-
-// Where a viewer stands, and when they will leave if they do nothing more.
-struct Presence {
-  double since = 0;
-  double leaves = -1;
-  double position = 0;
-  double rate = 0;
-  bool paused = false;
-
-  void apply(const TraceRow& row) {
-    const double now = to_seconds(row.time);
-    if (!paused) position += (now - since) * rate;
-    since = now;
-    if (row.action == Action::kPlay) {
-      *this = {.since = now, .position = std::max<double>(row.value, 0), .rate = kFramesPerSecond};
-    }
-    if (row.action == Action::kSeek) position = row.value;
-    if (row.action == Action::kSkip) position = std::max(position + row.value, 0.0);
-    if (row.action == Action::kSpeed) rate = nominal_frames_per_second(row.value);
-    if (row.action == Action::kPause) paused = true;
-    if (row.action == Action::kResume) paused = false;
-    leaves = paused ? HUGE_VAL : now + std::max(kSyntheticFrames - position, 0.0) / rate;
-    if (row.action == Action::kStop) leaves = now;
-  }
-};
 
 std::size_t count_faults(const Demand& demand, std::string_view role) {
   return std::ranges::count(demand.faults, role, &PlannedFault::role);
@@ -82,34 +56,6 @@ PlannedFault parse_fault(const std::string& text) {
         "store, director or etcd");
   }
   return {from_seconds(std::stod(parts[1])), parts[2], parts[3]};
-}
-
-std::size_t peak_viewers(const Trace& trace) {
-  // The change in the audience at the start of each step.
-  constexpr double kSteps = 10'000;
-  const double step = std::max(to_seconds(trace.end()), 1.0) / kSteps;
-  std::vector<std::int64_t> changes(static_cast<std::size_t>(kSteps) + 3);
-  const auto step_after = [&](double time) {
-    return static_cast<std::size_t>(std::min(time / step, kSteps + 1)) + 1;
-  };
-  std::vector<Presence> students(trace.students.size());
-  for (const TraceRow& row : trace.rows) {
-    Presence& student = students[row.student];
-    const double now = to_seconds(row.time);
-    if (student.leaves > now) {
-      ++changes[step_after(student.leaves)];
-    } else if (row.action == Action::kPlay) {
-      ++changes[step_after(now) - 1];
-    } else {
-      continue;
-    }
-    student.apply(row);
-    --changes[step_after(student.leaves)];
-  }
-  std::int64_t present = 0;
-  std::int64_t peak = 0;
-  for (const std::int64_t change : changes) peak = std::max(peak, present += change);
-  return peak;
 }
 
 Sizing size_cluster(const Demand& demand, std::size_t cores) {

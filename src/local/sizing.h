@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "trace/trace.h"
+#include "core/time.h"
 
 namespace convoy::local {
 
@@ -24,9 +24,6 @@ struct PlannedFault {
 
 // From T:KIND:ROLE. Throws std::invalid_argument.
 PlannedFault parse_fault(const std::string& text);
-
-// The most viewers present at once, paused ones included, if every stream runs at nominal.
-std::size_t peak_viewers(const Trace& trace);
 
 struct Demand {
   std::size_t viewers = 0;

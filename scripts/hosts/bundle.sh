@@ -1,0 +1,97 @@
+#!/usr/bin/env bash
+# Makes a folder that runs a cluster and its load on Debian 12 hosts with nothing installed.
+#
+#   bundle.sh HOSTS_FILE TRACE BUNDLE [SECTION.KEY=VALUE...]
+#
+# The settings go into its config, as in edge.capacity=3500 or 'edge.policy="snapshot"'. Variables:
+# CONVOY (the program, build/convoy), FIRST_PORT (7400), TLS (1 turns it on).
+set -euo pipefail
+here=$(dirname "$(realpath "$0")")
+
+fail() {
+  echo "bundle.sh: $*" >&2
+  exit 2
+}
+
+(($# >= 3)) || fail "usage: bundle.sh HOSTS_FILE TRACE BUNDLE [SECTION.KEY=VALUE...]"
+hosts_file=$1 trace=$2 bundle=$3
+settings=("${@:4}")
+program=${CONVOY:-$here/../../build/convoy}
+[[ ! -e $bundle || -e $bundle/host.sh ]] || fail "$bundle exists and is not a bundle"
+
+# Prints "NAME ROLE HOST PORT" for each process, which also gets the port after its own. A role's
+# processes are dealt round its hosts, so a shard's three replicas land on different ones.
+list_processes() {
+  awk -v port="${FIRST_PORT:-7400}" '
+    function refuse(why) { print FILENAME ":" FNR ": " why > "/dev/stderr"; failed = 1; exit 2 }
+    { sub(/#.*/, ""); sub(/\r$/, "") }
+    NF && $1 !~ /^[A-Za-z0-9][A-Za-z0-9_.-]*$/ { refuse("not a host name: " $1) }
+    NF { hosts[++count] = $1 }
+    {
+      for (i = 2; i <= NF; i++) {
+        if ($i !~ /^(etcd|director|store|stream|edge|load)(=[0-9]+)?$/) refuse("not a role: " $i)
+        amount = split($i, parts, "=") == 2 ? parts[2] : 1
+        left[parts[1], count] += amount
+        total[parts[1]] += amount
+      }
+    }
+    END {
+      if (failed) exit 2
+      if (total["store"] % 3) refuse("store replicas come in threes")
+      roles = split("etcd director store stream edge load", role)
+      for (r = 1; r <= roles; r++) {
+        if (!total[role[r]]) refuse("no host runs " role[r])
+        number = 0
+        for (h = 1; number < total[role[r]]; h = h % count + 1) {
+          if (left[role[r], h]-- <= 0) continue
+          print role[r] "-" (++number), role[r], hosts[h], port
+          port += 2
+        }
+      }
+    }' "$hosts_file"
+}
+
+# addresses ROLE prints them quoted, each with a comma after it.
+addresses() { awk -v role="$1" '$2 == role { printf "\"%s:%s\", ", $3, $4 }' <<<"$processes"; }
+
+write_config() {
+  local name role host port
+  echo 'version = 1'
+  echo 'keys.folder = "keys"'
+  echo 'library.folder = "library"'
+  echo "cluster.etcd = [$(addresses etcd)]"
+  echo "cluster.directors = [$(addresses director)]"
+  echo "cluster.edges = [$(addresses edge)]"
+  echo "store.shards = [$(addresses store | sed -E 's/("[^"]*", ){3}/[&], /g')]"
+  if [[ ${TLS:-0} == 1 ]]; then
+    echo 'tls = { certificate = "keys/tls.crt", private_key = "keys/tls.key", authority = "keys/tls.crt" }'
+  fi
+  printf '%s\n' "${settings[@]}"
+  while read -r name role host port; do
+    [[ $role != etcd && $role != load ]] || continue
+    printf '\n[nodes.%s]\nrole = "%s"\nlisten = "0.0.0.0:%d"\n' "$name" "$role" "$port"
+    printf 'advertise = "%s:%d"\nadmin_listen = "0.0.0.0:%d"\n' "$host" "$port" $((port + 1))
+  done <<<"$processes"
+}
+
+# Every library but glibc's, which must match the host's loader.
+copy_programs() {
+  mkdir -p "$bundle/bin" "$bundle/lib"
+  cp --remove-destination "$program" "$bundle/bin/convoy"
+  cp --remove-destination "$(command -v etcd)" "$bundle/bin/etcd"
+  ldd "$bundle/bin/convoy" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $3 }' |
+    xargs cp --remove-destination --target-directory "$bundle/lib"
+}
+
+processes=$(list_processes)
+mkdir -p "$bundle"
+cp "$here/host.sh" "$bundle/"
+cp "$trace" "$bundle/trace.csv"
+copy_programs
+echo "$processes" >"$bundle/processes"
+write_config >"$bundle/convoy.toml"
+# The certificate names the hosts, which may have changed.
+rm -f "$bundle"/keys/tls.{crt,key}
+mapfile -t edge_hosts < <(awk '$2 == "edge" && !seen[$3]++ { print "--host=" $3 }' <<<"$processes")
+"$program" keys --config "$bundle/convoy.toml" create "${edge_hosts[@]}" >/dev/null
+echo "$bundle: $(wc -l <"$bundle/processes") processes. It holds the cluster's secrets." >&2

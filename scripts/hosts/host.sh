@@ -1,0 +1,165 @@
+#!/usr/bin/env bash
+# Runs one host's share of a bundle. HOST is its name in the hosts file, OUTPUT is the folder that
+# merge.sh reads afterwards, and times are Unix times.
+#
+#   host.sh start HOST OUTPUT DATA [NODE...]   starts its nodes, or only those named
+#   host.sh load HOST OUTPUT TIME [FLAG...]    starts its parts of `convoy load`, to begin at TIME
+#   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes the node if it is here, and notes it
+#   host.sh wait HOST OUTPUT                   returns when its parts of the load have ended
+#   host.sh stop HOST OUTPUT                   notes its nodes' counters, and kills all it started
+#   host.sh ready                              returns when the whole cluster is ready
+#   host.sh busiest ROLE                       prints the role's busiest node and its host
+#   host.sh convoy ARGUMENT...                 runs any command against the cluster
+set -euo pipefail
+bundle=$(dirname "$(realpath "$0")")
+export LD_LIBRARY_PATH=$bundle/lib CONVOY_CONFIG=$bundle/convoy.toml
+convoy=$bundle/bin/convoy
+
+fail() {
+  echo "host.sh: $*" >&2
+  exit 2
+}
+
+own_processes() { awk -v host="$host" '$3 == host' "$bundle/processes"; }
+
+# A pid file also holds its process's start time, so a reused id is never signalled. A zombie has
+# ended too.
+birth_of() { awk '$3 != "Z" { print $22 }' "/proc/$1/stat" 2>/dev/null || true; }
+
+# pid_of NAME fails unless that process still runs.
+pid_of() {
+  local pid birth
+  read -r pid birth 2>/dev/null <"$output/pids/$1" && [[ -n $birth ]] &&
+    [[ $(birth_of "$pid") == "$birth" ]] && echo "$pid"
+}
+
+# launch NAME COMMAND... does nothing if NAME already runs.
+launch() {
+  local name=$1
+  shift
+  if pid_of "$name" >/dev/null; then return; fi
+  nohup "$@" >>"$output/logs/$name.log" 2>&1 </dev/null &
+  echo "$! $(birth_of $!)" >"$output/pids/$name"
+}
+
+start_etcd() {
+  local name=$1 port=$2 data=$3 members
+  members=$(awk '$2 == "etcd" { print $1 "=http://" $3 ":" $4 + 1 }' "$bundle/processes" | paste -sd,)
+  launch "$name" "$bundle/bin/etcd" --name "$name" --data-dir "$data" --initial-cluster "$members" \
+    --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$host:$port" \
+    --listen-peer-urls "http://0.0.0.0:$((port + 1))" \
+    --initial-advertise-peer-urls "http://$host:$((port + 1))" \
+    --auto-compaction-retention 1h --logger zap
+}
+
+start() {
+  local data=${1:?give a data folder} name role port
+  shift
+  while read -r name role _ port; do
+    (($# == 0)) || [[ " $* " == *" $name "* ]] || continue
+    case $role in
+      load) ;;
+      etcd) start_etcd "$name" "$port" "$data/$name" ;;
+      store) launch "$name" "$convoy" store --name "$name" --data "$data/$name" ;;
+      *) launch "$name" "$convoy" "$role" --name "$name" ;;
+    esac
+  done < <(own_processes)
+  launch sampler "$bundle/host.sh" sample "$host" "$output"
+}
+
+load() {
+  local time=${1:?give the time at which the trace starts} name parts
+  shift
+  parts=$(grep -c '^load-' "$bundle/processes")
+  for name in $(own_processes | awk '$2 == "load" { print $1 }'); do
+    echo "$time" >"$output/start"
+    launch "$name" "$convoy" load --trace "$bundle/trace.csv" --part "${name#load-}/$parts" \
+      --start "$time" --save "$output/$name.part" "$@"
+  done
+  launch sampler "$bundle/host.sh" sample "$host" "$output"
+}
+
+fault() {
+  local kind=${1:-} name=${2:?give a node} time=${3:-0} pid
+  local -A signals=([kill]=KILL [freeze]=STOP)
+  [[ -v signals[$kind] ]] || fail "a fault is kill or freeze"
+  [[ -e $output/pids/$name ]] || return 0
+  sleep "$(awk -v at="$time" -v now="$EPOCHREALTIME" 'BEGIN { print (at > now ? at - now : 0) }')"
+  pid=$(pid_of "$name") || fail "$name is not running"
+  echo "$EPOCHREALTIME:$kind:$name" | tee -a "$output/faults"
+  kill "-${signals[$kind]}" "$pid"
+}
+
+wait_for_load() {
+  local name
+  for name in $(own_processes | awk '$2 == "load" { print $1 }'); do
+    while pid_of "$name" >/dev/null; do sleep 1; done
+    [[ -s $output/$name.part ]] || fail "$name gave no result: $(tail -n 1 "$output/logs/$name.log")"
+  done
+}
+
+stop() {
+  local names name pid
+  mapfile -t names < <(own_processes | awk '$2 != "load" { print $1 }')
+  if ((${#names[@]} > 0)); then "$convoy" stats "${names[@]}" >"$output/stats.jsonl" || true; fi
+  for name in sampler $(own_processes | cut -d' ' -f1); do
+    if pid=$(pid_of "$name"); then kill -KILL "$pid"; fi
+  done
+}
+
+# Every two seconds, one JSON line for the host, each network interface and each process.
+sample() {
+  while true; do
+    awk -v time="$EPOCHREALTIME" -v host="$host" -v tick="$(getconf CLK_TCK)" \
+      -v page="$(getconf PAGESIZE)" '
+      function line(kind, name, fields) {
+        printf "{\"time\":%s,\"host\":\"%s\",\"%s\":\"%s\",%s}\n", time, host, kind, name, fields
+      }
+      FILENAME == "/proc/stat" {
+        if ($1 == "cpu") line("machine", host, sprintf("\"busy\":%.0f,\"idle\":%.0f,\"stolen\":%.0f",
+                                                       $2 + $3 + $4 + $7 + $8, $5 + $6, $9))
+        next
+      }
+      FILENAME == "/proc/net/dev" {
+        if (sub(/:/, " ")) line("interface", $1, "\"received\":" $2 ",\"sent\":" $10)
+        next
+      }
+      {
+        name = FILENAME; sub(/.*\//, "", name); file = "/proc/" $1 "/stat"; birth = $2
+        if ((getline < file) > 0 && $22 == birth && $3 != "Z" && name != "sampler")
+          line("process", name, sprintf("\"birth\":%s,\"cpu\":%.2f,\"memory\":%.0f",
+                                        birth, ($14 + $15) / tick, $24 * page))
+        close(file)
+      }' /proc/stat /proc/net/dev "$output"/pids/* >>"$output/samples.jsonl" || true
+    sleep 2
+  done
+}
+
+ready() {
+  local stats
+  until stats=$("$convoy" stats); do
+    ((SECONDS < 90)) || fail "not ready: $(grep '"ready":0' <<<"$stats" | grep -o '"name":"[^"]*"')"
+    sleep 1
+  done
+  echo "$(wc -l <<<"$stats") nodes are ready"
+}
+
+busiest() {
+  local name
+  name=$("$convoy" stats --busiest "${1:?give a role}")
+  awk -v name="$name" '$1 == name { print $1, $3 }' "$bundle/processes"
+}
+
+export LC_ALL=C # For the decimal point in times.
+command=${1:-}
+case $command in
+  convoy) exec "$convoy" "${@:2}" ;;
+  ready | busiest) "$@" ;;
+  start | load | fault | wait | stop | sample)
+    host=${2:?give the name of this host} output=${3:?give an output folder}
+    [[ -n $(own_processes) ]] || fail "the bundle has nothing for $host"
+    mkdir -p "$output/logs" "$output/pids"
+    "${command/wait/wait_for_load}" "${@:4}"
+    ;;
+  *) fail "$(sed -n '2,/^set /s/^#//p' "$0")" ;;
+esac

@@ -1,0 +1,97 @@
+#include "end_to_end/harness.h"
+
+namespace convoy::end_to_end {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class Bench : public ProcessTest {
+ protected:
+  static constexpr int kViewers = 60;
+
+  Outcome bench(std::vector<std::string> flags) {
+    flags.insert(flags.begin(), {"bench", "--json", "--trace", trace_});
+    return convoy(std::move(flags));
+  }
+
+  json clean_run(std::vector<std::string> flags) {
+    const Outcome outcome = bench(std::move(flags));
+    EXPECT_EQ(outcome.exit_code, 0) << outcome.output << outcome.errors;
+    json report = json::parse(outcome.output);
+    for (const char* promise : {"order", "rate", "start", "resume"}) {
+      EXPECT_EQ(report.at("violations").at(promise), 0) << promise;
+    }
+    return report;
+  }
+
+  std::string trace_ = write("trace.csv", make_class_trace(kViewers, 19));
+};
+
+TEST_F(Bench, StreamsMergeOverTlsAndEveryRoleIsMeasured) {
+  const json report = clean_run({"--tls", "--from", "14"});
+  EXPECT_EQ(report.at("refused"), 0);
+  EXPECT_LT(report.at("streams_per_playing_viewer"), 0.8);
+  EXPECT_GT(report.at("frames_checked"), kViewers * kFramesPerSecond * 15);
+  for (const char* role : {"stream", "edge", "store", "director", "etcd", "load"}) {
+    EXPECT_GT(report.at("cluster").at("roles").at(role).at("peak_memory_bytes"), 0) << role;
+  }
+}
+
+TEST_F(Bench, WithoutMergingEachViewerCostsAStream) {
+  const json report =
+      clean_run({"--policy", "none", "--buffer", "0", "--from", "4", "--until", "9"});
+  EXPECT_NEAR(report.at("streams_per_playing_viewer"), 1, 0.05);
+}
+
+TEST_F(Bench, TooFewSlotsMeanRefusalsAndNoBrokenPromise) {
+  const json report = clean_run({"--slots", "20", "--policy", "none", "--until", "14"});
+  EXPECT_GT(report.at("refused"), 0);
+  EXPECT_LE(report.at("peak_streams"), 20);
+}
+
+TEST_F(Bench, LosingTheOnlyEdgeFailsTheRun) {
+  const Outcome outcome = bench({"--edges", "1", "--fault", "4:kill:edge", "--until", "10"});
+  EXPECT_EQ(outcome.exit_code, 1) << outcome.errors;
+  EXPECT_GT(json::parse(outcome.output).at("violations").at("resume"), 0);
+  // It has kept its logs, and says where.
+  const std::size_t named = outcome.errors.rfind(" /");
+  std::filesystem::path logs = outcome.errors.substr(named + 1, outcome.errors.size() - named - 2);
+  ASSERT_TRUE(std::filesystem::exists(logs / "edge-1.log"));
+  std::filesystem::remove_all(logs.parent_path());
+}
+
+TEST_F(Bench, MistakesAreRefusedBeforeAnythingStarts) {
+  const std::vector<std::pair<std::vector<std::string>, std::string>> mistakes{
+      {{"--fault", "5:melt:edge"}, "KIND is kill or freeze"},
+      {{"--fault", "500:kill:edge"}, "before the fault"},
+      {{"--from", "9", "--to", "3"}, "--from must lie before"},
+      {{"--buffer", "-1"}, "--buffer"},
+      {{"--policy", "magic"}, "magic"}};
+  for (const auto& [flags, message] : mistakes) {
+    const Outcome outcome = bench(flags);
+    EXPECT_EQ(outcome.exit_code, 2);
+    EXPECT_THAT(outcome.errors, HasSubstr(message));
+    EXPECT_EQ(outcome.output, "");
+  }
+}
+
+class BenchFault : public Bench,
+                   public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
+
+TEST_P(BenchFault, BreaksNoPromise) {
+  const auto [kind, role] = GetParam();
+  const json report = clean_run({"--fault", "5.5:" + kind + ":" + role});
+  EXPECT_EQ(report.at("refused"), 0);
+  const bool carries_frames = role == "stream" || role == "edge";
+  EXPECT_EQ(report.at("recovery_ms").at("viewers") > 0, carries_frames) << report;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, BenchFault,
+    testing::Combine(testing::Values("kill", "freeze"),
+                     testing::Values("stream", "edge", "store", "director", "etcd")),
+    [](const auto& test) { return std::get<0>(test.param) + "_" + std::get<1>(test.param); });
+
+}  // namespace
+}  // namespace convoy::end_to_end

@@ -1,0 +1,68 @@
+#include "net/http.h"
+#include "end_to_end/harness.h"
+
+namespace convoy::end_to_end {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class Http : public ClusterTest {
+ protected:
+  Http() { start({.edges = 1, .stream_servers = 1}); }
+
+  static net::HttpResponse get(const Address& address, const std::string& path,
+                               const std::string& token = "") {
+    return net::fetch_blocking({.url = "http://" + address + path,
+                                .headers = {{"authorization", "Bearer " + token}},
+                                .timeout = 30s})
+        .response.value();
+  }
+
+  const Address& edge() { return cluster_.config().cluster.edges.front(); }
+};
+
+TEST_F(Http, AdminPortsShowNothingButHealthWithoutAnOperatorsToken) {
+  const std::string operator_token = local::issue_admin_token(cluster_.config(), 1h);
+  for (const auto& [name, node] : cluster_.config().nodes) {
+    const Address admin = admin_address(node);
+    EXPECT_EQ(get(admin, "/healthz").status, 200);
+    for (const char* path : {"/metrics", "/v1/stats", "/v1/admin/status"}) {
+      EXPECT_EQ(get(admin, path).status, 401) << name << path;
+      EXPECT_EQ(get(admin, path, token_for({"student"})).status, 401) << name << path;
+    }
+    EXPECT_THAT(get(admin, "/metrics", operator_token).body,
+                HasSubstr("convoy_ready{role=\"" + node.role + "\",node=\"" + name + "\"} 1"));
+    EXPECT_EQ(get(admin, "/v1/stats?lecture=x", operator_token).status, 400);
+  }
+}
+
+TEST_F(Http, ALecturesStartGivesItsRouteAndTheStudentsOwnPosition) {
+  save({{"ada", 1234}});
+  const json start = json::parse(get(edge(), "/v1/lectures/7/start", token_for({"ada"})).body);
+  EXPECT_EQ(start.at("position"), 1234);
+  EXPECT_EQ(start.at("route").at("bands").at(0).at("edges").at(0), edge());
+
+  const std::string other = token_for({"bob", std::vector<LectureId>{7, 99'999}});
+  EXPECT_EQ(json::parse(get(edge(), "/v1/lectures/7/start", other).body).at("position"), nullptr);
+  EXPECT_EQ(get(edge(), "/v1/lectures/8/start", other).status, 403);
+  EXPECT_EQ(get(edge(), "/v1/lectures/99999/start", other).status, 404);
+  EXPECT_EQ(get(edge(), "/v1/lectures/7/start?speed=99", other).status, 400);
+  EXPECT_EQ(get(edge(), "/v1/lectures/7/start").status, 401);
+  EXPECT_EQ(get(edge(), "/v1/map").status, 401);
+}
+
+TEST_F(Http, TokenKeysRotateWithoutARestart) {
+  const std::string old_token = token_for({"ada"});
+  const std::string listed = operate({"keys", "list"});
+  operate({"keys", "rotate"});
+  wait_until("the new key works",
+             [&] { return get(edge(), "/v1/map", token_for({"ada"})).status == 200; });
+  EXPECT_EQ(get(edge(), "/v1/map", old_token).status, 200);
+  operate({"keys", "retire", listed.substr(0, listed.find(' '))});
+  wait_until("the old key is gone",
+             [&] { return get(edge(), "/v1/map", old_token).status == 401; });
+}
+
+}  // namespace
+}  // namespace convoy::end_to_end

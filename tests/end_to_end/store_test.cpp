@@ -1,0 +1,56 @@
+#include "end_to_end/harness.h"
+
+namespace convoy::end_to_end {
+namespace {
+
+class StoreCommands : public ClusterTest {
+ protected:
+  StoreCommands() {
+    start();
+    save(positions_);
+  }
+
+  Address start_spare() {
+    const std::string name = cluster_.add_node("store");
+    cluster_.start(name);
+    return cluster_.probe().address_of(name);
+  }
+
+  void destroy(const std::string& name) {
+    cluster_.stop(name);
+    std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
+  }
+
+  Positions positions_ = sample_positions("student", 200);
+};
+
+TEST_F(StoreCommands, PositionsSurviveTheReplacementOfEveryReplica) {
+  for (const char* name : {"store-1", "store-2", "store-3"}) {
+    destroy(name);
+    operate({"positions", "replace", cluster_.probe().address_of(name), start_spare()});
+    ASSERT_EQ(resume(positions_), positions_) << name;
+  }
+}
+
+TEST_F(StoreCommands, AShardIsAddedUnderLoadAndTakesItsShare) {
+  under_load([&] {
+    operate({"positions", "add-shard", start_spare(), start_spare(), start_spare()});
+  });
+  const std::uint64_t reads_before = stat("store-4", "reads");
+  EXPECT_EQ(resume(positions_), positions_);
+  EXPECT_GT(stat("store-4", "reads"), reads_before);
+}
+
+TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
+  const std::string backup = folder_.path() / "positions.backup";
+  operate({"positions", "backup", backup});
+  for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.start_all();
+  ASSERT_EQ(resume({{"student1", 0}}).at("student1"), 0);
+
+  operate({"positions", "restore", backup});
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
+}  // namespace
+}  // namespace convoy::end_to_end

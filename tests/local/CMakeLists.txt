@@ -1,0 +1,1 @@
+convoy_test(local convoy_local)
