@@ -1,4 +1,5 @@
 #include "director/admin_api.h"
+#include "director/dashboard.h"
 #include "director/etcd_gateway.h"
 #include "node/service.h"
 
@@ -32,6 +33,10 @@ class DirectorService final : public Service {
     out.gauge("map_version", map.version, "The version of the map");
     out.gauge("map_nodes", map.nodes.size(), "Nodes in the map");
     out.gauge("placed_groups", map.placements.size(), "Busy merge groups that the map places");
+  }
+
+  std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {
+    return serve_dashboard(request);
   }
 
   std::optional<net::HttpResponse> serve_operator(const net::HttpRequest& request) override {
