@@ -126,6 +126,8 @@ export class Session implements Environment {
   tick(): void {
     this.viewing?.tick();
     this.retired = this.retired.filter((viewing) => {
+      // A late first save of the old viewing would take the position from the new one.
+      if (this.viewing?.shownAny) viewing.abandon();
       const { finished } = viewing;
       viewing.tick();
       return !finished;

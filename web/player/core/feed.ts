@@ -1,6 +1,6 @@
 import type { Environment } from "./environment.js";
-import { type Link, type LinkEvents, SILENCE_MS } from "./link.js";
-import { RateLimit } from "./pacing.js";
+import type { Link, LinkEvents } from "./link.js";
+import { RateLimit, Wait } from "./pacing.js";
 import type { EdgeMessage, Frames, Message, Play, RefusalReason, Save } from "./protocol.js";
 import { Request } from "./request.js";
 import type { Routes } from "./routes.js";
@@ -8,7 +8,9 @@ import type { Routes } from "./routes.js";
 const URGENT_HEDGE_MS = 150;
 // Asking two edges parts companions, so a request that no viewer's action waits for holds on.
 const CALM_HEDGE_MS = 700;
-const SAVE_SILENCE_MS = 2000;
+// An edge answers a save even with no quorum. One that does not may have gone deaf.
+const SAVE_ANSWER_MS = 2500;
+const SILENCE_MS = 700;
 const IDLE_SILENCE_MS = 11_000;
 const UNREACHABLE_RETRY_MS = 200;
 const MOST_EARLY_MESSAGES = 100;
@@ -46,7 +48,8 @@ export class Feed implements LinkEvents {
   private readonly limit = new RateLimit(16, 110);
   private lastRequest = 0;
   private next = 0;
-  private saveOwed = false;
+  /** Since the oldest save after the edge last answered one. */
+  private saveWait?: Wait;
   /** The present edge sends frames that nobody wants. */
   private stray = false;
 
@@ -90,9 +93,8 @@ export class Feed implements LinkEvents {
   }
 
   save(save: Save): void {
-    if (this.silenceLimit() === IDLE_SILENCE_MS) this.link?.startWaiting();
     this.link?.send({ type: "save", ...save });
-    this.saveOwed = true;
+    this.saveWait ??= new Wait(this.environment);
   }
 
   close(): void {
@@ -102,11 +104,12 @@ export class Feed implements LinkEvents {
   }
 
   advance(): void {
-    if (this.link?.isSilent(this.silenceLimit())) this.loseLink();
-    if (this.predecessor?.link.isSilent()) this.onClose(this.predecessor.link);
+    const silent = this.link?.silence.exceeds(this.isOwed() ? SILENCE_MS : IDLE_SILENCE_MS);
+    if (silent || this.saveWait?.exceeds(SAVE_ANSWER_MS)) this.loseLink();
+    if (this.predecessor?.link.silence.exceeds(SILENCE_MS)) this.onClose(this.predecessor.link);
     const { request } = this;
     if (request && (request.started || this.limit.take(this.environment.now()))) {
-      const owed = this.silenceLimit() === SILENCE_MS;
+      const owed = this.isOwed();
       request.advance(this.link, this, this.routes.handshake);
       if (!owed && this.askedPresentEdge) this.link?.startWaiting();
     }
@@ -129,7 +132,6 @@ export class Feed implements LinkEvents {
   }
 
   onMessage(link: Link, message: EdgeMessage | Frames): void {
-    if (link === this.link) this.saveOwed = false;
     switch (message.type) {
       case "frames":
         return this.onFrames(link, message);
@@ -139,11 +141,12 @@ export class Feed implements LinkEvents {
         return this.onRefused(link, message);
       case "saved":
       case "unsaved":
+        this.saveWait = undefined;
         return this.listener.onNotice(message);
       case "error":
         return this.onClose(link);
       default:
-        if (link === this.link) return this.onPresentEdge(message);
+        if (link === this.link) return this.onPresentEdge(link, message);
         if (message.type === "interrupted" || message.type === "detached") this.onClose(link);
     }
   }
@@ -151,13 +154,13 @@ export class Feed implements LinkEvents {
   onClose(link: Link): void {
     if (link === this.link) return this.loseLink();
     if (link !== this.predecessor?.link) return this.request?.giveUpOn(link);
+    this.routes.suspect(link.edge);
     this.stray = true;
     this.loseFrames(0);
   }
 
-  private silenceLimit(): number {
-    if (this.flowing || this.askedPresentEdge) return SILENCE_MS;
-    return this.saveOwed ? SAVE_SILENCE_MS : IDLE_SILENCE_MS;
+  private isOwed(): boolean {
+    return this.flowing || this.askedPresentEdge;
   }
 
   private begin(play: Play, edges: string[], hedgeAfter: number): void {
@@ -189,15 +192,19 @@ export class Feed implements LinkEvents {
   private replaceLink(link: Link | undefined): Link | undefined {
     const old = this.link;
     this.link = link;
-    this.saveOwed = this.stray = false;
+    this.saveWait = undefined;
+    this.stray = false;
     return old;
   }
 
-  private onPresentEdge(message: EdgeMessage): void {
+  private onPresentEdge(link: Link, message: EdgeMessage): void {
     if (message.type === "route") this.routes.learn(message);
     if (message.type === "handover") this.beginHandover(message);
     if (!this.flowing) return;
-    if (message.type === "detached") this.loseFrames(message.retry_ms);
+    if (message.type === "detached") {
+      if (message.reason === "edge_stalled") this.routes.suspect(link.edge);
+      this.loseFrames(message.retry_ms);
+    }
     if (message.type === "rewound") {
       this.dropPredecessor();
       this.next = message.frame;

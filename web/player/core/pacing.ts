@@ -45,3 +45,25 @@ export class Backoff {
     return retry;
   }
 }
+
+const SECOND_LOOK_MS = 50;
+
+/**
+ * A wait for an edge. It is over only when a second look, a moment later, agrees: after a page was
+ * busy or frozen, its timers can fire before messages that have long been waiting.
+ */
+export class Wait {
+  private readonly since: number;
+  private doubtedAt = Infinity;
+
+  constructor(private readonly clock: Pick<Environment, "now">) {
+    this.since = clock.now();
+  }
+
+  exceeds(limit: number): boolean {
+    const now = this.clock.now();
+    if (now < this.since + limit - SECOND_LOOK_MS) return false;
+    this.doubtedAt = Math.min(this.doubtedAt, now);
+    return now >= this.doubtedAt + SECOND_LOOK_MS;
+  }
+}

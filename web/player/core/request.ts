@@ -1,10 +1,16 @@
 import type { Environment } from "./environment.js";
 import { Link, type LinkEvents } from "./link.js";
+import { Wait } from "./pacing.js";
 import type { Message, Play } from "./protocol.js";
+
+// A successor that is greeting thousands of victims is slow, not dead, and so is a phone's
+// handshake. Hedging covers an edge that is dead.
+const ANSWER_LIMIT_MS = 4000;
 
 interface Attempt {
   link: Link;
   asked: number;
+  wait: Wait;
   /** False for the connection that the viewing already had. */
   dialled: boolean;
 }
@@ -34,20 +40,19 @@ export class Request {
 
   advance(present: Link | undefined, events: LinkEvents, handshake: number): void {
     this.started = true;
-    for (const { link, dialled } of this.attempts) {
-      if (dialled && link.isSilent()) this.giveUpOn(link);
+    for (const { link, wait } of this.attempts) {
+      if (wait.exceeds(ANSWER_LIMIT_MS)) this.giveUpOn(link);
     }
     const now = this.environment.now();
-    const edge = this.isTimeToAsk(now, handshake) ? this.edges.shift() : undefined;
+    // Beats are no answer: an edge that cannot hear still sends them.
+    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + this.hedgeAfter + handshake) return;
+    const edge = this.edges.shift();
     if (edge === undefined) return;
     const message = { type: "play", request: this.id, ...this.play } as const;
-    if (present?.edge === edge) {
-      present.send(message);
-      this.attempts.push({ link: present, asked: now, dialled: false });
-    } else {
-      const link = new Link(this.environment, edge, message, events);
-      this.attempts.push({ link, asked: now, dialled: true });
-    }
+    const dialled = present?.edge !== edge;
+    const link = dialled ? new Link(this.environment, edge, message, events) : present;
+    if (!dialled) link.send(message);
+    this.attempts.push({ link, dialled, asked: now, wait: new Wait(this.environment) });
   }
 
   giveUpOn(link: Link): void {
@@ -60,13 +65,5 @@ export class Request {
     for (const { link } of this.attempts) {
       if (link !== winner) this.giveUpOn(link);
     }
-  }
-
-  private isTimeToAsk(now: number, handshake: number): boolean {
-    const last = this.attempts.at(-1);
-    if (!last) return true;
-    // What arrives within a round trip of asking was sent before the request got there.
-    const answering = this.attempts.some(({ link, asked }) => link.heard >= asked + handshake);
-    return !answering && now >= last.asked + this.hedgeAfter + handshake;
   }
 }

@@ -48,6 +48,7 @@ export class Viewing implements FeedListener {
   readonly feed: Feed;
   readonly saver: Saver;
   paused = false;
+  shownAny = false;
   /** The frame that belongs on the screen. */
   onScreen?: number;
   /** Where the present run of frames began. A new object marks each break. */
@@ -59,7 +60,6 @@ export class Viewing implements FeedListener {
   /** No request of the player's own accord before this. */
   private askAt = -Infinity;
   private stoppedAt?: number;
-  private shownAny = false;
   private saveFirstFrame = false;
   /** The edge may be holding the first frame back. */
   private patient = false;
@@ -100,7 +100,7 @@ export class Viewing implements FeedListener {
     return this.stoppedAt !== undefined;
   }
 
-  /** Stopped, with its connections closed. It needs no more ticks. */
+  /** The next tick closes its connections, and is its last. */
   get finished(): boolean {
     if (this.stoppedAt === undefined) return false;
     const late = this.environment.now() >= this.stoppedAt + LAST_SAVE_LIMIT_MS;
@@ -154,6 +154,12 @@ export class Viewing implements FeedListener {
     this.stoppedAt = this.environment.now();
   }
 
+  /** Gives up the last save too. */
+  abandon(): void {
+    this.stop();
+    this.saver.unsettled = undefined;
+  }
+
   tick(): void {
     if (this.finished) return this.feed.close();
     const now = this.environment.now();
@@ -196,8 +202,7 @@ export class Viewing implements FeedListener {
 
   onRefused(reason: Refusal, retry: number): void {
     if (reason === "not_found" || reason === "forbidden") {
-      this.stop();
-      this.saver.unsettled = undefined;
+      this.abandon();
       return this.options.onTrouble({ kind: "refused", reason, retrying: false });
     }
     const retryAt = this.backoff.afterFailure(retry);

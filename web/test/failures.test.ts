@@ -1,0 +1,248 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Connection, Rig } from "./support/rig.js";
+
+function playing(): [Rig, Connection] {
+  const rig = new Rig(1010);
+  rig.run(8000);
+  return [rig, rig.openConnections[0]!];
+}
+
+function assertUnbroken(rig: Rig, longestGap: number): void {
+  assert.deepEqual(rig.starts(), [1010]);
+  assert(rig.longestGap() <= longestGap, `a gap of ${rig.longestGap()} ms`);
+  assert(rig.now() - rig.painted.at(-1)!.at < 50, "it has stopped");
+  assert.equal(rig.openConnections.length, 1);
+}
+
+for (const [state, longestGap] of [
+  ["dead", 200],
+  ["frozen", 900],
+] as const) {
+  test(`recovers on the successor when the edge is ${state}`, () => {
+    const [rig] = playing();
+    const acknowledged = rig.stored;
+    rig.a.state = state;
+    rig.run(3000);
+    const { edge, reason, stream, viewing, epoch, frame, save, ...rest } = rig.plays[1]!;
+    assert.deepEqual([edge, reason, stream, viewing, epoch], ["b", "recover", 2 ** 53 - 1, 42, 3]);
+    assert.equal(save?.position, frame);
+    assert.equal(rest.acknowledged, acknowledged);
+    assertUnbroken(rig, longestGap);
+  });
+}
+
+test("leaves an edge that sends but cannot hear", () => {
+  const [rig] = playing();
+  rig.a.state = "deaf";
+  rig.run(8000);
+  assert.equal(rig.viewing.feed.edge, "b");
+  assertUnbroken(rig, 200);
+});
+
+test("asks a second edge when the first is slow, and closes the loser", () => {
+  const rig = new Rig(1010);
+  rig.a.state = "frozen";
+  rig.run(1000);
+  assert(rig.painted[0]!.at - rig.plays[0]!.at < 400);
+  assertUnbroken(rig, 45);
+});
+
+test("a full edge sends it on to the next at once", () => {
+  const rig = new Rig(1010);
+  rig.a.refusal = "edge_full";
+  rig.run(1000);
+  assert(rig.plays[1]!.at - rig.plays[0]!.at < 50);
+  assert.deepEqual(rig.troubles, []);
+  assertUnbroken(rig, 45);
+});
+
+test("backs off with jitter while every edge is down, and comes back", () => {
+  const [rig] = playing();
+  rig.a.state = rig.b.state = "dead";
+  rig.run(60_000);
+  const times = rig.plays.filter(({ edge }) => edge === "b").map(({ at }) => at);
+  assert(times.length > 10 && times.length < 40, `${times.length} attempts`);
+  assert(new Set(times.slice(1).map((at, index) => at - times[index]!)).size > times.length / 2);
+  assert.deepEqual(rig.troubles.at(-1), { kind: "refused", reason: "unreachable", retrying: true });
+  rig.b.state = "well";
+  rig.run(6000);
+  assertUnbroken(rig, 66_000);
+});
+
+test("a refused start is tried again after the edge's delay, and saves nothing meanwhile", () => {
+  const rig = new Rig(1010);
+  rig.a.refusal = "no_slot";
+  rig.run(300);
+  assert.deepEqual(rig.troubles, [{ kind: "refused", reason: "no_slot", retrying: true }]);
+  assert.equal(rig.sent.length, 1);
+  rig.a.refusal = undefined;
+  rig.run(1000);
+  assert(rig.plays[1]!.at - rig.plays[0]!.at > 400);
+  assertUnbroken(rig, 45);
+});
+
+test("a refused seek leaves the old stream playing", () => {
+  const [rig] = playing();
+  rig.a.refusal = "no_slot";
+  rig.viewing.seek(50_000);
+  rig.run(3000);
+  assert.deepEqual(rig.troubles, [{ kind: "refused", reason: "no_slot", retrying: false }]);
+  assertUnbroken(rig, 200);
+});
+
+test("a forbidden lecture is asked for once", () => {
+  const rig = new Rig(0);
+  rig.a.refusal = "forbidden";
+  rig.run(30_000);
+  assert.equal(rig.sent.length, 1);
+  assert.deepEqual(rig.openConnections, []);
+});
+
+test("answers `interrupted` with the place where it will stand", () => {
+  const [rig, connection] = playing();
+  const frame = connection.next!;
+  connection.next = undefined;
+  connection.say({ type: "interrupted", frame });
+  rig.run(500);
+  assert.equal(rig.stored, frame);
+  connection.flow(frame);
+  rig.run(1000);
+  assertUnbroken(rig, 700);
+});
+
+test("goes back when it is `rewound`, and says so", () => {
+  const [rig, connection] = playing();
+  const frame = rig.stored!;
+  rig.a.saveFailure = "no_quorum";
+  connection.say({ type: "interrupted", frame: connection.next! });
+  connection.next = undefined;
+  rig.run(500);
+  connection.say({ type: "rewound", frame });
+  connection.flow(frame);
+  rig.run(1000);
+  assert.deepEqual(rig.starts(), [1010, frame]);
+  assert.deepEqual(rig.troubles, [{ kind: "rewound" }]);
+});
+
+test("after a stall it never passes its acknowledged place unacknowledged", () => {
+  const [rig] = playing();
+  const acknowledged = rig.stored!;
+  rig.a.state = "frozen";
+  rig.b.saveFailure = "no_quorum";
+  rig.run(4000);
+  assert.deepEqual(rig.starts(), [1010, acknowledged]);
+});
+
+test("waits as long as `detached` says, and avoids an edge that has stalled", () => {
+  for (const [reason, edge] of [
+    ["slow_reader", "a"],
+    ["edge_stalled", "b"],
+  ] as const) {
+    const [rig, connection] = playing();
+    const told = rig.now();
+    connection.next = undefined;
+    connection.say({ type: "detached", reason, retry_ms: 600 });
+    rig.run(3000);
+    assert.deepEqual([rig.plays[1]?.reason, rig.plays[1]?.edge], ["recover", edge]);
+    assert(rig.plays[1]!.at - told >= 600);
+    assertUnbroken(rig, 1100);
+  }
+});
+
+test("a handover is invisible, also if the new edge is early", () => {
+  for (const due_in_ms of [1000, 500]) {
+    const [rig, connection] = playing();
+    connection.say({
+      type: "handover",
+      edge: "b",
+      stream: 5,
+      frame: connection.next! + 25,
+      due_in_ms,
+    });
+    rig.run(4000);
+    assert.equal(rig.viewing.feed.edge, "b");
+    assert.equal(rig.plays.length, 2);
+    assertUnbroken(rig, 45);
+  }
+});
+
+test("declines a handover that comes too late", () => {
+  const [rig, connection] = playing();
+  connection.say({
+    type: "handover",
+    edge: "b",
+    stream: 5,
+    frame: connection.next! - 1,
+    due_in_ms: 0,
+  });
+  rig.run(2000);
+  assert.equal(rig.viewing.feed.edge, "a");
+  assertUnbroken(rig, 45);
+});
+
+test("never shows a frame that comes out of order or malformed", () => {
+  const faults = [
+    (connection: Connection) => connection.flow(connection.next! + 1),
+    (connection: Connection) => connection.say(new Uint8Array([1, 0, 9, 0]).buffer),
+  ];
+  for (const fault of faults) {
+    const [rig, connection] = playing();
+    fault(connection);
+    rig.run(2000);
+    assert.equal(rig.viewing.feed.edge, "b");
+    assertUnbroken(rig, 200);
+  }
+});
+
+test("a superseded viewing plays on, and saves no more", () => {
+  const [rig] = playing();
+  rig.a.saveFailure = "superseded";
+  rig.run(5000);
+  rig.sent.length = 0;
+  rig.run(20_000);
+  assert.deepEqual(rig.troubles, [{ kind: "superseded" }]);
+  assert.deepEqual(new Set(rig.sent.map(({ type }) => type)), new Set(["beat"]));
+  assertUnbroken(rig, 45);
+});
+
+test("random actions and faults never break a run or leak a connection", () => {
+  for (let seed = 0; seed < 150; seed++) {
+    const rig = new Rig(1010, { seconds: 30, bytes: 1e9 });
+    for (let skip = 0; skip < seed * 97; skip++) rig.random();
+    const pick = <Item>(...items: Item[]): Item => items[Math.floor(rig.random() * items.length)]!;
+    const targets = new Set([1010]);
+    const seek = (frame: number): void => {
+      targets.add(Math.max(frame, 0));
+      rig.viewing.seek(frame);
+    };
+    for (let step = 0; step < 60; step++) {
+      const edge = pick(rig.a, rig.b);
+      pick<() => unknown>(
+        () => rig.viewing.pause(),
+        () => rig.viewing.resume(),
+        () => rig.viewing.resume(),
+        () => seek(rig.viewing.position + pick(-300, -20, 2, 40)),
+        () => seek(Math.floor(rig.random() * 80_000)),
+        () => rig.viewing.setSpeed(pick(75, 100, 200)),
+        () => (edge.state = pick("well", "well", "well", "dead", "frozen", "deaf")),
+        () => (edge.refusal = pick(undefined, undefined, undefined, "no_slot", "edge_full")),
+        () => (edge.shared = pick(true, false)),
+      )();
+      rig.run(pick(5, 15, 30, 200, 3000));
+    }
+    for (const edge of [rig.a, rig.b]) Object.assign(edge, { state: "well", refusal: undefined });
+    rig.viewing.resume();
+    rig.run(15_000);
+    assert.deepEqual(
+      rig.starts().filter((frame) => !targets.has(frame)),
+      [],
+      `seed ${seed}`,
+    );
+    assert(rig.now() - rig.painted.at(-1)!.at < 100, `seed ${seed} has stopped`);
+    rig.viewing.stop();
+    rig.run(1000);
+    assert.equal(rig.stored, rig.viewing.position, `seed ${seed}`);
+    assert.deepEqual(rig.openConnections, [], `seed ${seed}`);
+  }
+});
