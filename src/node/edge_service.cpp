@@ -5,6 +5,7 @@
 #include "node/planner_settings.h"
 #include "node/service.h"
 #include "node/viewer_api.h"
+#include "site/lecture_site.h"
 #include "store/store_client.h"
 
 namespace convoy::node {
@@ -41,7 +42,8 @@ class EdgeService final : public Service {
                  .streams = [this](Time now) { return edge_.sample_streams(now); }}),
         edge_(loop_, store_, member_, library_,
               {context.capacity(), planner_settings(context.config)}, std::random_device()()),
-        api_(context.tokens, member_, library_, store_) {
+        api_(context.tokens, member_, library_, store_),
+        site_(library_, context.tokens, [this](auto work) { loop_.post(std::move(work)); }) {
     const Config::Tls& tls = context.config.tls;
     loop_.listen_viewers(
         {.address = context.addresses.listen,
@@ -102,6 +104,7 @@ class EdgeService final : public Service {
  private:
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
     if (api_.handle(net::EventLoop::now(), request, reply)) return;
+    if (site_.handle(request, reply)) return;
     reply(net::text_response(404, "no such path"));
   }
 
@@ -111,6 +114,7 @@ class EdgeService final : public Service {
   Member member_;
   Edge edge_;
   ViewerApi api_;
+  LectureSite site_;
 };
 
 }  // namespace
