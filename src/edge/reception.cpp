@@ -113,6 +113,8 @@ std::optional<RefusalReason> Edge::Reception::check_at_door(Time now, Viewer& vi
   if (!viewer.grant.allows(play.lecture)) return RefusalReason::kForbidden;
   const std::optional<LectureInfo> lecture = library_.find(play.lecture);
   if (!lecture) return RefusalReason::kNotFound;
+  // Another edge may still reach the stream servers that this one has lost.
+  if (play.feed && table_.servers_answering() == 0) return RefusalReason::kEdgeFull;
   if (!viewer.holds_place) {
     if (directory_.draining() || places_taken_ >= places_for(play.reason, capacity_)) {
       return RefusalReason::kEdgeFull;

@@ -30,10 +30,14 @@ Time Edge::Reception::poll(Time now) {
   return std::min({early, table, seating_.next_look(), recovery_.next_round()});
 }
 
+bool Edge::Reception::stalled(Time now) const {
+  return next_round_ != kNever && now - next_round_ >= stream_link::kEdgeSilence;
+}
+
 // After a freeze, players have moved on and stream servers have let go. No frame that is held or
 // queued may be sent.
 void Edge::Reception::notice_stall(Time now) {
-  if (next_round_ == kNever || now - next_round_ < stream_link::kEdgeSilence) return;
+  if (!stalled(now)) return;
   spdlog::warn("this process stalled for {:.1f} s: detaching its viewers",
                to_seconds(now - next_round_));
   next_round_ = now;
@@ -50,7 +54,9 @@ void Edge::Reception::make_rounds(Time now) {
   ++round_;
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
+  const bool cut_off = table_.servers_answering() == 0;
   for (auto& [link, viewer] : viewers_) {
+    if (cut_off && viewer.fed()) seating_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
     if (viewer.fed()) ++stats_.fed_viewers;
     const bool owing = viewer.fed() || viewer.request;
     if (now - viewer.last_sent >= (owing ? kBeatWhenOwing : kBeatWhenIdle)) {

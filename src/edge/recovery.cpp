@@ -27,7 +27,7 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
   std::vector<Viewer*> victims;
   for (Viewer* viewer : stream.audience()) {
     const Frame next = stream.next_for(*viewer);
-    if (next >= missing && viewer->waits_for && viewer->patient_until > now) {
+    if (viewer->waits_for && viewer->patient_until > now) {
       table_.unseat(*viewer);  // Has had nothing from this stream, so can wait for another.
       seating_.wait_for(now, *viewer, next);
       continue;

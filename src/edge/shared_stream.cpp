@@ -88,11 +88,11 @@ Time SharedStream::next_release() const {
   return frame < first_missing() ? schedule_.due(frame) : kNever;
 }
 
-void SharedStream::release(Time now, Outbox& outbox, std::vector<Viewer*>& halted) {
+void SharedStream::release(Time now, Time due_by, Outbox& outbox, std::vector<Viewer*>& halted) {
   if (!scheduled_) return;
-  const bool batch_due = next_ < first_missing() && schedule_.due(next_) <= now;
-  admit_waiters(now, batch_due ? next_ + 1 : next_, outbox);
-  if (batch_due) send_batch(now, outbox);
+  const bool batch_due = next_ < first_missing() && schedule_.due(next_) <= due_by;
+  admit_waiters(now, due_by, batch_due ? next_ + 1 : next_, outbox);
+  if (batch_due) send_batch(now, due_by, outbox);
   if (cuts_.empty() || *cuts_.begin() > next_) return;
   cuts_.erase(cuts_.begin(), cuts_.upper_bound(next_));
   for (Viewer* viewer : audience()) {
@@ -101,7 +101,7 @@ void SharedStream::release(Time now, Outbox& outbox, std::vector<Viewer*>& halte
 }
 
 // A waiter whose frame went out early, inside a batch, gets the rest of that batch when it is due.
-void SharedStream::admit_waiters(Time now, Frame up_to, Outbox& outbox) {
+void SharedStream::admit_waiters(Time now, Time due_by, Frame up_to, Outbox& outbox) {
   Bytes lead_in;
   if (!lead_in_.empty() && up_to > next_) {
     lead_in =
@@ -117,7 +117,7 @@ void SharedStream::admit_waiters(Time now, Frame up_to, Outbox& outbox) {
   while (!waiters_.empty()) {
     const Frame frame = waiters_.begin()->first.first;
     Viewer& viewer = *waiters_.begin()->second;
-    if (frame >= up_to || schedule_.due(frame) > now) break;
+    if (frame >= up_to || schedule_.due(frame) > due_by) break;
     if (frame < next_) {
       if (!catch_up || catch_up_first != frame) catch_up = encode(frame, next_);
       catch_up_first = frame;
@@ -137,10 +137,10 @@ void SharedStream::make_member(Viewer& viewer) {
   members_.push_back(&viewer);
 }
 
-void SharedStream::send_batch(Time now, Outbox& outbox) {
+void SharedStream::send_batch(Time now, Time due_by, Outbox& outbox) {
   const Time due = schedule_.due(next_);
   // The millisecond keeps rounding from dropping a frame that is exactly one lead away.
-  const double horizon = schedule_.position(std::max(now, due + lead_) + 1ms);
+  const double horizon = schedule_.position(std::max(due_by, due + lead_) + 1ms);
   Frame end = std::clamp<double>(horizon + 1, next_ + 1, first_missing());
   if (const auto cut = cuts_.upper_bound(next_); cut != cuts_.end()) end = std::min(end, *cut);
   if (!members_.empty()) {

@@ -50,13 +50,12 @@ class SharedStream {
   // Puts the first frame not sent at `when`, at nominal rate.
   void start(Time when);
   void steer(Time at, double position, double drift, Duration lead);
-  // What is held still goes out on schedule.
   void lose_source() { running_ = false; }
 
   // When release has something to send, or kNever until more frames arrive.
   Time next_release() const;
-  // Sends one round of what is due, and adds the viewers who have halted to `halted`.
-  void release(Time now, Outbox& outbox, std::vector<Viewer*>& halted);
+  // Sends one round of what is due by `due_by`, and adds the viewers who have halted to `halted`.
+  void release(Time now, Time due_by, Outbox& outbox, std::vector<Viewer*>& halted);
 
   // The stream table's notes on this stream.
   std::vector<Viewer*> applicants;
@@ -70,8 +69,8 @@ class SharedStream {
 
  private:
   Bytes encode(Frame first, Frame end) const;
-  void send_batch(Time now, Outbox& outbox);
-  void admit_waiters(Time now, Frame up_to, Outbox& outbox);
+  void send_batch(Time now, Time due_by, Outbox& outbox);
+  void admit_waiters(Time now, Time due_by, Frame up_to, Outbox& outbox);
   void make_member(Viewer& viewer);
 
   StreamId id_;

@@ -112,6 +112,11 @@ void StreamTable::on_source_lost(Time now, StreamId id) {
   hold_steady(now, stream, now);
   stream.lose_source();
   stream.server.clear();
+  if (listener_.stalled(now)) return;
+  // What is held goes out now, so that the first frame after `interrupted` is one that had to wait
+  // for the viewer's place to be saved.
+  const Time last_due = std::max(now, stream.schedule().due(stream.first_missing()) - 2ms);
+  while (stream.next_release() != kNever) release(now, last_due, stream);
   listener_.on_source_lost(now, stream);
 }
 
@@ -135,14 +140,14 @@ void StreamTable::release_due(Time now) {
     SharedStream* stream = find(due->second);
     if (stream == nullptr || stream->wake != due->first) continue;
     stream->wake = kNever;
-    release(now, *stream);
+    release(now, now, *stream);
     schedule_release(*stream);
   }
 }
 
-void StreamTable::release(Time now, SharedStream& stream) {
+void StreamTable::release(Time now, Time due_by, SharedStream& stream) {
   std::vector<Viewer*> leaving;
-  stream.release(now, outbox_, leaving);
+  stream.release(now, due_by, outbox_, leaving);
   for (Viewer* viewer : leaving) unseat(*viewer);
   if (stream.finished()) {
     leaving = stream.members();

@@ -22,6 +22,8 @@ class StreamTable : SourcePool::Listener {
     virtual void on_source_lost(Time now, SharedStream& stream) = 0;
     // Only waiters are left, and far ahead. The listener must move them off the stream.
     virtual void on_deserted(Time now, SharedStream& stream) = 0;
+    // Whether this process has just woken from a freeze, so that every held frame is stale.
+    virtual bool stalled(Time now) const = 0;
   };
 
   // A stream at nominal rate has made up for any batching after this long, so whoever steers it
@@ -67,7 +69,7 @@ class StreamTable : SourcePool::Listener {
   void on_source_lost(Time now, StreamId id) override;
 
   void release_due(Time now);
-  void release(Time now, SharedStream& stream);
+  void release(Time now, Time due_by, SharedStream& stream);
   void follow_planners(Time now);
   void obey(Time now, const Steer& steer);
   void obey(Time now, const Merge& merge);

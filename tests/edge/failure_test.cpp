@@ -65,14 +65,40 @@ TEST_F(Failure, FramesWaitForTheAcknowledgement) {
 }
 
 TEST_F(Failure, WithNoSlotAnywhereVictimsAreToldAndGivenOneTimeToRetry) {
-  start(1);
+  start(2, /*slots=*/1);
   const Client& one = play(0);
   const Client& other = play(0);
-  world.run_for(5s);
+  world.run_for(1s);
+  play(50'000);
+  world.run_for(4s);
   server_of(one).kill();
   world.run_for(2s);
   EXPECT_EQ(one.told<wire::Detached>().at(0).reason, wire::DetachReason::kNoSlot);
   EXPECT_EQ(one.told<wire::Detached>().at(0).retry, other.told<wire::Detached>().at(0).retry);
+}
+
+TEST_F(Failure, AnEdgeThatReachesNoServerSendsItsViewersElsewhere) {
+  start();
+  const Client& watching = play(0);
+  world.run_for(1s);
+  world.cut("*", edge_host.address());
+  world.run_for(700ms);
+  world.heal_all();
+  for (auto& [name, server] : servers) world.host(name).kill();
+  const Client& late = play(0);
+  world.run_for(10ms);
+  EXPECT_EQ(watching.told<wire::Detached>().at(0).reason, wire::DetachReason::kEdgeStalled);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).reason, wire::RefusalReason::kEdgeFull);
+}
+
+TEST_F(Failure, NoHeldFrameFollowsInterrupted) {
+  start();
+  store.quorum = false;
+  const Client& client = play(0);
+  world.run_for(1s);
+  server_of(client).kill();
+  world.run_for(5ms);
+  EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
 }
 
 TEST_F(Failure, CompanionsFromADeadEdgeShareOneStreamFromTheirOwnFrames) {
