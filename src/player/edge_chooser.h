@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "player/context.h"
+#include "player/edge_link.h"
 
 namespace convoy::player {
 
@@ -12,12 +12,14 @@ class EdgeChooser {
   EdgeChooser(Context& context, Time now, LectureId lecture);
 
   Frame lecture_frames() const { return route_.frames; }
-  std::vector<Address> edges_for(Time now, Frame frame, SpeedPercent speed);
+  // Any edge will serve, so the list goes on with the host's choice and the `present` edge.
+  std::vector<Address> edges_for(Time now, Frame frame, SpeedPercent speed,
+                                 const EdgeLink* present);
 
   void learn(Time now, const wire::Route& route);
   // The next choice starts from the host's route.
   void distrust_route() { trusted_ = false; }
-  // The map takes a while to show a crash. Until then this edge is asked last.
+  // For a while this edge is asked last, as the map is slow to show its trouble.
   void suspect(Time now, const Address& edge);
 
  private:

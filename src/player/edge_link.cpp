@@ -4,9 +4,6 @@ namespace convoy::player {
 namespace {
 
 constexpr Duration kSilenceLimit = 700ms;
-// A successor that is greeting thousands of victims is slow, not dead. Dialling it afresh would
-// only add to its work, and hedging covers the case that it is dead.
-constexpr Duration kHandshakeLimit = 2s;
 constexpr Duration kBeatInterval = 5s;
 
 }  // namespace
@@ -17,13 +14,11 @@ EdgeLink::EdgeLink(Context& context, Time now, Address address, const wire::Play
       id_(context.network.dial_edge(address_, context.host.token(now),
                                     wire::encode(wire::PlayerMessage(first)), context.links)),
       dialled_(now),
-      waiting_since_(now),
+      heard_(now),
       sent_(now) {}
 
 void EdgeLink::on_open(Time now) {
-  open_ = true;
-  start_waiting(now);
-  context_.handshake = std::min(now - dialled_, context_.handshake.value_or(kHandshakeLimit));
+  context_.handshake = std::min(now - dialled_, context_.handshake.value_or(Duration::max()));
 }
 
 void EdgeLink::send(Time now, const wire::PlayerMessage& message) {
@@ -31,9 +26,7 @@ void EdgeLink::send(Time now, const wire::PlayerMessage& message) {
   context_.network.send(id_, Encoding::kText, make_bytes(wire::encode(message)));
 }
 
-Time EdgeLink::silence_deadline() const {
-  return silent_since() + (open_ ? kSilenceLimit : kHandshakeLimit);
-}
+Time EdgeLink::silence_deadline() const { return heard_ + kSilenceLimit; }
 
 Time EdgeLink::beat_due() const { return sent_ + kBeatInterval; }
 

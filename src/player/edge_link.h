@@ -17,24 +17,20 @@ class EdgeLink {
   Time heard() const { return heard_; }
 
   void on_open(Time now);
+  // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
   void send(Time now, const wire::PlayerMessage& message);
 
-  // Silence before `now` does not count against the edge.
-  void start_waiting(Time now) { waiting_since_ = now; }
   // When an edge that owes an answer to `play`, or frames, is taken for dead.
   Time silence_deadline() const;
-  Time silent_since() const { return std::max(heard_, waiting_since_); }
   Time beat_due() const;
 
  private:
   Context& context_;
   Address address_;
   LinkId id_;
-  bool open_ = false;
   Time dialled_;
-  Time heard_ = Time::min();
-  Time waiting_since_;
+  Time heard_;
   Time sent_;
 };
 

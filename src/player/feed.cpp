@@ -8,7 +8,10 @@ namespace {
 constexpr Duration kUrgentHedge = 150ms;
 // Asking two edges parts companions, so a request that no viewer's action waits for holds on.
 constexpr Duration kCalmHedge = 700ms;
-constexpr Duration kSaveSilenceLimit = 2s;
+// An edge answers a save in 1.3 s even with no quorum. One that does not may have gone deaf.
+constexpr Duration kSaveAnswerLimit = 2500ms;
+// Just inside the promised 500 ms.
+constexpr Duration kLatestRefusal = 470ms;
 constexpr Duration kIdleSilenceLimit = 11s;
 constexpr Duration kUnreachableRetry = 200ms;
 constexpr std::size_t kMostEarlyMessages = 100;
@@ -31,7 +34,8 @@ EdgeLink* Feed::find(LinkId link) const {
 
 void Feed::ask(Time now, const wire::Play& play, Frame near, bool urgent) {
   edge_full_.reset();
-  request_.emplace(context_, play, chooser_.edges_for(now, near, play.speed),
+  refuse_at_ = urgent ? now + kLatestRefusal : kNever;
+  request_.emplace(context_, play, chooser_.edges_for(now, near, play.speed, link_.get()),
                    (urgent ? kUrgentHedge : kCalmHedge) + context_.handshake_time());
 }
 
@@ -48,7 +52,7 @@ void Feed::halt(Time now) {
 }
 
 void Feed::end_frames(Time now) {
-  predecessor_.reset();
+  leave_predecessor(now);
   if (std::exchange(flowing_, false)) context_.events.on_feed_halted(now);
 }
 
@@ -58,16 +62,16 @@ void Feed::send(Time now, const wire::Save& save) {
 }
 
 void Feed::excuse_silence(Time now) {
-  if (link_) link_->start_waiting(now);
-  if (predecessor_) predecessor_->link->start_waiting(now);
+  if (link_) link_->hear(now);
+  if (predecessor_) predecessor_->link->hear(now);
   if (request_) request_->start_waiting(now);
+  if (save_sent_ != kNever) save_sent_ = now;
 }
 
 void Feed::on_open(Time now, LinkId link) { find(link)->on_open(now); }
 
 void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
   find(link)->hear(now);
-  if (link_ && link_->id() == link) save_sent_ = kNever;
   if (encoding == Encoding::kBinary) return on_frames(now, link, message);
   if (const auto decoded = wire::decode_edge_message(message)) on_control(now, link, *decoded);
 }
@@ -75,8 +79,10 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
 void Feed::on_close(Time now, LinkId link) {
   if (link_ && link_->id() == link) return lose_link(now, "closed");
   if (predecessor_ && predecessor_->link->id() == link) {
+    chooser_.suspect(now, predecessor_->link->address());
+    predecessor_.reset();
     stray_ = true;
-    return lose_frames(now, "closed", {});
+    return lose_frames(now, "handover_failed", {});
   }
   if (request_) request_->release(link);
 }
@@ -88,6 +94,7 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     on_refused(now, link, *refused);
   } else if (std::holds_alternative<wire::Saved>(message) ||
              std::holds_alternative<wire::Unsaved>(message)) {
+    save_sent_ = kNever;
     listener_.on_notice(now, message);
   } else if (link_ && link_->id() == link) {
     on_present_edge(now, message);
@@ -102,13 +109,19 @@ void Feed::on_present_edge(Time now, const wire::EdgeMessage& message) {
   if (const auto* route = std::get_if<wire::Route>(&message)) return chooser_.learn(now, *route);
   if (const auto* offer = std::get_if<wire::Handover>(&message)) return begin_handover(now, *offer);
   if (const auto* error = std::get_if<wire::Error>(&message)) return lose_link(now, error->code);
+  if (std::holds_alternative<wire::Beat>(message)) return;
+  predecessor_ ? hold_back(now, message) : on_stream_news(now, message);
+}
+
+void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
   if (!flowing_) return;
   if (const auto* source = std::get_if<wire::Source>(&message)) {
     context_.events.on_served_by(now, link_->address(), source->server);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
+    if (detached->reason != wire::DetachReason::kSlowReader)
+      chooser_.suspect(now, link_->address());
     lose_frames(now, wire::name_of(detached->reason), detached->retry);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
-    predecessor_.reset();
     next_ = rewound->frame;
     listener_.on_notice(now, message);
   } else if (std::holds_alternative<wire::Interrupted>(message)) {
@@ -141,8 +154,10 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   next_ = admitted.frame;
   flowing_ = play.feed && next_ < lecture_frames_;
   listener_.on_admitted(now, play, admitted);
-  context_.events.on_served_by(now, link_->address(), {});
+  report_edge(now);
 }
+
+void Feed::report_edge(Time now) { context_.events.on_served_by(now, link_->address(), {}); }
 
 void Feed::on_refused(Time now, LinkId link, const wire::Refused& refused) {
   if (!request_ || request_->play().request != refused.request) return;
@@ -168,9 +183,13 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
     deliver(now, message);
     if (predecessor_ && next_ >= predecessor_->boundary) finish_handover(now);
   } else if (link == link_->id()) {
-    predecessor_->early.emplace_back(message);
-    if (predecessor_->early.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
+    hold_back(now, std::string(message));
   }
+}
+
+void Feed::hold_back(Time now, Early message) {
+  predecessor_->early.push_back(std::move(message));
+  if (predecessor_->early.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
 }
 
 void Feed::deliver(Time now, std::string_view message) {
@@ -196,12 +215,13 @@ void Feed::deliver(Time now, std::string_view message) {
 }
 
 void Feed::lose_frames(Time now, std::string_view cause, Duration retry) {
-  predecessor_.reset();
+  leave_predecessor(now);
   if (!asking()) request_.reset();
   if (std::exchange(flowing_, false)) listener_.on_lost(now, cause, retry);
 }
 
 void Feed::lose_link(Time now, std::string_view cause) {
+  leave_predecessor(now);
   chooser_.suspect(now, link_->address());
   if (request_) request_->release(link_->id());
   link_.reset();
@@ -219,6 +239,7 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   play.frame = offer.frame;
   play.stream = offer.stream;
   play.due_in = offer.due_in - context_.handshake_time();
+  edge_full_.reset();
   request_.emplace(context_, play, std::vector{offer.edge}, kCalmHedge);
   // Not held back by the rate limit: a late handover is no use.
   request_->advance(now, nullptr);
@@ -231,26 +252,35 @@ void Feed::accept_handover(Time now, const wire::Play& play, std::unique_ptr<Edg
   save_sent_ = kNever;
   stray_ = false;
   listener_.on_link_changed(now);
-  if (!flowing_) return;
+  if (!flowing_) return report_edge(now);
   link->send(now, wire::Halt{boundary});
   predecessor_ = Predecessor{std::move(link), boundary};
   if (next_ == boundary) finish_handover(now);
 }
 
+void Feed::leave_predecessor(Time now) {
+  if (!predecessor_) return;
+  predecessor_.reset();
+  report_edge(now);
+}
+
 void Feed::finish_handover(Time now) {
   if (!predecessor_) return;
-  const std::vector<std::string> early = std::move(predecessor_->early);
-  predecessor_.reset();
-  for (const std::string& message : early) {
-    if (flowing_) deliver(now, message);
+  const std::vector<Early> early = std::move(predecessor_->early);
+  leave_predecessor(now);
+  for (const Early& message : early) {
+    if (const auto* news = std::get_if<wire::EdgeMessage>(&message)) {
+      on_stream_news(now, *news);
+    } else if (flowing_) {
+      deliver(now, std::get<std::string>(message));
+    }
   }
 }
 
 Time Feed::silence_deadline() const {
-  if (flowing_ || asked_present_edge()) return link_->silence_deadline();
-  const Time idle = link_->silent_since() + kIdleSilenceLimit;
-  if (save_sent_ == kNever) return idle;
-  return std::min(idle, std::max(save_sent_, link_->silent_since()) + kSaveSilenceLimit);
+  const Time silent = flowing_ || asked_present_edge() ? link_->silence_deadline()
+                                                       : link_->heard() + kIdleSilenceLimit;
+  return save_sent_ == kNever ? silent : std::min(silent, save_sent_ + kSaveAnswerLimit);
 }
 
 void Feed::advance(Time now) {
@@ -262,9 +292,9 @@ void Feed::advance(Time now) {
     if (!request_->started()) limit_.count(now);
     const bool owed = flowing_ || asked_present_edge();
     request_->advance(now, link_.get());
-    if (!owed && asked_present_edge()) link_->start_waiting(now);
+    if (!owed && asked_present_edge()) link_->hear(now);
   }
-  if (request_ && request_->exhausted()) {
+  if (request_ && (request_->exhausted() || (edge_full_ && refuse_at_ <= now))) {
     chooser_.distrust_route();
     const std::optional<wire::Refused> full = std::exchange(edge_full_, std::nullopt);
     full ? fail_request(now, full->reason, full->retry) : fail_request(now, {}, kUnreachableRetry);
@@ -281,6 +311,7 @@ Time Feed::deadline() const {
   Time deadline = link_ ? std::min(silence_deadline(), link_->beat_due()) : kNever;
   if (predecessor_) deadline = std::min(deadline, predecessor_->link->silence_deadline());
   if (!request_) return deadline;
+  if (edge_full_) deadline = std::min(deadline, refuse_at_);
   return std::min(deadline, request_->started() ? request_->deadline() : limit_.next_allowed());
 }
 

@@ -63,11 +63,12 @@ class Feed {
   Time deadline() const;
 
  private:
+  using Early = std::variant<std::string, wire::EdgeMessage>;  // Frames, or news of their stream.
   // The old edge of a handover, until it has sent the frames before `boundary`.
   struct Predecessor {
     std::unique_ptr<EdgeLink> link;
     Frame boundary = 0;
-    std::vector<std::string> early;  // Messages from the new edge that must wait for those.
+    std::vector<Early> early;  // Messages from the new edge that must wait for those.
   };
 
   EdgeLink* find(LinkId link) const;
@@ -75,6 +76,7 @@ class Feed {
 
   void on_control(Time now, LinkId link, const wire::EdgeMessage& message);
   void on_present_edge(Time now, const wire::EdgeMessage& message);
+  void on_stream_news(Time now, const wire::EdgeMessage& message);
   void on_admitted(Time now, LinkId link, const wire::Admitted& admitted);
   void on_refused(Time now, LinkId link, const wire::Refused& refused);
   void on_frames(Time now, LinkId link, std::string_view message);
@@ -86,21 +88,25 @@ class Feed {
 
   void begin_handover(Time now, const wire::Handover& offer);
   void accept_handover(Time now, const wire::Play& play, std::unique_ptr<EdgeLink> link);
+  void hold_back(Time now, Early message);
   void finish_handover(Time now);
+  void leave_predecessor(Time now);
+  void report_edge(Time now);
 
   Context& context_;
   Listener& listener_;
   EdgeChooser chooser_;
   std::unique_ptr<EdgeLink> link_;
   std::optional<Request> request_;
-  std::optional<wire::Refused> edge_full_;  // The request's answer if no other edge has room.
+  std::optional<wire::Refused> edge_full_;  // The request's answer if no other edge admits it,
+  Time refuse_at_ = kNever;                 // or none has by then.
   std::optional<Predecessor> predecessor_;
   // A little under what edges allow, as the network may bunch requests together.
   RateLimit limit_{16, 110ms};
   Frame lecture_frames_;
   Frame next_ = 0;
   StreamId stream_ = 0;
-  Time save_sent_ = kNever;  // The oldest save since the edge last spoke.
+  Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
   bool shared_ = false;
   bool flowing_ = false;
   bool stray_ = false;  // The present edge sends frames that nobody wants.

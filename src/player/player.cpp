@@ -33,8 +33,13 @@ Time Player::step(Time now, Action action) {
   Time next = kNever;
   // The present viewing goes first, as its screen's events carry times up to now.
   for (auto index = viewings_.size(); index-- > 0;) {
-    const Time due = viewings_[index]->settle(now);
-    if (viewings_[index]->finished(now)) {
+    player::Viewing& viewing = *viewings_[index];
+    const bool replaced =
+        std::any_of(viewings_.begin() + index + 1, viewings_.end(), [&](const auto& later) {
+          return later->lecture() == viewing.lecture() && later->has_shown();
+        });
+    const Time due = replaced ? kNever : viewing.settle(now);
+    if (replaced || viewing.finished(now)) {
       viewings_.erase(viewings_.begin() + index);
     } else {
       next = std::min(next, std::max(due, now));
@@ -79,7 +84,8 @@ void Player::play(Time now, LectureId lecture, std::optional<Frame> frame,
     context_->events.on_play(now, lecture, frame, kNormalSpeed);
     std::optional<Frame> unsaved;
     for (const auto& viewing : viewings_) {
-      if (viewing->lecture() == lecture) unsaved = viewing->unsaved_position();
+      if (viewing->lecture() == lecture && viewing->has_shown())
+        unsaved = viewing->unsaved_position();
     }
     if (!frame) frame = unsaved;
     if (viewings_.size() == kMostViewings) viewings_.erase(viewings_.begin());

@@ -15,7 +15,7 @@ namespace convoy {
 class PlayerHost {
  public:
   virtual ~PlayerHost() = default;
-  // The route as of `now`. Asked at each play and change of speed, and when every edge has failed.
+  // The route as of `now`. Asked at each request. With no bands, no edge is known.
   virtual wire::Route route(Time now, GroupKey group) = 0;
   // Asked at each dial, so that an expired token can be replaced.
   virtual std::string token(Time now) = 0;

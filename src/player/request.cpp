@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace convoy::player {
+namespace {
+
+// A successor that is greeting thousands of victims is slow, not dead. Dialling it afresh would
+// only add to its work, and hedging covers the case that it is dead.
+constexpr Duration kAnswerLimit = 2s;
+
+}  // namespace
 
 Request::Request(Context& context, const wire::Play& play, std::vector<Address> edges,
                  Duration hedge_after)
@@ -18,9 +25,8 @@ EdgeLink* Request::find(LinkId link) const {
 }
 
 void Request::advance(Time now, EdgeLink* present) {
-  std::erase_if(attempts_, [now](const Attempt& attempt) {
-    return attempt.dialled && attempt.link->silence_deadline() <= now;
-  });
+  std::erase_if(attempts_,
+                [now](const Attempt& attempt) { return attempt.asked + kAnswerLimit <= now; });
   if (hedge_time() > now) return;
   const Address& edge = edges_[next_edge_++];
   if (present != nullptr && present->address() == edge) {
@@ -35,23 +41,16 @@ void Request::advance(Time now, EdgeLink* present) {
 Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
-  // What arrives within a round trip of asking was sent before the request got there.
-  const bool answering = std::ranges::any_of(attempts_, [this](const Attempt& attempt) {
-    return attempt.link->heard() >= attempt.asked + context_.handshake_time();
-  });
-  return answering ? kNever : attempts_.back().asked + hedge_after_;
+  return attempts_.back().asked + hedge_after_;
 }
 
 Time Request::deadline() const {
-  Time deadline = hedge_time();
-  for (const Attempt& attempt : attempts_) {
-    if (attempt.dialled) deadline = std::min(deadline, attempt.link->silence_deadline());
-  }
-  return deadline;
+  return attempts_.empty() ? hedge_time()
+                           : std::min(hedge_time(), attempts_.front().asked + kAnswerLimit);
 }
 
 void Request::start_waiting(Time now) {
-  for (Attempt& attempt : attempts_) attempt.link->start_waiting(now);
+  for (Attempt& attempt : attempts_) attempt.asked = now;
 }
 
 std::unique_ptr<EdgeLink> Request::release(LinkId link) {

@@ -8,10 +8,11 @@
 namespace convoy::player {
 
 // One `play`, put to the edges of a route in turn. The next edge is asked when the one before has
-// failed, is full, or is slow to say anything. Links that lose the race close with the request.
+// failed, is full, or is slow to answer. Beats are no answer: an edge that cannot hear still sends
+// them. Links that lose the race close with the request.
 class Request {
  public:
-  // `hedge_after` is how long an edge may say nothing.
+  // `hedge_after` is how long one edge has before the next is asked too.
   Request(Context& context, const wire::Play& play, std::vector<Address> edges,
           Duration hedge_after);
 
@@ -21,7 +22,7 @@ class Request {
   bool exhausted() const { return attempts_.empty() && next_edge_ == edges_.size(); }
   EdgeLink* find(LinkId link) const;
 
-  // Drops silent edges and asks the next one if that is due: over `present`, if that leads there.
+  // Drops overdue edges and asks the next one if that is due: over `present`, if that leads there.
   void advance(Time now, EdgeLink* present);
   Time deadline() const;
   void start_waiting(Time now);

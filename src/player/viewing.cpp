@@ -87,7 +87,8 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
   if (patient_) halt(now);
   BufferState state = buffer_state(*target, speed);
   if (speed != speed_ || (jump_ && feed_.asked_present_edge())) state.fed = false;
-  const bool too_little = !state.fed && state.end < state.lecture_frames &&
+  const bool too_little = (!state.fed || lost_ || interrupted_) &&
+                          state.end < state.lecture_frames &&
                           state.end < *target + frames_in(kLeastUsefulVideo, speed);
   const FeedOrder order = after_action(state);
   if (!paused_ && (order.kind == FeedOrder::Kind::kRestart || too_little)) {
@@ -126,6 +127,7 @@ void Viewing::retry_jump(Time now, const Jump& jump) {
 }
 
 void Viewing::halt(Time now) {
+  if (lost_) context_.events.on_feed_halted(now);
   feed_.halt(now);
   patient_ = false;
   lost_ = false;
@@ -242,6 +244,7 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
   context_.events.on_feed_lost(now, cause);
   // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
   lost_ = interrupted_ = !std::exchange(patient_, false);
+  if (!lost_) context_.events.on_feed_halted(now);
   ask_at_ = backoff_.after_failure(now, retry, context_.random);
 }
 

@@ -18,6 +18,8 @@ class Viewing : private Feed::Listener {
   std::size_t buffered_frames() const { return buffer_.end() - buffer_.oldest(); }
   // Where "continue" should start while the store may not have the last save yet.
   std::optional<Frame> unsaved_position() const;
+  // Once it has, this viewing's saves supersede those of earlier ones.
+  bool has_shown() const { return shown_any_; }
   Feed& feed() { return feed_; }
 
   // These require watching().

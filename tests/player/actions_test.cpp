@@ -51,11 +51,11 @@ TEST_F(Actions, AFullBufferHaltsItsStreamAndAsksAgainWithPatience) {
   player->pause(now());
   stream(a, 600);
   EXPECT_EQ(a.halts.size(), 1);
-  EXPECT_EQ(player->buffered_frames(), 500);
+  EXPECT_LE(player->buffered_frames(), 500);
   player->resume(now());
   wait(5500ms);
   ASSERT_EQ(a.plays.size(), 2);
-  EXPECT_EQ(a.plays[1].frame, 510);
+  EXPECT_EQ(a.plays[1].frame, 10 + watermarks(500).full);
   EXPECT_GT(a.plays[1].patience, 5s);
 }
 

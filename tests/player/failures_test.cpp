@@ -22,6 +22,30 @@ TEST_F(Failures, ASilentEdgeIsHedgedAndTheLoserClosed) {
   EXPECT_EQ(client.open_links(), 1);
 }
 
+TEST_F(Failures, AnEdgeThatBeatsButCannotHearIsHedged) {
+  watch(0, 10);
+  world.cut("client", "a");
+  player->seek(now(), 5000);
+  stream(a, 5);
+  ASSERT_EQ(b.plays.size(), 1);
+  EXPECT_EQ(b.plays[0].frame, 5000);
+}
+
+TEST_F(Failures, AnOldViewingsUnansweredSaveNeverOutlivesANewerOne) {
+  watch(0, 10);
+  a.acknowledges = false;
+  player->play(now(), 7, 500);
+  wait();
+  a.acknowledges = true;
+  a.admit();
+  stream(a, 10);
+  player->stop(now());
+  wait();
+  player->play(now(), 7, std::nullopt);
+  wait();
+  EXPECT_EQ(a.plays.back().frame, std::nullopt);
+}
+
 TEST_F(Failures, AFullEdgeSendsThePlayerToTheNextAtOnce) {
   make_player();
   player->play(now(), 7, 0);
@@ -104,7 +128,7 @@ TEST_F(Failures, AStopIsSavedThroughAnotherEdge) {
   watch(0, 10);
   a.host.freeze();
   player->stop(now());
-  wait(2100ms);
+  wait(2600ms);
   ASSERT_EQ(b.plays.size(), 1);
   EXPECT_FALSE(b.plays[0].feed);
   b.admit();
