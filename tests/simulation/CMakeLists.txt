@@ -1,0 +1,2 @@
+add_subdirectory(harness)
+convoy_test(simulation convoy_simulation convoy_store_support)

@@ -1,0 +1,133 @@
+#include "simulation/harness/cluster.h"
+
+#include <fmt/format.h>
+
+#include "core/invariant.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr int kDirectors = 2;
+constexpr Duration kBootLimit = 30s;
+// For the map to show a drain, so that the node gets no more work.
+constexpr Duration kDrainNotice = 2s;
+
+std::vector<Address> names(const char* role, int first, int count) {
+  std::vector<Address> all(count);
+  for (int index = 0; index < count; ++index) all[index] = fmt::format("{}{}", role, first + index);
+  return all;
+}
+
+}  // namespace
+
+Cluster::Cluster(World& world, const Shape& shape)
+    : setting_{world, shape, SyntheticLibrary(shape.frame_bytes, shape.lecture_frames),
+               SimulatedEtcd(world), names("director", 0, kDirectors)} {
+  for (int shard = 0; shard < shape.shards; ++shard) {
+    setting_.shards.push_back(names("store", shard * 3, 3));
+  }
+  for (const Address& name : names("store", 0, shape.shards * 3)) {
+    replicas.emplace_back(setting_, name);
+  }
+  for (const Address& name : setting_.directors) directors.emplace_back(setting_, name).start();
+  for (const Address& name : names("stream", 0, shape.stream_servers)) {
+    stream_servers.emplace_back(setting_, name).start();
+  }
+  for (const Address& name : names("edge", 0, shape.edges)) {
+    edges.emplace_back(setting_, name).start();
+  }
+  const Time limit = world.now() + kBootLimit;
+  while (!serving()) {
+    invariant(world.now() < limit, "a cluster with no faults starts");
+    world.run_for(100ms);
+  }
+  started_ = world.now();
+}
+
+std::vector<Node*> Cluster::nodes() {
+  std::vector<Node*> all;
+  const auto add = [&all](auto& role) {
+    for (Node& node : role) all.push_back(&node);
+  };
+  add(replicas);
+  add(directors);
+  add(stream_servers);
+  add(edges);
+  return all;
+}
+
+void Cluster::blame(Node& node, const std::string& kind) {
+  troubled_.insert(node.name());
+  faults_.push_back(
+      {kind, std::string(role_name(node.role())), node.name(), node.name(), elapsed()});
+}
+
+void Cluster::kill(Node& node) {
+  blame(node, "kill");
+  node.stop();
+}
+
+void Cluster::freeze(Node& node) {
+  blame(node, "freeze");
+  node.host().freeze();
+}
+
+void Cluster::isolate(Node& node) {
+  cut(node.name(), "*", node);
+  cut("*", node.name(), node);
+}
+
+void Cluster::cut(const Address& from, const Address& to, Node& blamed) {
+  blame(blamed, fmt::format("cut {} to {}", from, to));
+  setting_.world.cut(from, to);
+  cuts_.emplace(blamed.name(), std::pair(from, to));
+}
+
+void Cluster::repair(Node& node) {
+  while (const auto cut = cuts_.extract(node.name())) {
+    setting_.world.heal(cut.mapped().first, cut.mapped().second);
+  }
+  node.running() ? node.host().wake() : node.start();
+  troubled_.erase(node.name());
+  for (check::Fault& fault : faults_) {
+    if (fault.node == node.name()) fault.until = std::min(fault.until, elapsed());
+  }
+}
+
+void Cluster::restart_gently(Node& node, std::function<void()> restarted) {
+  node.begin_drain();
+  setting_.world.at(
+      setting_.world.now() + kDrainNotice,
+      [this, &node, restarted = std::move(restarted)] { restart_when_drained(node, restarted); });
+}
+
+void Cluster::restart_when_drained(Node& node, const std::function<void()>& restarted) {
+  if (node.draining() && (node.load() > 0 || troubled(node))) {
+    return setting_.world.at(setting_.world.now() + 100ms,
+                             [this, &node, restarted] { restart_when_drained(node, restarted); });
+  }
+  if (node.draining()) node.start();
+  restarted();
+}
+
+bool Cluster::serving() {
+  const auto edge_serves = [this](const EdgeNode& node) {
+    const std::size_t subset = node->member.stream_servers().size();
+    return node->member.joined() && node->member.router().edges().size() == edges.size() &&
+           subset >= std::min<std::size_t>(stream_servers.size(), 8) &&
+           node->edge.stats().stream_servers == subset && node->store.layout().known();
+  };
+  return std::ranges::all_of(nodes(), &Node::running) &&
+         std::ranges::all_of(replicas, &StoreNode::ready) &&
+         std::ranges::all_of(edges, edge_serves);
+}
+
+EdgeNode& Cluster::busiest_edge() { return *std::ranges::max_element(edges, {}, &Node::load); }
+
+StreamNode& Cluster::carrier_of(LectureId lecture) {
+  return *std::ranges::max_element(stream_servers, {}, [lecture](const StreamNode& node) {
+    return node.running() ? node->server.stream_seconds_of(lecture) : 0;
+  });
+}
+
+}  // namespace convoy::testing

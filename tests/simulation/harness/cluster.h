@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "check/fault.h"
+#include "simulation/harness/nodes.h"
+
+namespace convoy::testing {
+
+// Every node of a cluster, and the faults that can be done to them. Each fault is logged, as the
+// promise checkers excuse only what a logged fault explains.
+class Cluster {
+ public:
+  // Runs the world until the cluster serves. Faults' times count from then.
+  Cluster(World& world, const Shape& shape);
+
+  const Shape& shape() const { return setting_.shape; }
+  Duration elapsed() const { return setting_.world.now() - started_; }
+  SimulatedEtcd& etcd() { return setting_.etcd; }
+  std::vector<Node*> nodes();
+
+  std::deque<EdgeNode> edges;
+  std::deque<StreamNode> stream_servers;
+  std::deque<StoreNode> replicas;  // Three in a row make a shard.
+  std::deque<DirectorNode> directors;
+
+  void kill(Node& node);
+  void freeze(Node& node);
+  void isolate(Node& node);
+  // Holds back what `from` sends to `to`, and counts as a failure of `blamed`.
+  void cut(const Address& from, const Address& to, Node& blamed);
+  // For a fault that the caller does by other means.
+  void blame(Node& node, const std::string& kind);
+  // Restarts, wakes and reconnects the node, as far as it needs to.
+  void repair(Node& node);
+  // Drains an edge or a stream server, and restarts it once it is empty. That is no fault.
+  void restart_gently(Node& node, std::function<void()> restarted);
+  bool troubled(const Node& node) const { return troubled_.contains(node.name()); }
+  const std::vector<check::Fault>& faults() const { return faults_; }
+
+  // Every process runs, and each knows of all that it needs.
+  bool serving();
+  EdgeNode& busiest_edge();
+  // The server that has sent the most of this lecture.
+  StreamNode& carrier_of(LectureId lecture);
+
+ private:
+  void restart_when_drained(Node& node, const std::function<void()>& restarted);
+
+  Setting setting_;
+  Time started_;
+  std::vector<check::Fault> faults_;
+  std::set<Address> troubled_;
+  std::multimap<Address, std::pair<Address, Address>> cuts_;  // By the node blamed.
+};
+
+}  // namespace convoy::testing

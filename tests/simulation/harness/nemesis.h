@@ -1,0 +1,59 @@
+#pragma once
+
+#include "simulation/harness/simulation.h"
+
+namespace convoy::testing {
+
+enum class Weather : std::uint8_t {
+  kCalm,
+  // Overlapping faults that leave an edge, enough slots and the store's quorum. Every promise
+  // holds.
+  kRough,
+  // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
+  kDisaster,
+};
+
+// Does random faults to a cluster during [from, to), and has repaired them all by `to`.
+class Nemesis {
+ public:
+  Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Duration from, Duration to);
+
+  // What it did, a line each.
+  const std::vector<std::string>& diary() const { return diary_; }
+
+ private:
+  void strike();
+  void strike_node(Node& node);
+  void cut_one_way(Node& node);
+  void strike_successor();
+  void strike_replica();
+  void strike_etcd();
+  void drain();
+  void cut_power();
+  void cut_from_store();
+
+  template <typename Role>
+  Node* spare(std::deque<Role>& role);
+  StoreNode* spare_replica();
+  template <typename Item>
+  Item& any(std::deque<Item>& items) {
+    return items[random_below(random_, items.size())];
+  }
+  // Schedules `undo`, by the end of the faults at the latest.
+  void later(std::function<void()> undo);
+  void repair_later(Node& node);
+  void note(const std::string& what);
+
+  Simulation& simulation_;
+  Cluster& cluster_;
+  Random random_;
+  Weather weather_;
+  Duration to_;
+  std::set<Address> draining_;
+  std::map<Address, SimulatedDisk::Contents> old_disks_;
+  std::set<Address> lost_disks_;  // Until the replica has caught up.
+  SimulatedEtcd::Data old_etcd_;
+  std::vector<std::string> diary_;
+};
+
+}  // namespace convoy::testing

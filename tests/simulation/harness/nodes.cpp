@@ -1,0 +1,52 @@
+#include "simulation/harness/nodes.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr Duration kWallClockAtWorldZero = 1'800'000'000s;
+
+std::vector<Address> store_seeds(const Setting& setting) {
+  std::vector<Address> seeds;
+  for (const auto& shard : setting.shards) seeds.insert(seeds.end(), shard.begin(), shard.end());
+  return seeds;
+}
+
+}  // namespace
+
+MemberConfig Node::membership(std::uint32_t capacity) const {
+  World& world = setting_.world;
+  return {.self = {.name = name(), .role = role_, .address = name(), .capacity = capacity},
+          .directors = setting_.directors,
+          .clock_offset = kWallClockAtWorldZero + (world.now() - host_.now()) + clock_error,
+          .seed = world.random()()};
+}
+
+StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& config)
+    : server(host, setting.library, setting.shape.slots),
+      member(host, config, {.load = [this](Time) {
+               return NodeLoad{static_cast<std::uint32_t>(server.stats().used_millislots / 1000)};
+             }}) {
+  host.listen_for_nodes(server);
+  host.add_actor(member);
+  host.add_actor(server);
+}
+
+EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& config)
+    : store(host, store_seeds(setting)),
+      member(host, config,
+             {.load = [this](Time) { return NodeLoad{static_cast<std::uint32_t>(edge.viewers())}; },
+              .streams = [this](Time now) { return edge.sample_streams(now); }}),
+      edge(host, store, member, setting.library, setting.shape.edge, setting.world.random()()) {
+  host.listen_for_viewers(edge);
+  host.add_actor(member);
+  host.add_actor(edge);
+  host.add_actor(store);
+}
+
+DirectorProcess::DirectorProcess(Setting& setting, Host& host, const MemberConfig& config)
+    : etcd(setting.etcd, host), director(host, etcd, config) {
+  host.listen_for_nodes(director);
+  host.add_actor(director);
+}
+
+}  // namespace convoy::testing

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <memory>
+
+#include "core/synthetic_library.h"
+#include "director/director.h"
+#include "edge/edge.h"
+#include "etcd/simulated_etcd.h"
+#include "store/store_client.h"
+#include "store_support/simulated_node.h"
+#include "stream/stream_server.h"
+
+// The production classes of each role, wired as `convoy` wires them, on simulated hosts.
+
+namespace convoy::testing {
+
+struct Shape {
+  int edges = 3;
+  EdgeSettings edge;
+  int stream_servers = 4;
+  std::uint32_t slots = 100;  // Of each server.
+  int shards = 1;
+  Frame lecture_frames = kSyntheticFrames;
+  std::size_t frame_bytes = 16;
+  Duration latency = 200us;  // One way, between any two hosts.
+  Duration jitter = 800us;
+};
+
+// What every node's process is started with.
+struct Setting {
+  World& world;
+  Shape shape;
+  SyntheticLibrary library;
+  SimulatedEtcd etcd;
+  std::vector<Address> directors;
+  std::vector<std::vector<Address>> shards;
+};
+
+// A machine and the process on it. Its name is also its address.
+class Node {
+ public:
+  Node(Setting& setting, NodeRole role, const Address& name)
+      : setting_(setting), role_(role), host_(setting.world.host(name)) {}
+  virtual ~Node() = default;
+
+  NodeRole role() const { return role_; }
+  const Address& name() const { return host_.address(); }
+  Host& host() const { return host_; }
+  virtual bool running() const = 0;
+  virtual void start() = 0;
+  // As a power cut: unsynced writes may vanish.
+  virtual void stop() = 0;
+
+  // For edges and stream servers. Their load is viewers and streams.
+  virtual void begin_drain() {}
+  virtual bool draining() const { return false; }
+  virtual std::uint64_t load() const { return 0; }
+
+  // How wrong the machine's wall clock is when the process next starts.
+  Duration clock_error{};
+
+ protected:
+  MemberConfig membership(std::uint32_t capacity) const;
+
+  Setting& setting_;
+
+ private:
+  NodeRole role_;
+  Host& host_;
+};
+
+template <typename Process>
+class ProcessNode : public Node {
+ public:
+  ProcessNode(Setting& setting, const Address& name) : Node(setting, Process::kRole, name) {}
+
+  bool running() const override { return process_ != nullptr; }
+  void start() override {
+    stop();
+    process_ =
+        std::make_unique<Process>(setting_, host(), membership(Process::capacity(setting_.shape)));
+  }
+  void stop() override {
+    host().kill();
+    process_.reset();
+  }
+  // Requires running().
+  Process* operator->() const { return process_.get(); }
+
+ private:
+  std::unique_ptr<Process> process_;
+};
+
+struct StreamProcess {
+  static constexpr NodeRole kRole = NodeRole::kStream;
+  static std::uint32_t capacity(const Shape& shape) { return shape.slots; }
+  StreamProcess(Setting& setting, Host& host, const MemberConfig& config);
+  std::uint64_t load() const { return server.stats().streams; }
+
+  StreamServer server;
+  Member member;
+};
+
+struct EdgeProcess {
+  static constexpr NodeRole kRole = NodeRole::kEdge;
+  static std::uint32_t capacity(const Shape& shape) { return shape.edge.capacity; }
+  EdgeProcess(Setting& setting, Host& host, const MemberConfig& config);
+  std::uint64_t load() const { return edge.viewers(); }
+
+  store::StoreClient store;
+  Member member;
+  Edge edge;
+};
+
+struct DirectorProcess {
+  static constexpr NodeRole kRole = NodeRole::kDirector;
+  static std::uint32_t capacity(const Shape& /*shape*/) { return 0; }
+  DirectorProcess(Setting& setting, Host& host, const MemberConfig& config);
+
+  SimulatedEtcd::Client etcd;
+  Director director;
+};
+
+template <typename Process>
+class WorkerNode : public ProcessNode<Process> {
+ public:
+  using ProcessNode<Process>::ProcessNode;
+
+  void begin_drain() override {
+    this->host().post({}, [this](Time) { (*this)->member.drain_self(); });
+  }
+  bool draining() const override { return this->running() && (*this)->member.draining(); }
+  std::uint64_t load() const override { return this->running() ? (*this)->load() : 0; }
+};
+
+using StreamNode = WorkerNode<StreamProcess>;
+using EdgeNode = WorkerNode<EdgeProcess>;
+using DirectorNode = ProcessNode<DirectorProcess>;
+
+class StoreNode : public Node {
+ public:
+  StoreNode(Setting& setting, const Address& name)
+      : Node(setting, NodeRole::kStore, name), replica_(setting.world, name, setting.shards) {}
+
+  bool running() const override { return replica_.running(); }
+  void start() override { replica_.start(); }
+  void stop() override { replica_.stop(); }
+  bool ready() const { return replica_.ready(); }
+  SimulatedDisk& disk() { return replica_.disk(); }
+
+ private:
+  SimulatedStoreNode replica_;
+};
+
+}  // namespace convoy::testing

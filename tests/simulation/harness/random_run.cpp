@@ -1,0 +1,106 @@
+#include "simulation/harness/random_run.h"
+
+#include <fmt/format.h>
+
+#include "simulation/harness/trace_builder.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr Duration kFaultsFrom = 6s;
+constexpr Duration kFaultsTo = 36s;
+constexpr Duration kAudienceLeaves = 48s;
+// Newcomers from then on must find a cluster that is whole again.
+constexpr Duration kHealedBy = kFaultsTo + 15s;
+constexpr Duration kNewcomersLeave = kHealedBy + 12s;
+constexpr int kLectures = 3;
+
+template <typename Item>
+Item any_of(Random& random, std::initializer_list<Item> items) {
+  return items.begin()[random_below(random, items.size())];
+}
+
+Shape draw_shape(Random& random, Weather weather, int viewers) {
+  Shape shape;
+  shape.edges = any_of(random, {2, 3, 4, 5});
+  shape.stream_servers = any_of(random, {2, 3, 4, 6});
+  shape.shards = any_of(random, {1, 1, 2});
+  shape.lecture_frames = any_of<Frame>(random, {1000, 5000, kSyntheticFrames});
+  shape.latency = any_of<Duration>(random, {100us, 1ms, 10ms});
+  shape.jitter = any_of<Duration>(random, {200us, 2ms, 10ms});
+  // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
+  const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
+  shape.edge.capacity = std::max(viewers * room / 2 / shape.edges, 8);
+  shape.slots = std::max(viewers * 2 * room / shape.stream_servers / 2, 10);
+  const std::vector<std::string> policies = policy_names();
+  if (random_below(random, 4) == 0) {
+    shape.edge.planner.policy = policies[random_below(random, policies.size())];
+  }
+  return shape;
+}
+
+Audience restless(Random& random, const Shape& shape, const std::string& prefix, int viewers,
+                  Duration from, Duration to) {
+  TraceBuilder builder(random(), prefix);
+  builder.add_restless(viewers - viewers / 4, from, to, kLectures, shape.lecture_frames);
+  builder.add_cohort(viewers / 4, from + 1s, 0, 20);
+  return {builder.build(), to, any_of<Duration>(random, {0s, 8s, kDefaultTimeshift})};
+}
+
+void append(std::vector<std::string>& lines, const std::vector<std::string>& more) {
+  lines.insert(lines.end(), more.begin(), more.end());
+}
+
+// Those that no failure excuses: wrong frames and wrong positions.
+std::vector<std::string> wrong_answers(const check::Findings& findings) {
+  std::vector<std::string> lines;
+  lines.reserve(findings.examples.size());
+  for (const check::Violation& each : findings.examples) lines.push_back(check::describe(each));
+  return lines;
+}
+
+}  // namespace
+
+Weather weather_of(std::uint32_t seed) {
+  if (seed % 10 == 0) return Weather::kCalm;
+  return seed % 10 < 7 ? Weather::kRough : Weather::kDisaster;
+}
+
+RunResult run_seed(std::uint32_t seed) {
+  Random random(seed);
+  const Weather weather = weather_of(seed);
+  const int viewers = any_of(random, {12, 24, 48});
+  const Shape shape = draw_shape(random, weather, viewers);
+  Simulation simulation(random(), shape);
+  const std::size_t audiences[] = {
+      simulation.add(restless(random, shape, "a", viewers / 2, 0s, kAudienceLeaves)),
+      simulation.add(restless(random, shape, "b", viewers / 2, 0s, kAudienceLeaves))};
+  const std::size_t newcomers =
+      simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
+  const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
+  simulation.finish();
+
+  RunResult result{simulation.broken_invariants(), {}, simulation.world().fingerprint()};
+  result.story.push_back(fmt::format(
+      "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, delay {} + {} us",
+      viewers, shape.edges, shape.edge.capacity, shape.stream_servers, shape.slots,
+      shape.lecture_frames, shape.edge.planner.policy, shape.latency.count(),
+      shape.jitter.count()));
+  append(result.story, nemesis.diary());
+  for (const std::size_t audience : audiences) {
+    const check::Findings& findings = simulation.findings(audience);
+    append(result.problems, weather == Weather::kDisaster ? wrong_answers(findings)
+                                                          : simulation.broken_promises(audience));
+    result.frames_shown += findings.frames_shown;
+    result.victims += simulation.verdict(audience).victims;
+  }
+  for (const check::Violation& each : check::judge(simulation.findings(newcomers), {}).examples) {
+    result.problems.push_back("after the faults: " + check::describe(each));
+  }
+  if (!simulation.findings(newcomers).refusals.empty() || !simulation.cluster().serving()) {
+    result.problems.emplace_back("the cluster did not heal");
+  }
+  return result;
+}
+
+}  // namespace convoy::testing

@@ -1,0 +1,65 @@
+#include "simulation/scenario.h"
+
+namespace convoy::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+TEST(Overload, TwiceTheSlotsGetsQuickRefusalsAndAdmissionsAsStreamsMerge) {
+  constexpr int kViewers = 200;
+  constexpr Duration kEnd = 70s;
+  Simulation simulation(kSeed, {.stream_servers = 2, .slots = kViewers / 4});
+  const std::size_t early = add_cohort(simulation, "c", 20, kEnd);
+  TraceBuilder builder(kSeed);
+  // Pairs start 0.6 s apart: too far to share a stream at once, and near enough to merge soon.
+  for (int viewer = 0; viewer < kViewers; ++viewer) {
+    builder.add_cohort(1, 2s + viewer * 1ms, 1, viewer / 2 * 800 + viewer % 2 * 15);
+  }
+  const std::size_t rush = simulation.add({builder.build(), kEnd});
+  simulation.run_until(3s);
+  const std::uint64_t at_first = total(simulation.cluster(), &EdgeStats::fed_viewers);
+  simulation.run_until(kEnd - 1s);
+  EXPECT_GT(total(simulation.cluster(), &EdgeStats::fed_viewers), at_first + 30);
+  finish_with_no_harm_to(simulation, {early, rush});
+  EXPECT_GT(simulation.findings(rush).refusals.at("no_slot"), kViewers / 2);
+  EXPECT_THAT(simulation.findings(early).outages, IsEmpty());
+  EXPECT_THAT(simulation.findings(rush).outages, IsEmpty());
+}
+
+TEST(Overload, TwiceTheEdgesRoomGetsQuickRefusals) {
+  Simulation simulation(kSeed, {.edge = {.capacity = 50}});
+  const std::size_t early = add_cohort(simulation, "c", 20, 20s);
+  TraceBuilder builder(kSeed);
+  builder.add_loners(300, 2s, 4s, 1);
+  const std::size_t rush = simulation.add({builder.build(), 20s});
+  simulation.run_until(15s);
+  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::viewers), 150);
+  finish_with_no_harm_to(simulation, {early, rush});
+  EXPECT_GT(simulation.findings(rush).refusals.at("edge_full"), 150);
+}
+
+TEST(Overload, TwentyThousandActionsInThreeSecondsDisturbNobody) {
+  constexpr int kViewers = 5000;
+  Simulation simulation(kSeed, {.edges = 4, .stream_servers = 8, .slots = 300});
+  const std::size_t bystanders = add_cohort(simulation, "c", 50, 14s);
+  TraceBuilder builder(kSeed);
+  Random random(kSeed);
+  for (int viewer = 0; viewer < kViewers; ++viewer) {
+    const std::uint32_t student = builder.add_student();
+    const auto some_time_from = [&random](Duration from) {
+      return random_between(random, from, from + 700ms);
+    };
+    builder.add(2s, student, Action::kPlay, 0, 0);
+    builder.add(some_time_from(2800ms), student, Action::kSeek, 0, random_below(random, 80'000));
+    builder.add(some_time_from(3600ms), student, Action::kPause, 0);
+    builder.add(some_time_from(4300ms), student, Action::kResume, 0);
+    builder.add(7s, student, Action::kStop, 0);
+  }
+  const std::size_t rush = simulation.add({builder.build(), 7s});
+  finish_with_no_harm_to(simulation, {bystanders, rush});
+  EXPECT_GT(simulation.findings(rush).refusals.at("no_slot"), 1000);
+  EXPECT_THAT(simulation.findings(bystanders).outages, IsEmpty());
+}
+
+}  // namespace
+}  // namespace convoy::testing

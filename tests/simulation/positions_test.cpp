@@ -1,0 +1,181 @@
+#include "simulation/harness/random_run.h"
+#include "simulation/scenario.h"
+#include "store/planted_bugs.h"
+
+namespace convoy::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+struct ReplicaFault {
+  const char* name;
+  void (*strike)(Cluster&, StoreNode&, const SimulatedDisk::Contents& old);
+};
+
+void PrintTo(const ReplicaFault& fault, std::ostream* out) { *out << fault.name; }
+
+const ReplicaFault kReplicaFaults[] = {
+    {"Killed", [](Cluster& cluster, StoreNode& node, const auto&) { cluster.kill(node); }},
+    {"Frozen", [](Cluster& cluster, StoreNode& node, const auto&) { cluster.freeze(node); }},
+    {"FullDisk", [](Cluster&, StoreNode& node, const auto&) { node.disk().full = true; }},
+    {"EmptyDisk",
+     [](Cluster& cluster, StoreNode& node, const auto&) {
+       cluster.kill(node);
+       node.disk().contents = {};
+     }},
+    {"OldDisk",
+     [](Cluster& cluster, StoreNode& node, const auto& old) {
+       cluster.kill(node);
+       node.disk().contents = old;
+     }},
+};
+
+class Replicas : public ::testing::TestWithParam<ReplicaFault> {};
+
+TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_restless(simulation, "r", 100, 0s, 45s);
+  for (StoreNode& replica : cluster.replicas) {
+    simulation.run_until(cluster.elapsed() + 2s);
+    const SimulatedDisk::Contents old = replica.disk().contents;
+    simulation.run_until(cluster.elapsed() + 5s);
+    ASSERT_TRUE(cluster.serving());
+    GetParam().strike(cluster, replica, old);
+    simulation.run_until(cluster.elapsed() + 5s);
+    replica.disk().full = false;
+    cluster.repair(replica);
+  }
+  finish_with_no_harm_to(simulation, {audience});
+  const check::Findings& findings = simulation.findings(audience);
+  EXPECT_GT(findings.continues, 30);
+  EXPECT_LT(findings.acknowledgement.max, 50ms);
+  EXPECT_THAT(findings.refusals, IsEmpty());
+  EXPECT_EQ(total(cluster, &EdgeStats::unsaved), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Table, Replicas, ::testing::ValuesIn(kReplicaFaults));
+
+// Students stop at all moments round the cut, with slow disks, so some writes are only half done.
+std::uint64_t positions_lost_in_a_power_cut() {
+  constexpr int kStudents = 300;
+  Simulation simulation(kSeed, {.shards = 2});
+  Cluster& cluster = simulation.cluster();
+  for (StoreNode& replica : cluster.replicas) replica.disk().latency = 80ms;
+  TraceBuilder builder(kSeed);
+  for (int index = 0; index < kStudents; ++index) {
+    const std::uint32_t student = builder.add_student();
+    builder.add(0s, student, Action::kPlay, 0, 0);
+    builder.add(2700ms + index * 1ms, student, Action::kStop, 0);
+    builder.add(50s, student, Action::kPlay, 0);
+  }
+  const std::size_t audience = simulation.add({builder.build(), 51s});
+  simulation.run_until(3s);
+  for (Node* node : cluster.nodes()) cluster.kill(*node);
+  // By then the players have given up their last saves, so only the disks can know.
+  simulation.run_until(40s);
+  for (Node* node : cluster.nodes()) cluster.repair(*node);
+  simulation.run_until(49s);
+  EXPECT_TRUE(cluster.serving());
+  finish_with_no_harm_to(simulation, {});
+  EXPECT_EQ(simulation.findings(audience).continues, kStudents);
+  return simulation.findings(audience).violations.total();
+}
+
+TEST(Positions, SurvivePowerLossOnEveryMachine) { EXPECT_EQ(positions_lost_in_a_power_cut(), 0); }
+
+TEST(Positions, WithNoQuorumPlaybackGoesOnAndNothingIsAcknowledgedOrGuessed) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t watching = add_cohort(simulation, "c", 20, 30s);
+  const std::size_t restless = add_restless(simulation, "r", 60, 0s, 30s);
+  simulation.run_until(4s);
+  cluster.kill(cluster.replicas[0]);
+  cluster.freeze(cluster.replicas[1]);
+  simulation.run_until(4100ms);
+  const std::uint64_t saved = total(cluster, &EdgeStats::saved);
+  simulation.run_until(18s);
+  EXPECT_EQ(total(cluster, &EdgeStats::saved), saved);
+  cluster.repair(cluster.replicas[0]);
+  cluster.repair(cluster.replicas[1]);
+  finish_with_no_harm_to(simulation, {watching, restless});
+  EXPECT_GT(total(cluster, &EdgeStats::saved), saved + 20);
+  EXPECT_THAT(simulation.findings(watching).outages, IsEmpty());
+  EXPECT_TRUE(simulation.findings(restless).refusals.contains("no_quorum"));
+}
+
+TEST(Positions, WithNoQuorumVictimsGoBackTogether) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_cohort(simulation, "c", 50, 20s, 0s);
+  simulation.run_until(8s);
+  cluster.kill(cluster.replicas[0]);
+  cluster.kill(cluster.replicas[1]);
+  cluster.kill(cluster.busiest_edge());
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_EQ(simulation.findings(audience).rewinds, 50);
+  EXPECT_EQ(simulation.peak_streams(8500ms, 20s), 1);
+}
+
+TEST(Control, PlaybackGoesOnWithNoDirectorOrEtcdAndTheyHealFromOldData) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  const SimulatedEtcd::Data old = cluster.etcd().data();
+  const std::size_t audience = add_restless(simulation, "r", 100, 0s, 40s);
+  simulation.run_until(5s);
+  cluster.etcd().stop();
+  for (Node& director : cluster.directors) cluster.kill(director);
+  simulation.run_until(10s);
+  cluster.kill(cluster.edges[0]);
+  simulation.run_until(20s);
+  cluster.etcd().start(old);
+  for (Node* node : cluster.nodes()) cluster.repair(*node);
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_THAT(simulation.findings(audience).refusals, IsEmpty());
+  EXPECT_TRUE(cluster.serving());
+}
+
+TEST(Control, ClocksThatComeBackADayWrongLoseNoPosition) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_restless(simulation, "r", 100, 0s, 60s);
+  for (const Duration error : {24h, -24h}) {
+    simulation.run_until(cluster.elapsed() + 10s);
+    for (Node& node : cluster.directors) cluster.kill(node);
+    cluster.kill(cluster.edges[0]);
+    for (Node* node : cluster.nodes()) {
+      node->clock_error = error;
+      cluster.repair(*node);
+    }
+    simulation.run_until(cluster.elapsed() + 10s);
+  }
+  finish_with_no_harm_to(simulation, {audience});
+}
+
+class PlantedBug : public ::testing::TestWithParam<store::Bug> {
+ protected:
+  void TearDown() override { store::planted_bug = store::Bug::kNone; }
+};
+
+TEST_P(PlantedBug, IsCaughtByASeedThatPassesWithoutIt) {
+  constexpr std::uint32_t kMostSeeds = 1000;
+  store::planted_bug = GetParam();
+  const auto reads_a_lost_position = [](std::uint32_t seed) {
+    return std::ranges::any_of(run_seed(seed).problems, [](const std::string& problem) {
+      return problem.find("but the saved position was") != std::string::npos;
+    });
+  };
+  std::uint32_t seed = 0;
+  while (seed < kMostSeeds && !reads_a_lost_position(seed)) ++seed;
+  ASSERT_LT(seed, kMostSeeds);
+  std::cout << "caught by seed " << seed << "\n";
+  store::planted_bug = store::Bug::kNone;
+  EXPECT_THAT(run_seed(seed).problems, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Store, PlantedBug,
+                         ::testing::Values(store::Bug::kAcknowledgeAfterOne,
+                                           store::Bug::kSkipCatchUp));
+
+}  // namespace
+}  // namespace convoy::testing

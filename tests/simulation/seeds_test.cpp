@@ -1,0 +1,53 @@
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "simulation/harness/random_run.h"
+#include "store/planted_bugs.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr std::uint32_t kShards = 32;
+
+std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? otherwise : std::stoul(value);
+}
+
+class Seeds : public ::testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(Seeds, KeepThePromises) {
+  const std::uint32_t first = from_environment("CONVOY_FIRST_SEED", 0);
+  const std::uint32_t count = from_environment("CONVOY_SEEDS", 192);
+  for (std::uint32_t index = GetParam(); index < count; index += kShards) {
+    const std::uint32_t seed = first + index;
+    // Before the run, so that a crash names its seed too.
+    fmt::print("seed {}\n", seed);
+    std::fflush(stdout);
+    const RunResult result = run_seed(seed);
+    EXPECT_GT(result.frames_shown, 0);
+    EXPECT_TRUE(result.problems.empty()) << fmt::format(
+        "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
+        "{}\nProblems:\n{}",
+        seed, fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
+
+TEST(Simulation, ASeedAlwaysGivesTheSameRun) {
+  std::set<std::uint64_t> fingerprints;
+  for (std::uint32_t seed = 0; seed < 10; ++seed) {
+    const RunResult first = run_seed(seed);
+    const RunResult second = run_seed(seed);
+    EXPECT_EQ(first.fingerprint, second.fingerprint) << "seed " << seed;
+    EXPECT_EQ(first.frames_shown, second.frames_shown) << "seed " << seed;
+    fingerprints.insert(first.fingerprint);
+  }
+  EXPECT_EQ(fingerprints.size(), 10);
+}
+
+}  // namespace
+}  // namespace convoy::testing
