@@ -77,9 +77,10 @@ class TraceBuilder {
     TraceRow row{.time = time()};
     if (row.time > until_) return false;
     row.action = action();
-    row.student = student();
+    Student& student = find_student();
+    row.student = student.index;
     row.value = value(row.action);
-    if (resolve_lecture(row)) trace_.rows.push_back(row);
+    if (resolve_lecture(row, student.last_played)) trace_.rows.push_back(row);
     return true;
   }
 
@@ -95,6 +96,11 @@ class TraceBuilder {
 
  private:
   static constexpr LectureId kNoLecture = std::numeric_limits<LectureId>::max();
+
+  struct Student {
+    std::uint32_t index;
+    LectureId last_played = kNoLecture;
+  };
 
   [[noreturn]] void fail(std::string_view problem) const {
     throw TraceError(fmt::format("line {}: {}", line_, problem));
@@ -164,14 +170,14 @@ class TraceBuilder {
     fail(kAction, "is not one of play, seek, skip, speed, pause, resume and stop");
   }
 
-  std::uint32_t student() {
+  Student& find_student() {
     if (field(kStudent).empty()) fail("the student is missing");
     const std::string& name = fields_[index_[kStudent]];
-    const auto [entry, added] = students_.try_emplace(name, trace_.students.size());
+    const auto [entry, added] =
+        students_.try_emplace(name, Student{static_cast<std::uint32_t>(students_.size())});
     if (added) {
       if (name.size() > kMaxStudentBytes) fail(kStudent, "is longer than 128 bytes");
       trace_.students.push_back(name);
-      last_played_.push_back(kNoLecture);
     }
     return entry->second;
   }
@@ -197,8 +203,7 @@ class TraceBuilder {
   }
 
   // False for a row that cannot apply, as the student is on another lecture or on none.
-  bool resolve_lecture(TraceRow& row) {
-    LectureId& last_played = last_played_[row.student];
+  bool resolve_lecture(TraceRow& row, LectureId& last_played) {
     row.lecture = last_played;
     if (row.action == Action::kPlay || !field(kLecture).empty()) {
       const double lecture = number(kLecture);
@@ -222,8 +227,7 @@ class TraceBuilder {
   std::string number_;
   std::optional<char> decimal_mark_;
   Duration previous_time_{};
-  boost::unordered_flat_map<StudentId, std::uint32_t> students_;
-  std::vector<LectureId> last_played_;
+  boost::unordered_flat_map<StudentId, Student> students_;
   std::size_t strays_ = 0;
   std::size_t first_stray_line_ = 0;
   Trace trace_;

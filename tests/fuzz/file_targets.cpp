@@ -1,0 +1,72 @@
+#include <sstream>
+
+#include "core/file.h"
+#include "core/invariant.h"
+#include "fuzz/target.h"
+#include "load/audience.h"
+#include "local/scratch_folder.h"
+#include "media/frame_file.h"
+#include "store/backup_file.h"
+#include "store/entry.h"
+
+// Parsers of files. Each may refuse its input with an exception.
+
+namespace convoy::fuzz {
+namespace {
+
+std::filesystem::path scratch_file(const char* name, std::string_view content) {
+  static const local::ScratchFolder folder;
+  std::filesystem::path path = folder.path() / name;
+  std::filesystem::remove(path);
+  write_file(path, content);
+  return path;
+}
+
+void trace(std::string_view input) {
+  Trace trace;
+  try {
+    std::istringstream file{std::string(input)};
+    trace = read_trace(file);
+  } catch (const TraceError& error) {
+    return invariant(std::string_view(error.what()).starts_with("line "),
+                     "an error names its line");
+  }
+  std::stringstream file;
+  write_trace(trace, file);
+  const Trace again = read_trace(file);
+  invariant(std::ranges::equal(trace.rows, again.rows,
+                               [&](TraceRow row, const TraceRow& other) {
+                                 const StudentId& student = trace.students[row.student];
+                                 row.student = other.student;
+                                 return row == other && student == again.students[other.student];
+                               }),
+            "a trace survives a round trip");
+  if (trace.end() < 1h) load::forecast_audience(trace, trace.end());
+}
+
+// The lecture's description, its index and its frames.
+void lecture(std::string_view input) try {
+  std::vector<std::string_view> files = split_messages(input);
+  files.resize(3);
+  const media::Lecture lecture = media::decode_lecture(media::kFirstIngestedLecture, files[0]);
+
+  scratch_file("index", files[1]);
+  media::read_block(scratch_file("frames", files[2]).parent_path(), lecture, 0);
+} catch (const std::exception&) {
+}
+
+void backup(std::string_view input) try {
+  for (const store::Entry& entry :
+       store::unpack_entries(input).value_or(std::vector<store::Entry>{})) {
+    store::decode_key(entry.key);
+    store::decode_value(entry.value);
+  }
+  store::BackupFileReader reader(scratch_file("backup", input));
+  while (const auto entries = reader.next()) store::unpack_trusted(*entries);
+} catch (const std::runtime_error&) {
+}
+
+const Target targets[]{{"trace", trace}, {"lecture", lecture}, {"backup", backup}};
+
+}  // namespace
+}  // namespace convoy::fuzz
