@@ -16,9 +16,8 @@ bool Lineup::can_catch(const Stream& rear, const Stream& front) const {
   return place(front) + (1 - limit_) * seconds < length_;
 }
 
-void Lineup::steer(Stream& stream, Heading heading, int batch) {
-  if (stream.heading == heading && stream.batch == batch) return;
-  stream.batch = batch;
+void Lineup::steer(Stream& stream, Heading heading) {
+  if (stream.heading == heading) return;
   stream.heading = heading;
   touch(stream);
 }
@@ -47,25 +46,28 @@ Stream& Lineup::insert(StreamId id, double place, std::size_t viewers) {
   if (next != order_.begin()) stream.behind = &*std::prev(next);
   if (next != order_.end()) stream.ahead = &*next;
   order_.insert_before(next, stream);
-  if (stream.ahead != nullptr) stream.ahead->behind = &stream;
-  if (stream.behind != nullptr) {
-    stream.behind->ahead = &stream;
-    touch(*stream.behind);
-  }
-  touch(stream);
+  link(stream.behind, &stream);
+  link(&stream, stream.ahead);
   return stream;
 }
 
 void Lineup::erase(Stream& stream) {
-  if (stream.ahead != nullptr) stream.ahead->behind = stream.behind;
-  if (stream.behind != nullptr) {
-    stream.behind->ahead = stream.ahead;
-    touch(*stream.behind);
-  }
+  link(stream.behind, stream.ahead);
   if (stream.touched) std::erase(touched_, &stream);
   set_due(stream, kNever);
   order_.erase(order_.iterator_to(stream));
   streams_.erase(stream.id);
+}
+
+void Lineup::link(Stream* rear, Stream* front) {
+  if (rear != nullptr) {
+    rear->ahead = front;
+    touch(*rear);
+  }
+  if (front != nullptr) {
+    front->behind = rear;
+    touch(*front);
+  }
 }
 
 const Stream* Lineup::at_or_behind(Time time, double place) const {

@@ -18,7 +18,6 @@ class Lineup {
   double length() const { return length_; }
   double limit() const { return limit_; }
   std::size_t size() const { return order_.size(); }
-  Stream* rear() { return order_.empty() ? nullptr : &*order_.begin(); }
   Stream* front() { return order_.empty() ? nullptr : &*order_.rbegin(); }
 
   double place(const Stream& stream) const { return stream.place_at(now_); }
@@ -30,7 +29,7 @@ class Lineup {
   // If the streams were evenly spread over the lecture. It scales the published policies' horizons.
   double time_to_close_mean_gap() const { return length_ / size() / (2 * limit_); }
 
-  void steer(Stream& stream, Heading heading, int batch = 1);
+  void steer(Stream& stream, Heading heading);
   // Asks for Policy::on_alarm at `time`, in place of any earlier request.
   void set_alarm(Stream& stream, Time time);
 
@@ -59,6 +58,8 @@ class Lineup {
       boost::intrusive::multiset<Stream,
                                  boost::intrusive::member_hook<Stream, Hook, &Stream::by_due>,
                                  boost::intrusive::key_of_value<DueOf>>;
+
+  void link(Stream* rear, Stream* front);
 
   double length_;
   double limit_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "planner/batching.h"
 #include "planner/lineup.h"
 #include "planner/policy.h"
 
@@ -24,7 +25,6 @@ struct Arrival {
   StreamId stream;
   double place;
   std::size_t viewers;
-  Duration owed;
 };
 
 }  // namespace
@@ -56,9 +56,7 @@ struct MergeGroup::State {
     for (; admitted < arrivals.size() && arrivals[admitted].at <= now; ++admitted) {
       const Arrival& arrival = arrivals[admitted];
       const double place = arrival.place + to_seconds(now - arrival.at);
-      Stream& stream = lineup.insert(arrival.stream, place, arrival.viewers);
-      stream.debt.borrow(std::min(arrival.owed, max_lead));
-      policy->on_added(stream);
+      policy->on_added(lineup.insert(arrival.stream, place, arrival.viewers));
     }
     if (policy->next_plan() <= now) policy->plan();
     settle(orders);
@@ -105,7 +103,7 @@ struct MergeGroup::State {
     update_debt(stream);
     const double limit = lineup.limit();
     const double wanted = static_cast<int>(stream.heading) * limit;
-    const Duration lead = lead_for(stream.batch, wanted);
+    const Duration lead = lead_for(planner::frames_per_write(lineup, stream), wanted);
     const Duration owed = stream.debt.largest_lead();
     const double margin = to_seconds(std::max(lead, owed)) / kWindowSeconds;
     const double drift = std::max(wanted, margin - limit);
@@ -167,11 +165,10 @@ MergeGroup::MergeGroup(const PlannerSettings& settings, Frame lecture_frames, Sp
 
 MergeGroup::~MergeGroup() = default;
 
-void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers,
-                     Duration owed) {
+void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers) {
   auto& arrivals = state_->arrivals;
   arrivals.insert(std::ranges::upper_bound(arrivals, now, {}, &Arrival::at),
-                  {now, stream, position / state_->frame_rate, viewers, owed});
+                  {now, stream, position / state_->frame_rate, viewers});
 }
 
 void MergeGroup::remove(Time now, StreamId stream) {
@@ -208,13 +205,6 @@ std::optional<StreamId> MergeGroup::next_to_pass(Time now, double position, Dura
   const double slowest = 1 - state.lineup.limit();
   if (place - next->place_at(now) > slowest * to_seconds(within)) return std::nullopt;
   return next->id;
-}
-
-double MergeGroup::gap_ahead(Time now, double position) const {
-  const double place = position / state_->frame_rate + 1e-4;
-  const Stream* s = state_->lineup.at_or_behind(now, place);
-  const Stream* a = s ? s->ahead : state_->lineup.rear();
-  return a ? a->place_at(now) - place : 1e9;
 }
 
 Time MergeGroup::advance(Time now, std::vector<MergeOrder>& orders) {

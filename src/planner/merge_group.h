@@ -43,8 +43,7 @@ class MergeGroup {
   ~MergeGroup();
 
   // The stream runs at nominal with no lead until a Steer says otherwise.
-  // `owed` is the lead that its viewers may have had just before, on another edge.
-  void add(Time now, StreamId stream, double position, std::size_t viewers, Duration owed = {});
+  void add(Time now, StreamId stream, double position, std::size_t viewers);
   // Does nothing for a stream that is not in the group.
   void remove(Time now, StreamId stream);
   void set_viewers(StreamId stream, std::size_t viewers);
@@ -53,7 +52,6 @@ class MergeGroup {
   std::optional<StreamId> next_to_pass(Time now, double position, Duration within,
                                        StreamId except = 0) const;
 
-  double gap_ahead(Time now, double position) const;
   // Appends the orders that are due, oldest first, and returns when to call again. Call it after
   // add and remove too. A late call loses nothing: orders carry their exact times.
   Time advance(Time now, std::vector<MergeOrder>& orders);

@@ -15,9 +15,9 @@ struct PolicyTuning {
 };
 
 struct PlannerSettings {
-  std::string policy = "snapshot";
+  std::string policy = "convoy";
   double steering_limit = 0.04;  // The largest drift from nominal, as a fraction of it.
-  Duration max_lead{};           // The most that Steer::lead may be.
+  Duration max_lead = 170ms;     // The most that Steer::lead may be.
   PolicyTuning tuning;
 };
 

@@ -1,12 +1,14 @@
 #include "planner/snapshot_policy.h"
 
 #include <cmath>
-#include "planner/knob.h"
 
 namespace convoy::planner {
 namespace {
 
-constexpr double kPeriod = 10;
+constexpr double kPeriod = 0.1;
+// In units of the time to close a mean gap.
+constexpr double kHorizon = 1.75;
+constexpr double kSecondLevelReach = 4;
 constexpr std::size_t kMaxTreeStreams = 48;
 
 }  // namespace
@@ -57,8 +59,7 @@ std::vector<double> SnapshotPolicy::plan_meetings(const std::vector<double>& pla
 
 TreeLimits SnapshotPolicy::limits() const {
   return {lineup_.length(), lineup_.limit(),
-          tuning_.horizon.value_or(KNOB(H, 1e9) * lineup_.time_to_close_mean_gap()),
-          kMaxTreeStreams};
+          tuning_.horizon.value_or(kHorizon * lineup_.time_to_close_mean_gap()), kMaxTreeStreams};
 }
 
 // In a merge tree each stream heads for whichever of its two gaps closes first.
@@ -91,7 +92,7 @@ std::vector<double> SecondLevelPolicy::plan_meetings(const std::vector<double>& 
     first = last + 1;
   }
   TreeLimits longer = limits();
-  longer.horizon *= KNOB(H2, 4);
+  longer.horizon *= kSecondLevelReach;
   const std::vector<double> later = plan_merges(middles, longer).meetings;
   for (std::size_t i = 0; i < later.size(); ++i)
     meetings[boundaries[i]] = first_level_done + later[i];

@@ -33,7 +33,6 @@ struct Stream {
 
   // A policy's wishes. It changes them through Lineup.
   Heading heading = Heading::kNominal;
-  int batch = 1;  // The most frames to send in one write.
   Time alarm = kNever;
   // When the plan closes the gap to the stream ahead. For the policy's own use.
   Time planned_meeting = kNever;

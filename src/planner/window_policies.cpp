@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "planner/knob.h"
-
 namespace convoy::planner {
 namespace {
 
@@ -21,7 +19,7 @@ bool is_chased(const Stream& stream) { return is_fast(stream.behind); }
 void OddEvenPolicy::on_added(Stream& stream) {
   if (try_to_pair(stream)) return;
   lineup_.steer(stream, Heading::kSlow);
-  lineup_.set_alarm(stream, lineup_.now() + from_seconds(KNOB(WAIT, 1) * horizon()));
+  lineup_.set_alarm(stream, lineup_.now() + from_seconds(horizon()));
 }
 
 void OddEvenPolicy::on_removed(Stream* behind, Stream* ahead) {
@@ -43,9 +41,7 @@ void OddEvenPolicy::rest(Stream& stream) {
   lineup_.steer(stream, is_chased(stream) ? Heading::kSlow : Heading::kNominal);
 }
 
-double OddEvenPolicy::usual_horizon() const {
-  return KNOB(H, 3) * lineup_.time_to_close_mean_gap();
-}
+double OddEvenPolicy::usual_horizon() const { return 16 * lineup_.time_to_close_mean_gap(); }
 
 bool OddEvenPolicy::in_window(const Stream& rear, const Stream& front) const {
   const double gap = lineup_.place(front) - lineup_.place(rear);
@@ -64,7 +60,7 @@ void GreedyPolicy::rest(Stream& stream) {
   if (is_chased(stream) || !try_to_pair(stream)) OddEvenPolicy::rest(stream);
 }
 
-double GreedyPolicy::usual_horizon() const { return KNOB(H, 3) * lineup_.time_to_close_mean_gap(); }
+double GreedyPolicy::usual_horizon() const { return 1.5 * lineup_.time_to_close_mean_gap(); }
 
 void SimplePolicy::on_added(Stream& stream) {
   Stream* leader = stream.ahead;
@@ -91,6 +87,6 @@ void SimplePolicy::on_merged(Stream& kept) {
   lineup_.steer(kept, Heading::kSlow);
 }
 
-double SimplePolicy::usual_horizon() const { return KNOB(H, 3) * lineup_.time_to_close_mean_gap(); }
+double SimplePolicy::usual_horizon() const { return 3 * lineup_.time_to_close_mean_gap(); }
 
 }  // namespace convoy::planner

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "sim/knob.h"
 
 namespace convoy::sim {
 namespace {
@@ -16,8 +15,9 @@ Frame whole(double position) { return static_cast<Frame>(std::lround(position));
 
 }  // namespace
 
-Audience::Audience(const PlannerSettings& planner, Duration buffer, std::size_t students)
-    : edges_(planner, students, *this),
+Audience::Audience(const PlannerSettings& planner, Duration buffer, Directory directory,
+                   std::size_t students)
+    : edges_(planner, std::move(directory), students, *this),
       steering_limit_(planner.steering_limit),
       capacity_(whole(to_seconds(buffer) * kFramesPerSecond)),
       viewers_(students) {}
@@ -50,34 +50,8 @@ void Audience::act(Time now, const TraceRow& row) {
   }
   if (whole(viewer.screen) == kLectureFrames) return stop(now, id);
   if (!edges_.receiving(id)) edges_.halt(now, id);
-  FeedOrder order = after_action(buffer_of(id));
-  const BufferState b = buffer_of(id);
-  if (KNOB(EXP, 0) && capacity_ > 0 && b.screen >= b.oldest && b.screen <= b.end &&
-      b.end < kLectureFrames) {
-    using K = FeedOrder::Kind;
-    const auto around = edges_.around(now, id, viewer.key, viewer.end);
-    const double slack = (viewer.end - viewer.screen) / 25 - KNOB(RES, 3);
-    const Duration patience = viewer.paused ? 3600s : from_seconds(std::max(slack, 0.0));
-    const bool roomy = viewer.end - viewer.screen < watermarks(capacity_).refill;
-    const bool near = around.ahead < KNOB(HOLD, 0);
-    const bool hop =
-        around.behind < slack * 0.96 - KNOB(KEEP, 0) && around.behind < KNOB(HOPMAX, 1e9);
-    order = {};
-    if (edges_.receiving(id)) {
-      if (hop && around.own <= KNOB(HOP, 0) &&
-          (around.own == 1 || around.viewers_behind >= around.own * KNOB(BIGGER, 0)))
-        order = {K::kExtend, patience};
-      else if (around.own == 1 && viewer.paused && !near)
-        order = KNOB(PWAIT, 0) ? FeedOrder{K::kExtend, patience} : FeedOrder{K::kHalt};
-      else if (around.own == 1 && !near && slack > KNOB(DMIN, 0) && KNOB(DRAIN, 0))
-        order = {K::kExtend, patience};
-    } else if (roomy && (!viewer.paused || KNOB(PWAIT, 0)))
-      order = {K::kExtend, patience};
-    else
-      order = {K::kHalt};
-  }
-  obey(now, id, order);
-  if (!KNOB(EXP, 0)) obey(now, id, after_progress(buffer_of(id)));
+  obey(now, id, after_action(buffer_of(id)));
+  obey(now, id, after_progress(buffer_of(id)));
   set_alarm(now, id);
 }
 
@@ -123,7 +97,7 @@ void Audience::stop(Time now, ViewerId id) {
   }
   pass_unwatched(viewer, viewer.end);
   if (!viewer.paused) set_paused(now, viewer, true);
-  edges_.halt(now, id);
+  edges_.disconnect(now, id);
   viewer.meter = nullptr;
 }
 

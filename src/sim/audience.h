@@ -13,7 +13,8 @@ namespace convoy::sim {
 // to date only when something happens to it. The time-shift rules decide what it asks for.
 class Audience : private Edges::Listener {
  public:
-  Audience(const PlannerSettings& planner, Duration buffer, std::size_t students);
+  Audience(const PlannerSettings& planner, Duration buffer, Directory directory,
+           std::size_t students);
 
   Edges& edges() { return edges_; }
   void act(Time now, const TraceRow& row);

@@ -1,9 +1,9 @@
 #include "sim/edges.h"
 
 #include <cmath>
+#include <set>
 #include <utility>
 
-#include "sim/knob.h"
 #include "stream/link_rules.h"
 
 namespace convoy::sim {
@@ -15,7 +15,7 @@ constexpr double kArrivedFrames = 0.01;
 
 }  // namespace
 
-Edges::Group::Group(const PlannerSettings& settings, GroupKey key, std::uint32_t edge,
+Edges::Group::Group(const PlannerSettings& settings, GroupKey key, EdgeIndex edge,
                     std::uint32_t index, Meter& meter)
     : key(key),
       edge(edge),
@@ -24,13 +24,21 @@ Edges::Group::Group(const PlannerSettings& settings, GroupKey key, std::uint32_t
       meter(meter),
       plan(settings, kLectureFrames, key.speed) {}
 
-Edges::Edges(const PlannerSettings& settings, std::size_t viewers, Listener& listener)
-    : settings_(settings), listener_(listener), sockets_(viewers) {}
+Edges::Edges(PlannerSettings settings, Directory directory, std::size_t viewers, Listener& listener)
+    : settings_(std::move(settings)),
+      directory_(std::move(directory)),
+      listener_(listener),
+      sockets_(viewers),
+      edge_of_(viewers),
+      connected_(directory_.edges()),
+      next_round_(directory_.edges() > 1 ? Time{} : kNever) {}
 
 void Edges::request(Time now, ViewerId viewer, GroupKey key, double position, Duration patience) {
   halt(now, viewer);
+  const EdgeIndex edge = directory_.owner(now, key, kLectureFrames, position);
+  connect(viewer, edge);
   sockets_[viewer] = {.state = Socket::kWaiting,
-                      .group = &group_for(now, key, position),
+                      .group = &group_on(edge, key),
                       .first_position = position,
                       .first_frame = now + patience};
   place(now, viewer);
@@ -49,35 +57,41 @@ void Edges::halt(Time now, ViewerId viewer) {
   stream.receivers[socket.seat] = moved;
   sockets_[moved].seat = socket.seat;
   stream.receivers.pop_back();
-  if (stream.receivers.empty()) return close(now, stream);
+  if (stream.receivers.empty()) {
+    leave_plan(now, stream);
+    return release(now, stream);
+  }
   stream.group->plan.set_viewers(stream.id, stream.receivers.size());
-  group_alarms_.ring_by(stream.group->index, now);
+}
+
+void Edges::disconnect(Time now, ViewerId viewer) {
+  halt(now, viewer);
+  connect(viewer, std::nullopt);
 }
 
 double Edges::position(Time now, ViewerId viewer) const {
   return sockets_[viewer].stream->position_at(now);
 }
 
-Edges::Around Edges::around(Time now, ViewerId viewer, GroupKey key, double position) {
-  Group& group = group_for(now, key, position);
-  const Stream* own = receiving(viewer) ? sockets_[viewer].stream : nullptr;
-  Around result{1e9, 1e9, own ? own->receivers.size() : 0, 0};
-  if (auto id = group.plan.next_to_pass(now, position, 10000s, own ? own->id : 0)) {
-    result.behind = (position - stream_with(*id).position_at(now)) / group.frame_rate;
-    result.viewers_behind = stream_with(*id).receivers.size();
-  }
-  result.ahead = group.plan.gap_ahead(now, position);
-  return result;
-}
-
 void Edges::run_event(Time now) {
-  if (group_alarms_.next() > now) return check_wait(now, wait_alarms_.take());
+  if (group_alarms_.next() > now) {
+    return wait_alarms_.next() <= now ? check_wait(now, wait_alarms_.take()) : follow_map(now);
+  }
   Group& group = groups_[group_alarms_.take()];
   orders_.clear();
   group_alarms_.ring_by(group.index, group.plan.advance(now, orders_));
   for (const MergeOrder& order : orders_) {
     std::visit([&](const auto& chosen) { obey(now, chosen); }, order);
   }
+}
+
+std::size_t Edges::edges_serving(LectureId lecture) const {
+  std::set<EdgeIndex> edges;
+  for (const Stream& stream : streams_) {
+    const Group* group = stream.group;
+    if (group != nullptr && group->key.lecture == lecture) edges.insert(group->edge);
+  }
+  return edges.size();
 }
 
 std::map<GroupKey, std::vector<Reach>> Edges::reaches(Time now) const {
@@ -96,8 +110,7 @@ std::map<GroupKey, std::vector<Reach>> Edges::reaches(Time now) const {
   return reaches;
 }
 
-Edges::Group& Edges::group_for(Time /*now*/, GroupKey key, double /*position*/) {
-  const std::uint32_t edge = 0;
+Edges::Group& Edges::group_on(EdgeIndex edge, GroupKey key) {
   Group*& group = groups_by_key_[{key, edge}];
   if (group == nullptr) {
     group = &groups_.emplace_back(settings_, key, edge, groups_.size(), meter(key.lecture));
@@ -121,22 +134,24 @@ Edges::Stream& Edges::open(Time now, Group& group, double position) {
   return stream;
 }
 
-void Edges::close(Time now, Stream& stream) {
+void Edges::leave_plan(Time now, Stream& stream) {
   stream.group->plan.remove(now, stream.id);
   group_alarms_.ring_by(stream.group->index, now);
-  for (const ViewerId waiter : stream.waiters) {
+  for (const ViewerId waiter : std::exchange(stream.waiters, {})) {
     sockets_[waiter].stream = nullptr;
     wait_alarms_.ring_by(waiter, now);
   }
-  release(now, stream);
 }
 
-// The server has run ahead of the edge, and those frames are wasted.
+// A server runs ahead of the edge, so it has sent frames that a closed stream never uses.
+void Edges::waste_server_lead(Time now, const Stream& stream) {
+  const double left = (kLectureFrames - stream.position_at(now)) / stream.group->frame_rate;
+  stream.group->meter.add(kStreamSeconds, std::clamp(left, 0.0, to_seconds(stream_link::kLead)));
+}
+
 void Edges::release(Time now, Stream& stream) {
-  Group& group = *stream.group;
-  const double left = (kLectureFrames - stream.position_at(now)) / group.frame_rate;
-  group.meter.add(kStreamSeconds, std::clamp(left, 0.0, to_seconds(stream_link::kLead)));
-  group.meter.change_rate(now, kStreamSeconds, -1);
+  waste_server_lead(now, stream);
+  stream.group->meter.change_rate(now, kStreamSeconds, -1);
   --open_streams_;
   unused_ids_.push_back(stream.id);
   stream = {};
@@ -152,8 +167,7 @@ void Edges::place(Time now, ViewerId viewer) {
       socket.stream->waiters.push_back(viewer);
       return check_wait(now, viewer);
     }
-    if (KNOB(DEFER, 1) && group.plan.gap_ahead(now, socket.first_position) >= KNOB(START_NEAR, 0))
-      return wait_alarms_.ring_by(viewer, now + std::min(patience, from_seconds(KNOB(LOOK, 1))));
+    return wait_alarms_.ring_by(viewer, now + std::min(patience, kLookAgain));
   }
   group.meter.add(kSplits, 1);
   begin_run(now, viewer, open(now, group, socket.first_position));
@@ -180,7 +194,6 @@ void Edges::begin_run(Time now, ViewerId viewer, Stream& stream) {
   sockets_[viewer].first_frame = now;
   count_last_hop(now, stream, 1);
   stream.group->plan.set_viewers(stream.id, stream.receivers.size());
-  group_alarms_.ring_by(stream.group->index, now);
   listener_.on_wait_over(now, viewer);
 }
 

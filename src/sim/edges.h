@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <map>
-#include <memory>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "planner/merge_group.h"
 #include "sim/alarms.h"
+#include "sim/directory.h"
 #include "sim/floor.h"
 #include "sim/meter.h"
 
@@ -31,11 +33,12 @@ class Edges {
     virtual void on_wait_over(Time now, ViewerId viewer) = 0;
   };
 
-  Edges(const PlannerSettings& settings, std::size_t viewers, Listener& listener);
+  Edges(PlannerSettings settings, Directory directory, std::size_t viewers, Listener& listener);
 
   // Replaces whatever the viewer was receiving or waiting for.
   void request(Time now, ViewerId viewer, GroupKey key, double position, Duration patience);
   void halt(Time now, ViewerId viewer);
+  void disconnect(Time now, ViewerId viewer);
 
   bool fed(ViewerId viewer) const { return sockets_[viewer].state != Socket::kIdle; }
   bool receiving(ViewerId viewer) const { return sockets_[viewer].state == Socket::kReceiving; }
@@ -43,26 +46,23 @@ class Edges {
   double position(Time now, ViewerId viewer) const;
   double drift(ViewerId viewer) const { return sockets_[viewer].stream->drift; }
   bool shared(ViewerId viewer) const { return sockets_[viewer].stream->receivers.size() > 1; }
-  struct Around {
-    double behind, ahead;
-    std::size_t own, viewers_behind;
-  };
-  Around around(Time now, ViewerId viewer, GroupKey key, double position);
 
-  Time next_event() { return std::min(group_alarms_.next(), wait_alarms_.next()); }
+  Time next_event() { return std::min({group_alarms_.next(), wait_alarms_.next(), next_round_}); }
   void run_event(Time now);
 
   Meter& meter(LectureId lecture) { return meters_[lecture]; }
   const std::map<LectureId, Meter>& meters() const { return meters_; }
   std::size_t streams() const { return open_streams_; }
+  // How many edges have a stream of the lecture.
+  std::size_t edges_serving(LectureId lecture) const;
   std::map<GroupKey, std::vector<Reach>> reaches(Time now) const;
 
  private:
   struct Group {
-    Group(const PlannerSettings& settings, GroupKey key, std::uint32_t edge, std::uint32_t index,
+    Group(const PlannerSettings& settings, GroupKey key, EdgeIndex edge, std::uint32_t index,
           Meter& meter);
     GroupKey key;
-    std::uint32_t edge;
+    EdgeIndex edge;
     std::uint32_t index;
     double frame_rate;
     Meter& meter;
@@ -79,6 +79,7 @@ class Edges {
     double position = 0;
     double drift = 0;
     Duration lead{};
+    Time rejoins_plan = kNever;  // Set while it is being handed over.
     std::vector<ViewerId> receivers;
     std::vector<ViewerId> waiters;
   };
@@ -93,10 +94,11 @@ class Edges {
     Time first_frame;  // For a waiter, the deadline.
   };
 
-  Group& group_for(Time now, GroupKey key, double position);
+  Group& group_on(EdgeIndex edge, GroupKey key);
   Stream& stream_with(StreamId id) { return streams_[id - 1]; }
   Stream& open(Time now, Group& group, double position);
-  void close(Time now, Stream& stream);
+  void leave_plan(Time now, Stream& stream);
+  void waste_server_lead(Time now, const Stream& stream);
   void release(Time now, Stream& stream);
   void place(Time now, ViewerId viewer);
   void check_wait(Time now, ViewerId viewer);
@@ -106,15 +108,24 @@ class Edges {
   void obey(Time now, const Steer& order);
   void obey(Time now, const Merge& order);
 
+  void follow_map(Time now);
+  void hand_over(Time now, Stream& stream, Group& to);
+  void rejoin_plan(Time now, Stream& stream);
+  void connect(ViewerId viewer, std::optional<EdgeIndex> edge);
+
   PlannerSettings settings_;
+  Directory directory_;
   Listener& listener_;
   std::map<LectureId, Meter> meters_;
   std::deque<Group> groups_;
-  std::map<std::pair<GroupKey, std::uint32_t>, Group*> groups_by_key_;
+  std::map<std::pair<GroupKey, EdgeIndex>, Group*> groups_by_key_;
   std::deque<Stream> streams_;
   std::vector<StreamId> unused_ids_;
   std::size_t open_streams_ = 0;
   std::vector<Socket> sockets_;
+  std::vector<std::optional<EdgeIndex>> edge_of_;
+  std::vector<std::uint32_t> connected_;  // Viewers on each edge.
+  Time next_round_;
   Alarms group_alarms_;
   Alarms wait_alarms_;
   std::vector<MergeOrder> orders_;

@@ -67,7 +67,7 @@ Json to_json(const Report& report, const Options& options) {
   json["peak_streams"] = report.peak_streams;
   json["refused"] = 0;  // Simulated servers have no cap.
 
-  Json top{{"lecture", report.top_lecture}};
+  Json top{{"lecture", report.top_lecture}, {"edges", report.top_edges}};
   add_lines(top, report.top, report.to - report.from);
   top["minutes"] = Json::array();
   for (const Minute& minute : report.top_minutes) {

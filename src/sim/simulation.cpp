@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "local/sizing.h"
 #include "sim/audience.h"
 
 namespace convoy::sim {
@@ -11,6 +12,12 @@ namespace {
 constexpr int kFloorSamples = 60;
 constexpr Duration kMinute = 60s;
 
+// The edges have the capacity that `convoy bench` would give them.
+Directory directory_for(const Trace& trace, std::uint32_t edges) {
+  const local::Demand demand{.viewers = local::peak_viewers(trace), .edges = edges};
+  return {edges, local::size_cluster(demand, /*cores=*/1).edge_capacity};
+}
+
 class Simulation {
  public:
   Simulation(const Trace& trace, const Options& options, Duration to)
@@ -18,11 +25,12 @@ class Simulation {
         options_(options),
         from_(options.from),
         to_(to),
-        audience_(options.planner, options.buffer, trace.students.size()),
+        audience_(options.planner, options.buffer, directory_for(trace, options.edges),
+                  trace.students.size()),
         edges_(audience_.edges()) {}
 
   Report run() {
-    run_until(from_);
+    run_until(from_ - 1us);
     add_totals(from_, -1);
     record_minute(from_);
     const Duration sample_gap = std::max((to_ - from_) / kFloorSamples, Duration(2));
@@ -107,6 +115,7 @@ class Simulation {
       report.top_lecture = id;
       report.top = figures;
     }
+    report.top_edges = edges_.edges_serving(report.top_lecture);
     const std::vector<Minute>& totals = lectures_[report.top_lecture].running_totals;
     for (std::size_t i = 1; i < totals.size(); ++i) {
       report.top_minutes.push_back(

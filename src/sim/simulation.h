@@ -40,6 +40,7 @@ struct Report {
   std::size_t peak_streams = 0;  // Over the whole run.
   LectureId top_lecture = 0;     // The one that was played most in the span.
   Figures top;
+  std::size_t top_edges = 0;        // Those that serve it at the end.
   std::vector<Minute> top_minutes;  // Each whole minute of the span.
 };
 

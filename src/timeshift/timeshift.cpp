@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "planner/knob.h"
-
 namespace convoy {
 namespace {
 
@@ -13,6 +11,8 @@ using Kind = FeedOrder::Kind;
 constexpr Duration kReserve = 3s;
 // A shorter wait is not worth closing a stream and opening another.
 constexpr Duration kLeastUsefulWait = 5s;
+// Any patience at all tells the edge that a screen is playing, and must not be refused.
+constexpr Duration kLeastPatience = 1ms;
 // A paused viewer needs no frames. Its resume replaces the request.
 constexpr Duration kPausedPatience = 1h;
 
@@ -23,15 +23,13 @@ bool holds_screen(const BufferState& state) {
 Duration patience(const BufferState& state) {
   if (state.paused) return kPausedPatience;
   const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
-  return std::max(from_seconds(seconds) - kReserve, Duration::zero());
+  return std::max(from_seconds(seconds) - kReserve, kLeastPatience);
 }
 
 }  // namespace
 
 // The last fifth stays behind the screen, or a rewind with a full buffer would cost a new stream.
-Watermarks watermarks(Frame capacity) {
-  return {Frame(capacity * KNOB(FULL, 0.8)), Frame(capacity * KNOB(REFILL, 0.6))};
-}
+Watermarks watermarks(Frame capacity) { return {capacity - capacity / 5, capacity / 5 * 3}; }
 
 FeedOrder after_action(const BufferState& state) {
   if (!holds_screen(state)) {

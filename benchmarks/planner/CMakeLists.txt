@@ -1,0 +1,2 @@
+add_executable(planner_benchmark planner_benchmark.cpp)
+target_link_libraries(planner_benchmark PRIVATE convoy_planner)

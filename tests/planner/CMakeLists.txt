@@ -1,0 +1,1 @@
+convoy_test(planner convoy_planner)

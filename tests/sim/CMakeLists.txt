@@ -1,0 +1,1 @@
+convoy_test(sim convoy_sim)

@@ -1,0 +1,1 @@
+convoy_test(timeshift convoy_timeshift)
