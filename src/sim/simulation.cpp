@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "load/audience.h"
 #include "local/sizing.h"
 #include "sim/audience.h"
 
@@ -14,7 +15,8 @@ constexpr Duration kMinute = 60s;
 
 // The edges have the capacity that `convoy bench` would give them.
 Directory directory_for(const Trace& trace, std::uint32_t edges) {
-  const local::Demand demand{.viewers = local::peak_viewers(trace), .edges = edges};
+  const local::Demand demand{.viewers = load::forecast_audience(trace, trace.end()).peak_viewers,
+                             .edges = edges};
   return {edges, local::size_cluster(demand, /*cores=*/1).edge_capacity};
 }
 
