@@ -1,0 +1,91 @@
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+
+const run = promisify(execFile);
+const CONVOY = resolve(process.env.CONVOY ?? "../build/convoy");
+
+export const BARS = 12;
+export const TONE_HERTZ = 440;
+
+/** A real `convoy up` cluster in a folder of its own. */
+export class Cluster {
+  /** Where the catalogue is. */
+  origin = "";
+
+  private constructor(
+    private readonly folder: string,
+    private readonly up: ChildProcess,
+  ) {}
+
+  static async start(...options: string[]): Promise<Cluster> {
+    const folder = await mkdtemp(join(tmpdir(), "convoy-browser-"));
+    const up = spawn(CONVOY, ["up", "--folder", folder, "--edges", "2", ...options], {
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    const cluster = new Cluster(folder, up);
+    for await (const line of createInterface(up.stdout)) {
+      cluster.origin = /^Catalogue +(https?:\/\/[^/]+)/.exec(line)?.[1] ?? "";
+      if (cluster.origin) break;
+    }
+    assert(cluster.origin, "convoy up printed no catalogue");
+    up.stdout.resume();
+    return cluster;
+  }
+
+  async stop(): Promise<void> {
+    this.up.kill("SIGINT");
+    await once(this.up, "exit");
+    await rm(this.folder, { recursive: true });
+  }
+
+  async convoy(...words: string[]): Promise<string> {
+    const config = join(this.folder, "convoy.toml");
+    return (await run(CONVOY, [...words, "--config", config])).stdout.trim();
+  }
+
+  /** Adds a 30 fps MP4 whose picture is the number of the 25 fps frame, as bars. */
+  async ingest(
+    title: string,
+    seconds: number,
+    streams: string,
+    captions?: string,
+  ): Promise<number> {
+    const file = join(this.folder, "lecture.mp4");
+    const bit = "mod(floor(N/pow(2,X)),2)";
+    const picture = `color=s=${BARS}x2:r=25,geq=lum='16+219*${bit}':cb=128:cr=128,scale=384:216:flags=neighbor,fps=30`;
+    // A steady tone on the left. On the right, a beep at the start of each second.
+    const sound = `aevalsrc='0.3*sin(2*PI*${TONE_HERTZ}*t)|0.5*sin(2*PI*1000*t)*lt(mod(t,1),0.2)':s=44100`;
+    const inputs = [picture, sound].flatMap((graph) => ["-f", "lavfi", "-i", graph]);
+    const outputs = ["-t", String(seconds), ...streams.split(" "), "-preset", "ultrafast", file];
+    await run("ffmpeg", ["-y", ...inputs, ...outputs]);
+    const options = ["--title", title];
+    if (captions) {
+      await writeFile(`${file}.vtt`, captions);
+      options.push("--captions", `${file}.vtt`, "--language", "en");
+    }
+    return Number(await this.convoy("ingest", file, ...options));
+  }
+
+  async nameOf(address: string): Promise<string> {
+    const config = await readFile(join(this.folder, "convoy.toml"), "utf8");
+    const table = config
+      .split("[nodes.")
+      .slice(1)
+      .find((text) => text.includes(`\nlisten = "${address}"`));
+    assert(table, `no node listens on ${address}`);
+    return table.slice(0, table.indexOf("]"));
+  }
+
+  async kill(node: string): Promise<void> {
+    const { stdout } = await run("ps", ["--ppid", String(this.up.pid), "-o", "pid=,args="]);
+    const line = stdout.split("\n").find((text) => text.split(" ").includes(node));
+    assert(line, `${node} is not running`);
+    process.kill(parseInt(line), "SIGKILL");
+  }
+}

@@ -1,0 +1,178 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { type Browser, chromium, type Page } from "playwright-core";
+import type { ConvoyPlayer, Diagnostics } from "../../player/player.js";
+import { BARS } from "./cluster.js";
+
+/** Only turns a hang into a failure. */
+export const PATIENCE_MS = 120_000;
+
+export interface Painted {
+  frame: number;
+  /** The number that the canvas's pixels show. */
+  pixels: number;
+  at: number;
+}
+
+declare global {
+  const player: ConvoyPlayer;
+  const painted: Painted[];
+  /** What goes to the speakers, left and right. */
+  const ears: AnalyserNode[];
+}
+
+export function launchBrowser(): Promise<Browser> {
+  return chromium.launch({
+    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim(),
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+}
+
+/** Runs in the page, before its own scripts. It looks and listens, and changes nothing. */
+function watchAndListen(bars: number): void {
+  Object.assign(window, { painted: [], ears: [] });
+  Object.defineProperty(window, "player", { get: () => document.querySelector("convoy-player") });
+  const strip = new OffscreenCanvas(bars, 1).getContext("2d", { willReadFrequently: true })!;
+  strip.imageSmoothingEnabled = false;
+  const look = (event: Event): void => {
+    strip.drawImage(player.shadowRoot!.querySelector("canvas")!, 0, 0, bars, 1);
+    const { data } = strip.getImageData(0, 0, bars, 1);
+    let pixels = 0;
+    for (let bit = 0; bit < bars; bit++) pixels += Number(data[4 * bit]! > 128) << bit;
+    painted.push({ frame: (event as CustomEvent<number>).detail, pixels, at: performance.now() });
+  };
+  window.addEventListener("frame", look, { capture: true });
+  window.GainNode = class extends GainNode {
+    constructor(context: BaseAudioContext) {
+      super(context);
+      const channels = this.connect(new ChannelSplitterNode(context));
+      for (const side of [0, 1]) {
+        ears[side] = new AnalyserNode(context, { fftSize: 32_768, smoothingTimeConstant: 0 });
+        channels.connect(ears[side], side);
+      }
+    }
+  };
+}
+
+/** One device, with nothing stored on it. */
+export class Viewer {
+  private readonly errors: string[] = [];
+
+  private constructor(readonly page: Page) {
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => this.errors.push(error.message));
+  }
+
+  static async open(browser: Browser, url: string, width = 1100): Promise<Viewer> {
+    const context = await browser.newContext({
+      viewport: { width, height: 800 },
+      ignoreHTTPSErrors: true,
+    });
+    await context.addInitScript(watchAndListen, BARS);
+    const viewer = new Viewer(await context.newPage());
+    await viewer.page.goto(url);
+    return viewer;
+  }
+
+  /** Opens a course page of another site, with the security policy that docs/player.md gives. */
+  static async openEmbedded(browser: Browser, server: string, attributes: string): Promise<Viewer> {
+    const edges = `${server.replace(/:\d+$/, ":*")} ${server.replace(/^http(.*):\d+$/, "ws$1:*")}`;
+    const site = createServer((_, response) => {
+      response.setHeader("Content-Type", "text/html");
+      response.setHeader(
+        "Content-Security-Policy",
+        `default-src 'none'; script-src ${server}; connect-src ${edges}; media-src blob:`,
+      );
+      response.end(
+        `<script type="module" src="${server}/player.js"></script><convoy-player ${attributes}>`,
+      );
+    });
+    await new Promise<void>((resolve) => site.listen(0, "127.0.0.1", resolve));
+    const { port } = site.address() as AddressInfo;
+    return Viewer.open(browser, `http://localhost:${port}/`).finally(() =>
+      site.close().closeAllConnections(),
+    );
+  }
+
+  async close(): Promise<void> {
+    await this.page.context().close();
+    assert.deepEqual(this.errors, []);
+  }
+
+  async play(): Promise<void> {
+    await this.page.locator("#start").click();
+    await this.watch(1);
+  }
+
+  /** Waits for so many more frames. */
+  async watch(frames: number): Promise<void> {
+    const count = await this.page.evaluate(() => painted.length);
+    await this.until((wanted) => painted.length >= wanted, count + frames);
+  }
+
+  async until<Argument>(
+    holds: (argument: Argument) => unknown,
+    argument?: Argument,
+  ): Promise<void> {
+    const deadline = Date.now() + PATIENCE_MS;
+    // Playwright's own waitForFunction needs eval, which the pages' security policies forbid.
+    while (!(await this.page.evaluate(holds as (argument: unknown) => unknown, argument))) {
+      assert(Date.now() < deadline, `never true: ${holds.toString()}`);
+      await this.page.waitForTimeout(50);
+    }
+  }
+
+  async diagnostics(): Promise<Diagnostics> {
+    return (await this.page.evaluate(() => player.diagnostics))!;
+  }
+
+  /** The first frame of each unbroken run, once every picture is found to be the right one. */
+  async runStarts(checkPixels = true): Promise<number[]> {
+    const all = await this.page.evaluate(() => painted);
+    if (checkPixels)
+      assert.deepEqual(
+        all.filter(({ frame, pixels }) => frame !== pixels),
+        [],
+      );
+    return all
+      .filter(({ frame }, at) => frame - 1 !== all[at - 1]?.frame)
+      .map(({ frame }) => frame);
+  }
+
+  /** The loudest pitch on the left. */
+  pitch(): Promise<number> {
+    return this.page.evaluate(() => {
+      const ear = ears[0]!;
+      const levels = new Float32Array(ear.frequencyBinCount);
+      ear.getFloatFrequencyData(levels);
+      return (levels.indexOf(Math.max(...levels)) * ear.context.sampleRate) / ear.fftSize;
+    });
+  }
+
+  /** By how many milliseconds a second's beep trails its picture: the median of five seconds. */
+  async soundLag(): Promise<number> {
+    const lags = await this.page.evaluate(async () => {
+      const ear = ears[1]!;
+      const context = ear.context as AudioContext;
+      const samples = new Float32Array(ear.fftSize);
+      const found = [];
+      while (found.length < 5) {
+        await new Promise((resolve) => player.addEventListener("frame", resolve, { once: true }));
+        if (painted.at(-1)!.frame % 25 !== 10 || painted.length < 11) continue;
+        ear.getFloatTimeDomainData(samples);
+        let onset = samples.length - 1;
+        while (onset > 0 && Math.abs(samples[onset]!) < 0.2) onset--;
+        for (let at = onset; at >= 0 && onset - at < 2000; at--) {
+          if (Math.abs(samples[at]!) >= 0.2) onset = at;
+        }
+        const time = context.currentTime - (samples.length - onset) / context.sampleRate;
+        const { contextTime = 0, performanceTime = 0 } = context.getOutputTimestamp();
+        found.push(performanceTime + (time - contextTime) * 1000 - painted.at(-11)!.at);
+      }
+      return found;
+    });
+    return lags.sort((a, b) => a - b)[2]!;
+  }
+}
