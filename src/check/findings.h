@@ -57,6 +57,8 @@ struct Suspicion {
   Duration from{};
   Duration to{};
   std::vector<Service> services;
+  // For a row of rate windows: each such stretch, moved later by up to this, must have a failure.
+  Duration slide{};
   bool needs_store = false;  // The loss of the store's quorum excuses it too.
 };
 

@@ -78,8 +78,10 @@ void RateChecker::pass_recoveries(Duration start) {
 }
 
 RateChecker::Episode& RateChecker::episode_for(Duration start, Duration end) {
-  if (episode_ && start >= episode_->first_end) file_episode();
-  if (!episode_) episode_ = Episode{.first_end = end};
+  if (episode_ && (start >= episode_->first_end || start - episode_->last_start > kSilence)) {
+    file_episode();
+  }
+  if (!episode_) episode_ = Episode{.first_start = start, .first_end = end};
   episode_->last_start = start;
   return *episode_;
 }
@@ -93,10 +95,10 @@ void RateChecker::file_episode() {
           ? fmt::format("no frame {} for {:.3f} s", name_of(place_), to_seconds(episode.silence))
           : fmt::format("{:+.2f}% from nominal {}, in windows that end from {:.3f} s on",
                         100 * episode.worst, name_of(place_), to_seconds(episode.first_end));
-  // A failure excuses the episode only if every window in it spans the failure or the recovery.
-  witness_.suspicion(Promise::kRate, episode.last_start, std::move(what),
-                     std::max(episode.last_start - kRecoveryLimit, last_passed_recovery_),
-                     episode.first_end);
+  // Every window in it must span a failure or the recovery from one.
+  const Duration from = std::max(episode.first_start - kRecoveryLimit, last_passed_recovery_);
+  witness_.suspicion(Promise::kRate, episode.last_start, std::move(what), from, episode.first_end,
+                     std::max(episode.last_start - kRecoveryLimit - from, Duration{}));
 }
 
 }  // namespace convoy::check

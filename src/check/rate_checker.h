@@ -7,7 +7,7 @@
 namespace convoy::check {
 
 // Promise 2 at one place. Every frame starts a window, which the first frame at least 10 s later
-// ends. Bad windows that share a moment are filed as one.
+// ends. A row of bad windows that share a moment is filed as one.
 class RateChecker {
  public:
   RateChecker(Witness& witness, Place place) : witness_(witness), place_(place) {}
@@ -26,6 +26,7 @@ class RateChecker {
 
  private:
   struct Episode {
+    Duration first_start;
     Duration first_end;
     Duration last_start;
     double worst = 0;

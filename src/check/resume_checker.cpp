@@ -154,7 +154,8 @@ void ResumeChecker::check_deadlines(Duration time) {
     save.awaited = false;
     witness_.suspicion(Promise::kResume, save.sent,
                        fmt::format("a save of frame {} was not acknowledged in 5 s", save.position),
-                       save.sent - kRecoveryLimit, save.sent + kSaveInterval, true);
+                       save.sent - kRecoveryLimit, save.sent + kSaveInterval, 0s,
+                       /*needs_store=*/true);
   }
 }
 

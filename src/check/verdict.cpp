@@ -43,6 +43,18 @@ bool store_may_lack_quorum(std::span<const Fault> faults, Duration from, Duratio
   return down.size() >= 2;
 }
 
+bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
+  if (suspicion.needs_store && store_may_lack_quorum(faults, suspicion.from, suspicion.to))
+    return true;
+  for (Duration shift{}; shift <= suspicion.slide;) {
+    const auto failure =
+        latest_failure(faults, suspicion.services, suspicion.from + shift, suspicion.to + shift);
+    if (!failure) return false;
+    shift = *failure - suspicion.from + 1us;
+  }
+  return true;
+}
+
 void convict(Verdict& verdict, Violation violation) {
   ++verdict.violations[violation.promise];
   verdict.examples.push_back(std::move(violation));
@@ -77,8 +89,7 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
 Verdict judge(const Findings& findings, std::span<const Fault> faults) {
   Verdict verdict{.violations = findings.violations, .examples = findings.examples};
   for (const Suspicion& suspicion : findings.suspicions) {
-    if (latest_failure(faults, suspicion.services, suspicion.from, suspicion.to) ||
-        (suspicion.needs_store && store_may_lack_quorum(faults, suspicion.from, suspicion.to))) {
+    if (is_excused(suspicion, faults)) {
       ++verdict.excused[suspicion.violation.promise];
     } else {
       convict(verdict, suspicion.violation);

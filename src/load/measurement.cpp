@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, time, student, lecture, edge, stream_server,
                                    what)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Service, edge, stream_server, from, to)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, needs_store)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, slide, needs_store)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, where, noticed, ended, continued, unsaved, services)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage::Group, playing, starts)
 

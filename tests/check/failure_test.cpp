@@ -59,6 +59,17 @@ TEST_F(Failure, DoesNotExcuseWhatFollowsTheRecovery) {
   EXPECT_THAT(violations({server}), ElementsAre(broke("rate", "+8.00%"), broke("rate", "+8.00%")));
 }
 
+TEST_F(Failure, TwoStallsInARowEachNeedTheirOwn) {
+  now += 600ms;
+  flow(10s);
+  const Fault again{.address = "edge:1", .at = elapsed()};
+  now += 600ms;
+  flow(15s);
+  EXPECT_THAT(violations({edge, again}), IsEmpty());
+  EXPECT_THAT(violations({edge}), Contains(broke("rate", "from nominal")));
+  EXPECT_THAT(violations({again}), Contains(broke("rate", "from nominal")));
+}
+
 TEST_F(Failure, DoesNotExcuseASkippedFrame) {
   ++next;
   interrupt(200ms);
