@@ -1,5 +1,7 @@
 #include "director/forecast.h"
 
+#include <cmath>
+
 namespace convoy {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr int kHorizonSeconds = 30;
 constexpr int kArrivalSeconds = 5;
 // A burst is not expected to multiply the audience more than this.
 constexpr double kLargestGain = 3;
+constexpr double kArrivalsPerStep = 8;
 constexpr std::size_t kRememberedAudiences = 5;
 
 }  // namespace
@@ -47,13 +50,16 @@ std::vector<Demand> Forecast::update(Duration clock, SpeedPercent speed, Frame f
   const double scale = audience > 0 ? 1 + (gain - at_start) / audience : 1;
 
   std::vector<Demand> demand;
-  demand.reserve(crowds.size() + kHorizonSeconds);
+  demand.reserve(crowds.size());
   for (const Crowd& crowd : crowds) {
     demand.push_back({crowd.phase, static_cast<double>(crowd.viewers), crowd.viewers * scale});
   }
-  for (int second = 1; second <= kHorizonSeconds && at_start > 0; ++second) {
-    demand.push_back({.phase = phase_of(-second * frame_rate, clock, speed, frames),
-                      .expected = at_start / kHorizonSeconds});
+  // In steps small enough to fit whatever room an edge has, however fast the rush.
+  const double reach = kHorizonSeconds * frame_rate;
+  const int steps = static_cast<int>(std::min(std::ceil(at_start / kArrivalsPerStep), reach));
+  for (int step = 1; step <= steps; ++step) {
+    demand.push_back({.phase = phase_of(-reach * step / steps, clock, speed, frames),
+                      .expected = at_start / steps});
   }
   return demand;
 }

@@ -105,5 +105,17 @@ TEST(Placement, HoldsReleaseNightOnFortyEdges) {
   EXPECT_LT(model.totals.handed_over, 18'000);
 }
 
+TEST(Placement, SharesOutARushThatFillsAnEdgesRoomEverySecond) {
+  AudienceModel model(60, kCapacity, kParty, 1);
+  for (int second = 0; second < 100; ++second) {
+    model.add_catalogue(1150);
+    model.step();
+  }
+  model.run(30);
+  model.totals = {};
+  arrive(model, 20'000, 60, true);
+  EXPECT_LT(model.totals.peak_fill, 1.0);
+}
+
 }  // namespace
 }  // namespace convoy::testing
