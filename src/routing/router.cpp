@@ -13,6 +13,9 @@ constexpr std::size_t kSuccessors = 3;
 constexpr std::size_t kSuccessorsInLongRoutes = 2;
 constexpr std::size_t kLongRouteBands = 4;
 
+constexpr Frame kMarginsPerSlice = 8;
+constexpr Frame kLeastMargin = 3;  // Rounding alone moves a phase by a frame.
+
 // Past this, the cache starts afresh. It exceeds 12,000 lectures at six speeds.
 constexpr std::size_t kMaxCachedGroups = 100'000;
 
@@ -164,15 +167,38 @@ const NodeInfo* Router::owner(Duration clock, GroupKey group, Frame frames, doub
   return &edges_[slice_at(clock, group, frames, position).edges.front()];
 }
 
+// Narrow slices are crowded ones. A full margin round them would hold many viewers back, whom the
+// director counts as moved.
+bool Router::may_stay(const NodeName& here, Duration clock, GroupKey group, Frame frames,
+                      double position) const {
+  const Resolved& resolved = resolve(group);
+  const std::vector<Slice>& slices = resolved.slices;
+  const std::size_t count = slices.size();
+  const std::size_t index = &slice_at(clock, group, frames, position) - slices.data();
+  const auto is_own = [&](std::size_t slice) {
+    return edges_[slices[slice % count].edges.front()].name == here;
+  };
+  if (is_own(index)) return true;
+  if (resolved.frames != frames) return false;
+
+  const auto start = [&](std::size_t slice) { return slices[slice % count].start; };
+  const auto margin = [&](std::size_t slice) {
+    const Frame length = distance_ahead(start(slice), start(slice + 1), frames);
+    return std::clamp(length / kMarginsPerSlice, kLeastMargin, kBoundaryMargin);
+  };
+  const Frame phase = phase_of(position, clock, group.speed, frames);
+  const std::size_t before = index + count - 1;
+  return (is_own(before) && distance_ahead(start(index), phase, frames) < margin(before)) ||
+         (is_own(index + 1) &&
+          distance_ahead(phase, start(index + 1), frames) <= margin(index + 1));
+}
+
 const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupKey group,
                                     Frame frames, double position) const {
   const auto node = map_.nodes.find(here);
   if (node == map_.nodes.end() || edges_.empty()) return nullptr;
   if (node->second.draining) return refuge(here, clock, group, frames, position);
-  for (const double side : {0.0, -1.0, 1.0}) {
-    const double nearby = position + side * kBoundaryMargin;
-    if (owner(clock, group, frames, nearby)->name == here) return nullptr;
-  }
+  if (may_stay(here, clock, group, frames, position)) return nullptr;
   const NodeInfo* target = owner(clock, group, frames, position);
   return target->full ? nullptr : target;
 }

@@ -13,7 +13,7 @@ namespace convoy {
 // is the cluster clock. It caches, so even const calls must stay on one thread.
 class Router {
  public:
-  // How far outside its edge's bands a stream may drift before it is handed over.
+  // How far outside its edge's bands a stream may drift before it is handed over, at most.
   static constexpr Frame kBoundaryMargin = 3 * kFramesPerSecond;
 
   explicit Router(ClusterMap map = {});
@@ -61,6 +61,8 @@ class Router {
   std::vector<Slice> slice_bands(LectureId lecture, const GroupPlacement& placement) const;
   const Resolved& resolve(GroupKey group) const;
   const Slice& slice_at(Duration clock, GroupKey group, Frame frames, double position) const;
+  bool may_stay(const NodeName& here, Duration clock, GroupKey group, Frame frames,
+                double position) const;
 
   ClusterMap map_;
   std::vector<NodeInfo> edges_;

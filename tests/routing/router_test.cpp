@@ -28,7 +28,8 @@ ClusterMap cluster(int edges, int servers = 0) {
 
 ClusterMap banded(int edges) {
   ClusterMap map = cluster(edges);
-  map.placements[kGroup] = {kFrames, {{10'000, "e0", {5000, 10'000, 15'000}}, {50'000, "e1", {45'000}}}};
+  map.placements[kGroup] = {kFrames,
+                            {{10'000, "e0", {5000, 10'000, 15'000}}, {50'000, "e1", {45'000}}}};
   return map;
 }
 
@@ -52,7 +53,8 @@ TEST(Router, HashesLecturesInProportionToCapacity) {
   map.nodes["e2"].capacity = 6000;
   const Router router(map);
   std::map<Address, int> owned;
-  for (LectureId lecture = 0; lecture < 12'000; ++lecture) ++owned[edges_for(router, {lecture}, 0)[0]];
+  for (LectureId lecture = 0; lecture < 12'000; ++lecture)
+    ++owned[edges_for(router, {lecture}, 0)[0]];
   EXPECT_NEAR(owned["e0"], 3000, 200);
   EXPECT_NEAR(owned["e2"], 6000, 200);
 }
@@ -112,6 +114,13 @@ TEST(Router, LeavesAStreamNearABoundaryOnEitherSide) {
   EXPECT_EQ(better(router, "e2", 50'000), "e1");
 }
 
+TEST(Router, KeepsANarrowMarginRoundANarrowBand) {
+  ClusterMap map = cluster(2);
+  map.placements[kGroup] = {kFrames, {{1000, "e0"}, {1040, "e1"}}};
+  EXPECT_EQ(better(Router(map), "e0", 1044), "stay");
+  EXPECT_EQ(better(Router(map), "e0", 1045), "e1");
+}
+
 TEST(Router, HandsNothingToAFullEdge) {
   ClusterMap map = banded(4);
   map.nodes["e1"].full = true;
@@ -122,7 +131,8 @@ TEST(Router, FindsTheOneEdgeWithRoomForAllOfADrainingEdge) {
   ClusterMap map = banded(12);
   for (auto& [name, node] : map.nodes) node.full = name != "e9";
   map.nodes["e0"].draining = true;
-  for (Frame frame = 0; frame < kFrames; frame += 1000) ASSERT_EQ(better(Router(map), "e0", frame), "e9");
+  for (Frame frame = 0; frame < kFrames; frame += 1000)
+    ASSERT_EQ(better(Router(map), "e0", frame), "e9");
   map.nodes["e9"].draining = true;
   EXPECT_EQ(better(Router(map), "e0", 0), "stay");
 }

@@ -21,14 +21,19 @@ export class Convergence {
   private traces = new Traces(100);
   /** The middle of the picture, which moves on with the lecture. Absent until streams are seen. */
   private middle?: { time: number; position: number };
+  private framed = false;
 
   constructor() {
     this.speedInput.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, `${speed}`)));
     this.speedInput.value = "100";
     this.spanInput.append(...SPANS.map((span) => new Option(minutes(span), `${span}`)));
     this.lectureInput.onchange = this.speedInput.onchange = () => this.restart();
-    this.spanInput.onchange = () => this.draw();
+    this.spanInput.onchange = () => {
+      this.framed = true;
+      this.draw();
+    };
     this.placeInput.oninput = () => {
+      this.framed = true;
       this.middle = { time: this.traces.now, position: this.placeInput.valueAsNumber };
       this.draw();
     };
@@ -42,8 +47,7 @@ export class Convergence {
 
   add(sightings: Sighting[]): void {
     this.traces.add(sightings);
-    const pastTheEnd = this.middle && this.traces.project(this.middle) > this.traces.length;
-    if (this.traces.now > 0 && (!this.middle || pastTheEnd)) this.findCrowd();
+    if (this.traces.now > 0 && this.hasLostSight()) this.findCrowd();
     this.draw();
   }
 
@@ -52,11 +56,21 @@ export class Convergence {
     this.lecture = value !== "" && validity.valid ? valueAsNumber : undefined;
     this.traces = new Traces(Number(this.speedInput.value));
     this.middle = undefined;
+    this.framed = false;
     this.draw();
   }
 
+  /** Unless the operator has framed it, the picture moves on once its streams have all merged. */
+  private hasLostSight(): boolean {
+    if (!this.middle) return true;
+    const middle = this.traces.project(this.middle);
+    const reach = Number(this.spanInput.value) / 2;
+    const inSight = this.traces.livePositions().filter((each) => Math.abs(each - middle) <= reach);
+    return middle > this.traces.length || (!this.framed && inSight.length < 2);
+  }
+
   private findCrowd(): void {
-    const enough = Math.min(STREAMS_WORTH_SHOWING, this.traces.densest(Infinity).streams);
+    const enough = Math.min(STREAMS_WORTH_SHOWING, this.traces.livePositions().length);
     const span = SPANS.find((each) => this.traces.densest(each).streams >= enough) ?? 3600;
     this.spanInput.value = `${span}`;
     this.middle = { time: this.traces.now, position: this.traces.densest(span).middle };

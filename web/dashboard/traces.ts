@@ -37,12 +37,17 @@ export class Traces {
     return seen.position + ((this.now - seen.time) * this.speed) / 100;
   }
 
-  /** The stretch of `span` seconds that holds the most live streams. */
-  densest(span: number): { middle: number; streams: number } {
-    const positions = this.all()
+  /** In rising order. */
+  livePositions(): number[] {
+    return this.all()
       .flatMap((path) => path.slice(-1).filter((last) => this.now - last.time < 2))
       .map((last) => this.project(last))
       .sort((a, b) => a - b);
+  }
+
+  /** The stretch of `span` seconds that holds the most live streams. */
+  densest(span: number): { middle: number; streams: number } {
+    const positions = this.livePositions();
     let best = { middle: span / 2, streams: 0 };
     let first = 0;
     positions.forEach((position, last) => {
