@@ -1,8 +1,8 @@
 # `cmake --build build --target deb` writes the Debian package into build/.
 
-install(TARGETS convoy RUNTIME DESTINATION /usr/bin)
+install(TARGETS convoy RUNTIME DESTINATION bin)
 install(FILES convoy.toml DESTINATION /etc/convoy)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION /usr/share/doc/convoy)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/convoy)
 foreach(role stream edge store director)
   set(capabilities "")
   if(role STREQUAL edge)
@@ -15,13 +15,11 @@ endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
-set(CPACK_SET_DESTDIR ON)
 set(CPACK_PACKAGE_CONTACT "Aulavista")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "video-on-demand cluster that merges nearby streams")
 set(CPACK_PACKAGE_DESCRIPTION
-    "Convoy serves lectures to many viewers at once. It steers streams that are\n"
-    "close together until they merge, and keeps each student's resume position.")
-string(REPLACE ";" "" CPACK_PACKAGE_DESCRIPTION "${CPACK_PACKAGE_DESCRIPTION}")
+    "Convoy serves lectures to many viewers at once. It steers streams that are
+close together until they merge, and keeps each student's resume position.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -64,3 +64,6 @@ build() {
     cmake -S . -B "$folder" --log-level=WARNING "$@" >&2
   cmake --build "$folder" --target "$target" --parallel "$(compile_jobs)" >&2
 }
+
+# run_ctest FOLDER [OPTION...]
+run_ctest() { ctest --test-dir "$@" --output-on-failure --no-tests=error --timeout 900 --progress; }

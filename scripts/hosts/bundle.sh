@@ -19,8 +19,9 @@ settings=("${@:4}")
 program=${CONVOY:-$here/../../build/convoy}
 [[ ! -e $bundle || -e $bundle/host.sh ]] || fail "$bundle exists and is not a bundle"
 
-# Prints "NAME ROLE HOST PORT" for each process, which also gets the port after its own. A role's
-# processes are dealt round its hosts, so a shard's three replicas land on different ones.
+# Prints "NAME ROLE HOST PORT INTERFACE" for each process, which also gets the port after its own.
+# A role's processes are dealt round its hosts, so a shard's three replicas land on different ones.
+# A host that is given as an IP address listens on that alone.
 list_processes() {
   awk -v port="${FIRST_PORT:-7400}" '
     function refuse(why) { print FILENAME ":" FNR ": " why > "/dev/stderr"; failed = 1; exit 2 }
@@ -44,7 +45,7 @@ list_processes() {
         number = 0
         for (h = 1; number < total[role[r]]; h = h % count + 1) {
           if (left[role[r], h]-- <= 0) continue
-          print role[r] "-" (++number), role[r], hosts[h], port
+          print role[r] "-" (++number), role[r], hosts[h], port, (hosts[h] ~ /^[0-9.]+$/ ? hosts[h] : "0.0.0.0")
           port += 2
         }
       }
@@ -55,7 +56,7 @@ list_processes() {
 addresses() { awk -v role="$1" '$2 == role { printf "\"%s:%s\", ", $3, $4 }' <<<"$processes"; }
 
 write_config() {
-  local name role host port
+  local name role host port interface
   echo 'version = 1'
   echo 'keys.folder = "keys"'
   echo 'library.folder = "library"'
@@ -67,10 +68,10 @@ write_config() {
     echo 'tls = { certificate = "keys/tls.crt", private_key = "keys/tls.key", authority = "keys/tls.crt" }'
   fi
   printf '%s\n' "${settings[@]}"
-  while read -r name role host port; do
+  while read -r name role host port interface; do
     [[ $role != etcd && $role != load ]] || continue
-    printf '\n[nodes.%s]\nrole = "%s"\nlisten = "0.0.0.0:%d"\n' "$name" "$role" "$port"
-    printf 'advertise = "%s:%d"\nadmin_listen = "0.0.0.0:%d"\n' "$host" "$port" $((port + 1))
+    printf '\n[nodes.%s]\nrole = "%s"\nlisten = "%s"\n' "$name" "$role" "$interface:$port"
+    printf 'advertise = "%s"\nadmin_listen = "%s"\n' "$host:$port" "$interface:$((port + 1))"
   done <<<"$processes"
 }
 

@@ -43,23 +43,23 @@ launch() {
 }
 
 start_etcd() {
-  local name=$1 port=$2 data=$3 members
+  local name=$1 interface=$2 port=$3 data=$4 members
   members=$(awk '$2 == "etcd" { print $1 "=http://" $3 ":" $4 + 1 }' "$bundle/processes" | paste -sd,)
   launch "$name" "$bundle/bin/etcd" --name "$name" --data-dir "$data" --initial-cluster "$members" \
-    --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$host:$port" \
-    --listen-peer-urls "http://0.0.0.0:$((port + 1))" \
+    --listen-client-urls "http://$interface:$port" --advertise-client-urls "http://$host:$port" \
+    --listen-peer-urls "http://$interface:$((port + 1))" \
     --initial-advertise-peer-urls "http://$host:$((port + 1))" \
     --auto-compaction-retention 1h --logger zap
 }
 
 start() {
-  local data=${1:?give a data folder} name role port
+  local data=${1:?give a data folder} name role port interface
   shift
-  while read -r name role _ port; do
+  while read -r name role _ port interface; do
     (($# == 0)) || [[ " $* " == *" $name "* ]] || continue
     case $role in
       load) ;;
-      etcd) start_etcd "$name" "$port" "$data/$name" ;;
+      etcd) start_etcd "$name" "$interface" "$port" "$data/$name" ;;
       store) launch "$name" "$convoy" store --name "$name" --data "$data/$name" ;;
       *) launch "$name" "$convoy" "$role" --name "$name" ;;
     esac

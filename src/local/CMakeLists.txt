@@ -1,1 +1,1 @@
-convoy_library(local convoy_auth convoy_config convoy_load convoy_media convoy_planner convoy_trace)
+convoy_library(local convoy_auth convoy_config convoy_load convoy_planner convoy_trace)

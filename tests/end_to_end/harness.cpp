@@ -108,11 +108,11 @@ Outcome ProcessTest::convoy(std::vector<std::string> arguments) {
   const auto errors = folder_.path() / fmt::format("command-{}.err", commands_);
   arguments.insert(arguments.begin(), CONVOY_PROGRAM);
   const int exit_code = local::Process(std::move(arguments), errors, output).wait();
-  return {exit_code, media::read_file(output), media::read_file(errors)};
+  return {exit_code, read_file(output), read_file(errors)};
 }
 
 std::filesystem::path ProcessTest::write(const std::string& name, const std::string& content) {
-  media::write_file(folder_.path() / name, content);
+  write_file(folder_.path() / name, content);
   return folder_.path() / name;
 }
 

@@ -27,7 +27,11 @@ class StoreCommands : public ClusterTest {
 TEST_F(StoreCommands, PositionsSurviveTheReplacementOfEveryReplica) {
   for (const char* name : {"store-1", "store-2", "store-3"}) {
     destroy(name);
-    operate({"positions", "replace", cluster_.probe().address_of(name), start_spare()});
+    const Address leaving = cluster_.probe().address_of(name);
+    const Address joining = start_spare();
+    operate({"positions", "replace", leaving, joining});
+    // Nodes that start later look for the store at these addresses.
+    std::ranges::replace(cluster_.config().store.shards.front(), leaving, joining);
     ASSERT_EQ(resume(positions_), positions_) << name;
   }
 }

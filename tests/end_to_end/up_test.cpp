@@ -15,9 +15,9 @@ class Up : public ProcessTest {
         std::vector<std::string>{CONVOY_PROGRAM, "up", "--folder", home_, "--viewers", viewers},
         output);
     wait_until(awaited, [&] {
-      return process->exit_code() || media::read_file(output).find(awaited) != std::string::npos;
+      return process->exit_code() || read_file(output).find(awaited) != std::string::npos;
     });
-    EXPECT_EQ(process->exit_code(), std::nullopt) << media::read_file(output);
+    EXPECT_EQ(process->exit_code(), std::nullopt) << read_file(output);
     return process;
   }
 
@@ -46,16 +46,16 @@ TEST_F(Up, LeavesNoChildWhenItIsKilledAndStartsAgainAsItWas) {
   wait_until("its children are gone", [&] { return alive() == 0; });
 
   const std::filesystem::path config = home_ / kConfigFileName;
-  const std::string edited = media::read_file(config) + "# An operator's note.\n";
-  media::write_file(config, edited);
+  const std::string edited = read_file(config) + "# An operator's note.\n";
+  write_file(config, edited);
   const auto cluster = up("0", "Dashboard");
   EXPECT_EQ(alive(), 10);
-  EXPECT_EQ(media::read_file(config), edited);
+  EXPECT_EQ(read_file(config), edited);
 }
 
 TEST_F(Up, NamesTheLogOfANodeThatCannotStart) {
   std::filesystem::create_directories(home_ / "data");
-  media::write_file(home_ / "data/store-2", "not a folder");
+  write_file(home_ / "data/store-2", "not a folder");
   const Outcome outcome = convoy({"up", "--folder", home_});
   EXPECT_EQ(outcome.exit_code, 2);
   EXPECT_THAT(outcome.errors, HasSubstr("logs/store-2.log"));

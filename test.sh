@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Installs what is missing, builds everything, and runs all the tests.
+set -euo pipefail
+cd "$(dirname "$0")"
+source scripts/setup.sh
+
+install_packages run test
+build build all
+(cd web && npm ci --no-audit --no-fund --loglevel=error)
+cores=$(usable_cores)
+
+say "Unit tests and simulations"
+run_ctest build --parallel "$cores" --exclude-regex '^end_to_end\.'
+say "The web player and the dashboard"
+(cd web && npm test)
+
+# These judge promises on the wall clock, so nothing else runs beside them. Each needs about a
+# third of a core.
+say "Real clusters"
+run_ctest build --parallel "$((cores < 14 ? cores : 14))" --tests-regex '^end_to_end\.'
+say "The Debian package and the multi-host scripts"
+build build deb
+tests/shipping/package_test.sh build
+tests/shipping/hosts_test.sh build/convoy
+say "Real browsers"
+(cd web && CONVOY=$PWD/../build/convoy npm run test:browser)
+say "All tests passed"

@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Runs scripts/hosts with the given program on three "hosts", which are loopback addresses.
+set -euo pipefail
+CONVOY=$(realpath "$1")
+scripts=$(realpath "$(dirname "$0")/../../scripts/hosts")
+root=$(mktemp -d)
+trap 'rm -r "$root"' EXIT
+cd "$root"
+
+cat >hosts <<'HOSTS'
+127.0.0.1 etcd director store load
+127.0.0.2 store stream=2 edge       # A comment.
+127.0.0.3 store stream edge load
+HOSTS
+# Stands in for ssh: a folder is the host's home.
+cat >local-shell <<'SHELL'
+#!/bin/sh
+mkdir -p "$1" && cd "$1" && exec bash -c "$2"
+SHELL
+chmod +x local-shell
+
+export CONVOY SSH=$root/local-shell FIRST_PORT=$((8200 + RANDOM % 60 * 30))
+"$CONVOY" workload steady-brief --scale 0.005 --until 18 >trace.csv
+"$scripts/bundle.sh" hosts trace.csv bundle edge.capacity=500
+"$scripts/run-over-ssh.sh" bundle results 6:kill:edge
+"$scripts/merge.sh" results --json | jq --exit-status '
+  .recovery_ms.viewers > 0 and .cluster.roles.stream.processes == 3 and (.cluster.hosts | length) == 3'
