@@ -19,7 +19,7 @@ Audience::Audience(const PlannerSettings& planner, Duration buffer, Directory di
                    std::size_t students)
     : edges_(planner, std::move(directory), students, *this),
       steering_limit_(planner.steering_limit),
-      capacity_(whole(to_seconds(buffer) * kFramesPerSecond)),
+      capacity_(timeshift_capacity(buffer)),
       viewers_(students) {}
 
 void Audience::act(Time now, const TraceRow& row) {

@@ -28,6 +28,11 @@ Duration patience(const BufferState& state) {
 
 }  // namespace
 
+Frame timeshift_capacity(Duration length) {
+  if (length < kReserve + kLeastUsefulWait) return 0;
+  return static_cast<Frame>(to_seconds(length) * kFramesPerSecond);
+}
+
 // The last fifth stays behind the screen, or a rewind with a full buffer would cost a new stream.
 Watermarks watermarks(Frame capacity) { return {capacity - capacity / 5, capacity / 5 * 3}; }
 

@@ -15,6 +15,10 @@ namespace convoy {
 
 inline constexpr Duration kDefaultTimeshift = 600s;
 
+// BufferState::capacity for a buffer of this length. One under 8 s counts as none: it would fill
+// and run dry so often that it cost more streams than it saved.
+Frame timeshift_capacity(Duration length);
+
 struct BufferState {
   Frame capacity = 0;  // The most frames kept. 0 is a player with no time-shift.
   Frame oldest = 0;    // Frames [oldest, end) are in memory.

@@ -73,6 +73,11 @@ TEST(Timeshift, NothingIsAskedForPastTheLecturesEnd) {
   EXPECT_EQ(after_progress(state).kind, Kind::kKeep);
 }
 
+TEST(Timeshift, ABufferTooShortToWaitInIsNone) {
+  EXPECT_EQ(timeshift_capacity(7s), 0);
+  EXPECT_EQ(timeshift_capacity(8s), 200);
+}
+
 TEST(Timeshift, WithNoBufferEveryActionGoesToTheCluster) {
   const BufferState state = with(playing(0), &BufferState::capacity, 0);
   EXPECT_EQ(after_action(paused(state)).kind, Kind::kHalt);
