@@ -174,16 +174,20 @@ void Edge::Reception::admit(Time now, Viewer& viewer) {
 }
 
 void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
-  const wire::RequestId request = std::exchange(viewer.request, std::nullopt)->play.request;
+  const wire::Play play = std::exchange(viewer.request, std::nullopt)->play;
   if (!viewer.viewing && std::exchange(viewer.holds_place, false)) --places_taken_;
   ++stats_.refused;
-  outbox_.tell(now, viewer, wire::Refused{request, reason, random_between(random_, 1s, 3s)});
+  // A victim has 3 s in all, and the next map may name an edge with room.
+  const Duration soonest = play.reason == PlayReason::kRecover ? 200ms : 1s;
+  outbox_.tell(now, viewer,
+               wire::Refused{play.request, reason, random_between(random_, soonest, 3 * soonest)});
 }
 
 void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const wire::Play& play) {
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
-      fresh ? Viewing::new_id(directory_.cluster_clock(now), random_) : play.viewing;
+      fresh ? Viewing::new_id(directory_.cluster_clock(now), play.viewing, viewing_serial_++)
+            : play.viewing;
   viewer.acknowledged = fresh ? std::nullopt : play.acknowledged;
   viewer.viewing = std::make_shared<Viewing>(
       store_, directory_, PositionKey{viewer.grant.student, play.lecture}, id,

@@ -60,6 +60,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   const Library& library_;
   std::size_t capacity_;
   Random random_;
+  std::uint32_t viewing_serial_ = random_();
   EdgeStats stats_;
   Outbox outbox_;
   StreamTable table_;

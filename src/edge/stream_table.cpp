@@ -9,6 +9,9 @@ namespace {
 
 // Often enough that two clocks cannot drift apart by a frame.
 constexpr Duration kPaceRefresh = 10s;
+// A burst that made up for more than this would itself break the rate promise. Smaller delays are
+// made up for, as slipping by each of them would add up.
+constexpr Duration kLongestCatchUp = 300ms;
 // Waiters nearer than this keep a stream alive.
 constexpr Duration kDesertedBeyond = 1s;
 
@@ -140,9 +143,15 @@ void StreamTable::release_due(Time now) {
     SharedStream* stream = find(due->second);
     if (stream == nullptr || stream->wake != due->first) continue;
     stream->wake = kNever;
+    if (stream->running() && stream->next_release() < now - kLongestCatchUp) slip(now, *stream);
     release(now, now, *stream);
     schedule_release(*stream);
   }
+}
+
+void StreamTable::slip(Time now, SharedStream& stream) {
+  stream.steer(now, std::min(stream.next(), stream.earliest_needed()), 0, {});
+  hold_steady(now, stream, now + kSettlingTime);
 }
 
 void StreamTable::release(Time now, Time due_by, SharedStream& stream) {

@@ -69,6 +69,8 @@ class StreamTable : SourcePool::Listener {
   void on_source_lost(Time now, StreamId id) override;
 
   void release_due(Time now);
+  // Moves the schedule back to the frame that is overdue.
+  void slip(Time now, SharedStream& stream);
   void release(Time now, Time due_by, SharedStream& stream);
   void follow_planners(Time now);
   void obey(Time now, const Steer& steer);

@@ -6,17 +6,19 @@ namespace convoy {
 namespace {
 
 // With 42 bits of milliseconds, this keeps an id below 2^53.
-constexpr int kRandomBits = 11;
+constexpr int kSerialBits = 11;
 constexpr Duration kClockSlack = 1s;
 
 std::uint64_t lowest_id_at(Duration cluster_clock) {
-  return static_cast<std::uint64_t>(cluster_clock / 1ms + 1) << kRandomBits;
+  return static_cast<std::uint64_t>(cluster_clock / 1ms + 1) << kSerialBits;
 }
 
 }  // namespace
 
-std::uint64_t Viewing::new_id(Duration cluster_clock, Random& random) {
-  return lowest_id_at(cluster_clock) + random_below(random, 1U << kRandomBits);
+std::uint64_t Viewing::new_id(Duration cluster_clock, std::uint64_t previous,
+                              std::uint32_t serial) {
+  const std::uint64_t lowest = std::max(lowest_id_at(cluster_clock), previous + 1);
+  return std::min(lowest + serial % (1U << kSerialBits), wire::kLargestInteger);
 }
 
 Viewing::Viewing(PositionStore& store, const EdgeDirectory& directory, PositionKey key,
@@ -45,10 +47,10 @@ void Viewing::claim(Time now, const wire::Save& save) {
   store_.read(now, key_, [this, self = shared_from_this(), save](Time then, const auto& result) {
     if (!result.quorum) return finish(then, wire::Unsaved{save.sequence});
     const PositionVersion stored = result.record ? result.record->version : PositionVersion{};
-    // A claim that an outage delayed must not displace a viewing that began meanwhile. An id from
-    // the future means that a clock was wrong, and then the epoch alone decides.
-    if (stored.viewing > id_ &&
-        stored.viewing < lowest_id_at(directory_.cluster_clock(then) + kClockSlack)) {
+    // A claim that an outage delayed must not displace a viewing that began meanwhile. If that
+    // one's id alone is from the future, a clock was wrong, and the epoch decides.
+    const std::uint64_t future = lowest_id_at(directory_.cluster_clock(then) + kClockSlack);
+    if (stored.viewing > id_ && (stored.viewing < future || id_ >= future)) {
       return give_way(then, save);
     }
     epoch_ = stored.viewing == id_ ? stored.epoch : stored.epoch + 1;

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "core/random.h"
 #include "routing/edge_directory.h"
 #include "store/position_store.h"
 #include "wire/viewer_messages.h"
@@ -15,8 +14,10 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
  public:
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  // Ids of later viewings are larger, as far as the cluster's clock can tell.
-  static std::uint64_t new_id(Duration cluster_clock, Random& random);
+  // Ids of later viewings are larger, as far as the cluster's clock can tell. Whatever that does,
+  // the id is above `previous`, the same player's last one. `serial` counts this edge's viewings
+  // from a random start, and tells apart those that begin in one millisecond.
+  static std::uint64_t new_id(Duration cluster_clock, std::uint64_t previous, std::uint32_t serial);
 
   // `epoch` is 0 until the viewing has claimed the position.
   Viewing(PositionStore& store, const EdgeDirectory& directory, PositionKey key, std::uint64_t id,

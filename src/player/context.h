@@ -19,6 +19,7 @@ struct Context {
   std::optional<Duration> handshake;
   wire::RequestId last_request = 0;
   std::uint64_t last_sequence = 0;
+  std::uint64_t last_viewing = 0;
   wire::Frames frames;  // Reused, to keep its memory.
 
   Duration handshake_time() const { return handshake.value_or(2 * settings.round_trip); }

@@ -36,7 +36,7 @@ void Feed::ask(Time now, const wire::Play& play, Frame near, bool urgent) {
   edge_full_.reset();
   refuse_at_ = urgent ? now + kLatestRefusal : kNever;
   request_.emplace(context_, play, chooser_.edges_for(now, near, play.speed, link_.get()),
-                   (urgent ? kUrgentHedge : kCalmHedge) + context_.handshake_time());
+                   urgent ? kUrgentHedge : kCalmHedge);
 }
 
 void Feed::withdraw(Time now) {
@@ -188,6 +188,13 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
 }
 
 void Feed::hold_back(Time now, Early message) {
+  if (std::holds_alternative<std::string>(message)) {
+    // An interruption that was mended before the boundary never reached this viewer.
+    std::erase_if(predecessor_->early, [](const Early& earlier) {
+      const auto* news = std::get_if<wire::EdgeMessage>(&earlier);
+      return news != nullptr && std::holds_alternative<wire::Interrupted>(*news);
+    });
+  }
   predecessor_->early.push_back(std::move(message));
   if (predecessor_->early.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
 }

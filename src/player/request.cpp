@@ -41,7 +41,8 @@ void Request::advance(Time now, EdgeLink* present) {
 Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
-  return attempts_.back().asked + hedge_after_;
+  // Each further silent edge has less of the viewer's time to spend.
+  return attempts_.back().asked + hedge_after_ / std::ssize(attempts_) + context_.handshake_time();
 }
 
 Time Request::deadline() const {

@@ -158,7 +158,7 @@ wire::Play Viewing::identity() const {
   return {.lecture = lecture_,
           .speed = speed_,
           .reason = admitted() ? wire::PlayReason::kSeek : wire::PlayReason::kStart,
-          .viewing = id_,
+          .viewing = admitted() ? id_ : context_.last_viewing,
           .epoch = saver_.epoch()};
 }
 
@@ -182,7 +182,7 @@ Frame Viewing::standing_place() const {
 }
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
-  if (id_ == 0) id_ = admitted.viewing;
+  if (id_ == 0) id_ = context_.last_viewing = admitted.viewing;
   if (!play.feed) return;
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
@@ -311,17 +311,17 @@ void Viewing::keep_fed(Time now) {
   FeedOrder order = after_progress(state);
   // A player with no time-shift is left without a stream by a seek that was overtaken.
   if (state.capacity == 0 && !state.fed && !paused_ && state.end < state.lecture_frames) {
-    order.kind = FeedOrder::Kind::kExtend;
+    // Any patience at all marks a screen that is playing, which overload must not refuse.
+    order = {FeedOrder::Kind::kExtend, 1ms};
   }
   if (order.kind == FeedOrder::Kind::kHalt) halt(now);
   if (order.kind != FeedOrder::Kind::kExtend || ask_at_ > now) return;
   halt(now);
   wire::Play play = identity();
   play.frame = buffer_.end();
-  // Any patience at all marks a screen that is playing, which overload must not refuse.
-  play.patience = std::max<Duration>(order.patience, 1ms);
+  play.patience = order.patience;
   patient_ = true;
-  feed_.ask(now, play, buffer_.end(), /*urgent=*/order.patience == 0s);
+  feed_.ask(now, play, buffer_.end(), /*urgent=*/order.patience < 1s);
 }
 
 void Viewing::recover(Time now) {

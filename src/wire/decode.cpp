@@ -11,7 +11,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint64_t kLargestInteger = (std::uint64_t{1} << 53) - 1;
 constexpr std::chrono::milliseconds kLongestDuration = 24h;
 
 // Reads one object's fields and keeps the first problem. Problems never quote the sender's text.

@@ -16,6 +16,8 @@ namespace convoy::wire {
 
 using RequestId = std::uint32_t;
 
+// JavaScript holds integers up to this exactly.
+inline constexpr std::uint64_t kLargestInteger = (std::uint64_t{1} << 53) - 1;
 inline constexpr std::size_t kMaxPlayerMessageBytes = 2048;
 
 struct Save {

@@ -140,6 +140,21 @@ TEST_F(Failure, AWokenEdgeSendsNoStaleFrame) {
   EXPECT_EQ(streams_served(), 0U);
 }
 
+TEST_F(Failure, AShortFreezeIsFollowedByNoBurst) {
+  start();
+  const Client& client = play(0);
+  world.run_for(2s);
+  edge_host.freeze();
+  world.run_for(550ms);
+  const Frame before = client.next();
+  edge_host.wake();
+  world.run_for(30ms);
+  EXPECT_EQ(client.next(), before + 1);
+  world.run_for(2s);
+  EXPECT_GE(client.next(), before + 50);
+  EXPECT_TRUE(client.in_order());
+}
+
 TEST_F(Failure, ADrainingServerEmptiesUnnoticed) {
   start();
   for (Frame i = 0; i < 80; ++i) play(i * 1000);

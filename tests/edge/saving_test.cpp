@@ -1,4 +1,5 @@
 #include "edge/bench.h"
+#include "edge/viewing.h"
 
 namespace convoy::testing {
 namespace {
@@ -60,6 +61,12 @@ TEST_F(Saving, ANewViewingWinsAfterTheClockJumpsBack) {
   directory.clock_error = -30min;
   watch_and_save(900);
   EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST(ViewingId, OutranksThePlayersPreviousOneWhateverTheClock) {
+  const std::uint64_t first = Viewing::new_id(100h, 0, 0);
+  EXPECT_GT(Viewing::new_id(1h, first, 0), first);
+  EXPECT_EQ(Viewing::new_id(1h, wire::kLargestInteger, 0), wire::kLargestInteger);
 }
 
 TEST_F(Saving, WithoutAQuorumContinuingIsRefusedNotGuessed) {

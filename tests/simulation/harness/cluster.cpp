@@ -21,8 +21,8 @@ std::vector<Address> names(const char* role, int first, int count) {
 }  // namespace
 
 Cluster::Cluster(World& world, const Shape& shape)
-    : setting_{world, shape, SyntheticLibrary(shape.frame_bytes, shape.lecture_frames),
-               SimulatedEtcd(world), names("director", 0, kDirectors)} {
+    : setting_{world, shape, KeyedLibrary(shape), SimulatedEtcd(world),
+               names("director", 0, kDirectors)} {
   for (int shard = 0; shard < shape.shards; ++shard) {
     setting_.shards.push_back(names("store", shard * 3, 3));
   }
@@ -120,6 +120,16 @@ bool Cluster::serving() {
   return std::ranges::all_of(nodes(), &Node::running) &&
          std::ranges::all_of(replicas, &StoreNode::ready) &&
          std::ranges::all_of(edges, edge_serves);
+}
+
+bool Cluster::in_every_map(const Node& node) const {
+  return std::ranges::all_of(edges, [&](const EdgeNode& edge) {
+    if (!edge.running() || troubled(edge)) return true;
+    const auto& known = edge->member.router().map().nodes;
+    const auto found = known.find(node.name());
+    if (known.empty() && &edge != &node) return true;
+    return found != known.end() && !found->second.draining;
+  });
 }
 
 EdgeNode& Cluster::busiest_edge() { return *std::ranges::max_element(edges, {}, &Node::load); }

@@ -41,6 +41,8 @@ class Cluster {
 
   // Every process runs, and each knows of all that it needs.
   bool serving();
+  // A node that restarts while no director is elected stays unknown, and so unused, until one is.
+  bool in_every_map(const Node& node) const;
   EdgeNode& busiest_edge();
   // The server that has sent the most of this lecture.
   StreamNode& carrier_of(LectureId lecture);

@@ -46,7 +46,10 @@ void Nemesis::later(std::function<void()> undo) {
 void Nemesis::repair_later(Node& node) {
   later([this, &node] {
     note("repair " + node.name());
-    if (random_below(random_, 4) == 0) node.clock_error = random_between(random_, 0h, 48h) - 24h;
+    // Only a power cut makes the cluster take its clock afresh from one machine. If that is wrong,
+    // and a first save is held up as well, an older viewing can keep the position.
+    const bool wrong_clock = random_below(random_, 4) == 0 && weather_ == Weather::kRough;
+    if (wrong_clock) node.clock_error = random_between(random_, 0h, 48h) - 24h;
     cluster_.repair(node);
   });
 }
@@ -58,9 +61,10 @@ Node* Nemesis::spare(std::deque<Role>& role) {
     return cluster_.troubled(node) || draining_.contains(node.name());
   };
   const auto sound = [&](const Node& node) {
-    return !busy(node) && std::ranges::none_of(cluster_.faults(), [&](const check::Fault& fault) {
-      return fault.node == node.name() && fault.until > cluster_.elapsed() - kRejoin;
-    });
+    return !busy(node) && cluster_.in_every_map(node) &&
+           std::ranges::none_of(cluster_.faults(), [&](const check::Fault& fault) {
+             return fault.node == node.name() && fault.until > cluster_.elapsed() - kRejoin;
+           });
   };
   Node& node = any(role);
   if (busy(node)) return nullptr;

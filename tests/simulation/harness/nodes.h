@@ -22,15 +22,33 @@ struct Shape {
   int shards = 1;
   Frame lecture_frames = kSyntheticFrames;
   std::size_t frame_bytes = 16;
+  Frame key_interval = 1;
   Duration latency = 200us;  // One way, between any two hosts.
   Duration jitter = 800us;
+};
+
+// Synthetic frames that need a lead-in, as real video does.
+class KeyedLibrary : public SyntheticLibrary {
+ public:
+  explicit KeyedLibrary(const Shape& shape)
+      : SyntheticLibrary(shape.frame_bytes, shape.lecture_frames),
+        key_interval_(shape.key_interval) {}
+
+  std::optional<LectureInfo> find(LectureId lecture) const override {
+    std::optional<LectureInfo> info = SyntheticLibrary::find(lecture);
+    if (info) info->key_interval = key_interval_;
+    return info;
+  }
+
+ private:
+  Frame key_interval_;
 };
 
 // What every node's process is started with.
 struct Setting {
   World& world;
   Shape shape;
-  SyntheticLibrary library;
+  KeyedLibrary library;
   SimulatedEtcd etcd;
   std::vector<Address> directors;
   std::vector<std::vector<Address>> shards;

@@ -26,6 +26,8 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.stream_servers = any_of(random, {2, 3, 4, 6});
   shape.shards = any_of(random, {1, 1, 2});
   shape.lecture_frames = any_of<Frame>(random, {1000, 5000, kSyntheticFrames});
+  shape.key_interval = any_of<Frame>(random, {1, 1, 50});
+  shape.edge.planner.max_lead = any_of(random, {shape.edge.planner.max_lead, 0us, 200000us});
   shape.latency = any_of<Duration>(random, {100us, 1ms, 10ms});
   shape.jitter = any_of<Duration>(random, {200us, 2ms, 10ms});
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
@@ -45,6 +47,33 @@ Audience restless(Random& random, const Shape& shape, const std::string& prefix,
   builder.add_restless(viewers - viewers / 4, from, to, kLectures, shape.lecture_frames);
   builder.add_cohort(viewers / 4, from + 1s, 0, 20);
   return {builder.build(), to, any_of<Duration>(random, {0s, 8s, kDefaultTimeshift})};
+}
+
+// Two devices for each of a few students, one of which sleeps, stops reading or loses its network.
+// They get no promise of timeliness, and must cost the others nothing.
+std::array<std::size_t, 2> add_unruly(Simulation& simulation, Random& random) {
+  std::array<std::size_t, 2> devices{};
+  for (std::size_t& device : devices) {
+    Audience audience =
+        restless(random, simulation.cluster().shape(), "unruly", 4, 0s, kAudienceLeaves);
+    audience.other_devices = true;
+    device = simulation.add(std::move(audience));
+  }
+  Host& machine = simulation.machine_of(devices[0]);
+  World& world = simulation.world();
+  const Duration from = random_between(random, kFaultsFrom, kFaultsTo);
+  simulation.at(from, [&machine, &world, kind = random_below(random, 3)] {
+    if (kind == 0) machine.freeze();
+    if (kind == 1) machine.set_reading(false);
+    if (kind == 2) world.isolate(machine.address());
+  });
+  simulation.at(random_between(random, from, kAudienceLeaves), [&machine, &world] {
+    machine.wake();
+    machine.set_reading(true);
+    world.heal(machine.address(), "*");
+    world.heal("*", machine.address());
+  });
+  return devices;
 }
 
 void append(std::vector<std::string>& lines, const std::vector<std::string>& more) {
@@ -70,22 +99,24 @@ RunResult run_seed(std::uint32_t seed) {
   Random random(seed);
   const Weather weather = weather_of(seed);
   const int viewers = any_of(random, {12, 24, 48});
-  const Shape shape = draw_shape(random, weather, viewers);
+  const Shape shape = draw_shape(random, weather, viewers + 8);
   Simulation simulation(random(), shape);
   const std::size_t audiences[] = {
       simulation.add(restless(random, shape, "a", viewers / 2, 0s, kAudienceLeaves)),
       simulation.add(restless(random, shape, "b", viewers / 2, 0s, kAudienceLeaves))};
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
+  const std::array<std::size_t, 2> unruly = add_unruly(simulation, random);
   const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
   simulation.finish();
 
   RunResult result{simulation.broken_invariants(), {}, simulation.world().fingerprint()};
   result.story.push_back(fmt::format(
-      "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, delay {} + {} us",
+      "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, lead {} us, "
+      "delay {} + {} us",
       viewers, shape.edges, shape.edge.capacity, shape.stream_servers, shape.slots,
-      shape.lecture_frames, shape.edge.planner.policy, shape.latency.count(),
-      shape.jitter.count()));
+      shape.lecture_frames, shape.edge.planner.policy, shape.edge.planner.max_lead.count(),
+      shape.latency.count(), shape.jitter.count()));
   append(result.story, nemesis.diary());
   for (const std::size_t audience : audiences) {
     const check::Findings& findings = simulation.findings(audience);
@@ -93,6 +124,9 @@ RunResult run_seed(std::uint32_t seed) {
                                                           : simulation.broken_promises(audience));
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;
+  }
+  for (const std::size_t device : unruly) {
+    append(result.problems, wrong_answers(simulation.findings(device)));
   }
   for (const check::Violation& each : check::judge(simulation.findings(newcomers), {}).examples) {
     result.problems.push_back("after the faults: " + check::describe(each));
