@@ -28,6 +28,7 @@ namespace asio = boost::asio;
 constexpr Duration kBatchTime = 1ms;
 constexpr Duration kCatchUpTime = 100ms;
 constexpr Duration kStall = 100ms;
+constexpr Duration kHandshakeTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
 
@@ -77,7 +78,7 @@ struct EventLoop::State {
   }
 
   void wait(const Batch& last, Time deadline) {
-    if (!last.drained) return;
+    if (!last.drained || !connections.ready_handshakes.empty()) return;
     if (last.events > 0 && options.gather_time > 0s) {
       std::this_thread::sleep_until(std::min(deadline, last.heard_until + options.gather_time));
     } else {
@@ -150,6 +151,7 @@ void EventLoop::run() {
   State& state = *state_;
   State::Batch batch{now()};
   while (true) {
+    state.connections.advance_handshakes(now() + kHandshakeTimePerTurn);
     batch = state.handle_ready_events(batch.heard_until);
     const Time deadline = state.poll_actors(batch.heard_until);
     state.connections.flush();

@@ -11,7 +11,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr Duration kAcceptTimePerTurn = 2ms;
+constexpr Duration kAcceptTimePerTurn = 1ms;
 constexpr Duration kPauseAfterFailure = 50ms;
 constexpr int kQueuedConnections = 65535;  // The kernel lowers it to net.core.somaxconn.
 

@@ -41,6 +41,14 @@ void ConnectionTable::flush() {
   unflushed.clear();
 }
 
+void ConnectionTable::advance_handshakes(Time end) {
+  while (!ready_handshakes.empty() && EventLoop::now() < end) {
+    const auto connection = std::move(ready_handshakes.front());
+    ready_handshakes.pop_front();
+    connection->read();
+  }
+}
+
 TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, Socket socket,
                              std::unique_ptr<Protocol> protocol, Traffic& traffic)
     : table_(table),
@@ -54,7 +62,7 @@ TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, Socket socket,
 
 void TcpConnection::start_accepted(const Tls& tls) {
   start(tls, {});
-  read();
+  on_readable();
 }
 
 void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
@@ -107,7 +115,7 @@ void TcpConnection::await_readable() {
   if (phase_ == Phase::kEnded || std::exchange(awaiting_readable_, true)) return;
   socket_.async_wait(Socket::wait_read, [self = shared_from_this()](error_code /*error*/) {
     self->awaiting_readable_ = false;
-    self->read();
+    self->on_readable();
   });
 }
 
@@ -118,6 +126,13 @@ void TcpConnection::await_writable() {
     self->request_flush();
     if (self->tls_) self->read();  // It may have been the handshake that waited.
   });
+}
+
+void TcpConnection::on_readable() {
+  if (!tls_ || tls_->is_established()) return read();
+  // Those under way go first. Otherwise nobody in a burst would finish before the last had begun.
+  auto& queue = table_.ready_handshakes;
+  queue.insert(tls_->has_written() ? queue.begin() : queue.end(), shared_from_this());
 }
 
 // One read for each wake-up, so that a fast sender cannot hold the loop.

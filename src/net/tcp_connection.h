@@ -4,6 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "net/connection.h"
 #include "net/resolver.h"
@@ -23,10 +24,13 @@ struct ConnectionTable {
   TcpConnection* find(LinkId id) const;
   // Writes what has been queued since the last call.
   void flush();
+  // Does steps of TLS handshakes, the one costly kind of read, until `end`.
+  void advance_handshakes(Time end);
 
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
+  std::deque<std::shared_ptr<TcpConnection>> ready_handshakes;
   std::vector<char> read_space = std::vector<char>(128 << 10);
   std::vector<char> write_space = std::vector<char>(64 << 10);
 };
@@ -39,6 +43,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void start_accepted(const Tls& tls);
   void dial(Resolver& resolver, const Address& address, Tls tls);
+  void read();
   void flush();
   Protocol& protocol() const { return *protocol_; }
 
@@ -66,7 +71,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void start(const Tls& tls, const std::string& host);
   void await_readable();
   void await_writable();
-  void read();
+  void on_readable();
   Transfer read_some(std::span<char> space);
   Transfer write_some();
   void deliver(std::span<char> bytes);

@@ -35,6 +35,8 @@ Tls make_settings(const SSL_METHOD* method) {
   invariant(settings != nullptr, "OpenSSL starts");
   SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(settings.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // The order that browsers use. A handshake on P-384 costs several times as much.
+  SSL_CTX_set1_groups_list(settings.get(), "X25519:P-256:P-384");
   SSL_CTX_set_options(settings.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(settings.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS |
                                        SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
@@ -154,6 +156,10 @@ Transfer TlsSession::write(std::span<const char> bytes) {
 }
 
 bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+bool TlsSession::has_written() const { return BIO_number_written(SSL_get_wbio(ssl_.get())) > 0; }
 
 void TlsSession::send_close_notice() { SSL_shutdown(ssl_.get()); }
 

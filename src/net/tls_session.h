@@ -28,6 +28,8 @@ class TlsSession {
   // After kWantsRead or kWantsWrite, the next call must start with the same bytes.
   Transfer write(std::span<const char> bytes);
   bool has_buffered_input() const;
+  bool is_established() const;
+  bool has_written() const;
   void send_close_notice();
 
  private:
