@@ -22,7 +22,7 @@ std::function<MediaFolder()> add_folder_options(CLI::App& app) {
 }
 
 std::string clock_text(Frame frames) {
-  const Frame seconds = (frames + kFramesPerSecond / 2) / kFramesPerSecond;
+  const Frame seconds = frames / kFramesPerSecond;
   return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
 }
 

@@ -18,6 +18,7 @@ constexpr const char* kContainers =
     "mov,matroska,avi,mpegts,mpeg,flv,asf,mxf,dv,ogg,mp3,wav,aiff,flac,aac,h264";
 // Containers round their lengths, and count encoders' padding.
 constexpr double kLengthSlackSeconds = 1;
+constexpr int kTallestStandardDefinition = 576;
 
 ProgramResult ffprobe(const fs::path& file, std::vector<std::string> arguments,
                       const std::function<void(std::string_view)>& on_line) {
@@ -41,7 +42,8 @@ Headers read_headers(const fs::path& file) {
   const ProgramResult result =
       ffprobe(file,
               {"-of", "json", "-show_entries",
-               "format=start_time,duration:stream=index,codec_type,width,height:"
+               "format=start_time,duration:stream=index,codec_type,width,height,"
+               "color_space,color_transfer:"
                "stream_disposition=attached_pic,default"},
               [&](std::string_view line) { text += line; });
   return {json::parse(text), boost::contains(result.messages, "Estimating duration")};
@@ -77,6 +79,15 @@ std::optional<int> choose_stream(const json& streams, std::string_view type) {
   return first;
 }
 
+Colours colours_of(const json& stream) {
+  const std::string transfer = stream.value("color_transfer", "");
+  if (transfer == "arib-std-b67" || transfer == "smpte2084") return Colours::kHighDynamicRange;
+  const bool untagged = stream.value("color_space", "unknown") == "unknown";
+  return untagged && stream.value("height", 0) > kTallestStandardDefinition
+             ? Colours::kUntaggedHighDefinition
+             : Colours::kAsTagged;
+}
+
 }  // namespace
 
 std::vector<std::string> input_arguments(const fs::path& file) {
@@ -105,6 +116,10 @@ Recording probe_recording(const fs::path& file) {
                       .sound = choose_stream(headers.fields.at("streams"), "audio")};
   if (!recording.picture && !recording.sound) {
     throw std::runtime_error("it has neither picture nor sound");
+  }
+
+  if (recording.picture) {
+    recording.colours = colours_of(headers.fields.at("streams").at(*recording.picture));
   }
 
   const json& format = headers.fields.at("format");

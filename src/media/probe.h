@@ -14,11 +14,14 @@ namespace convoy::media {
 
 inline constexpr Frame kMaxLectureFrames = 24 * 3600 * kFramesPerSecond;
 
+enum class Colours : std::uint8_t { kAsTagged, kUntaggedHighDefinition, kHighDynamicRange };
+
 // The streams of a recording that ingest uses, by their indexes in it.
 struct Recording {
   std::filesystem::path file;
   std::optional<int> picture;
   std::optional<int> sound;
+  Colours colours = Colours::kAsTagged;
   Frame frames = 0;  // To the end of the longer one.
 };
 

@@ -20,15 +20,31 @@ void append(Arguments& arguments, const Arguments& more) {
   arguments.insert(arguments.end(), more.begin(), more.end());
 }
 
-Arguments picture_arguments(int stream, Frame frames, Frame key_interval, const fs::path& output) {
+// The end of a scale filter's options, and any filters that must follow it to give BT.709.
+std::string_view colour_conversion(Colours colours) {
+  switch (colours) {
+    case Colours::kHighDynamicRange:
+      return ",zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,tonemap=mobius,"
+             "zscale=t=bt709:m=bt709:r=tv";
+    case Colours::kUntaggedHighDefinition:
+      // Players assume BT.709 here, and FFmpeg would assume BT.601.
+      return ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv";
+    case Colours::kAsTagged:
+      break;
+  }
+  return ":out_color_matrix=bt709:out_range=tv";
+}
+
+Arguments picture_arguments(const Recording& recording, int stream, Frame key_interval,
+                            const fs::path& output) {
   // Square pixels, within the size limit, in even numbers. FFmpeg has applied any rotation.
   const std::string shrink = fmt::format("min(1,{}/max(iw*sar,ih))", kLongestSide);
   const std::string filters = fmt::format(
       "fps={0}:start_time=0:eof_action=pass,yadif=deint=interlaced,"
       "scale=w='max(16,2*round(iw*sar*{1}/2))':h='max(16,2*round(ih*{1}/2))':"
-      "out_color_matrix=bt709:out_range=tv,setsar=1,format=yuv420p,"
+      "flags=bicubic+accurate_rnd+full_chroma_int{3},setsar=1,format=yuv420p,"
       "tpad=stop=-1:stop_mode=clone,trim=end_frame={2}",
-      kFramesPerSecond, shrink, frames);
+      kFramesPerSecond, shrink, recording.frames, colour_conversion(recording.colours));
   // Constant quality under a ceiling: slides take little, and with the sound no 10 s pass a slot.
   const std::string x264 = fmt::format(
       "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:"
@@ -71,8 +87,7 @@ Transcoded transcode(const Recording& recording, Frame key_interval, const fs::p
   Transcoded files{.picture = folder / "picture.h264", .sound = folder / "sound.mp4"};
   Arguments outputs;
   if (recording.picture) {
-    append(outputs,
-           picture_arguments(*recording.picture, recording.frames, key_interval, files.picture));
+    append(outputs, picture_arguments(recording, *recording.picture, key_interval, files.picture));
   }
   if (recording.sound) {
     append(outputs, sound_arguments(*recording.sound, recording.frames, files.sound));
@@ -92,7 +107,7 @@ Transcoded transcode(const Recording& recording, Frame key_interval, const fs::p
 void make_poster(const fs::path& picture, Frame frame, const fs::path& poster) {
   const std::string filters = fmt::format(
       "trim=start_frame={},scale=480:480:force_original_aspect_ratio=decrease:"
-      "out_color_matrix=bt601",
+      "out_color_matrix=bt601:flags=bicubic+accurate_rnd+full_chroma_int",
       frame);
   ffmpeg(picture,
          {"-vf", filters, "-frames:v", "1", "-q:v", "4", "-f", "mjpeg", "file:" + poster.string()});

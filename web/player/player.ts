@@ -225,7 +225,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         return notice.show(MESSAGES.rewound, { until: "read" });
       case "superseded": {
         const action = { label: "Save it here", run: () => this.session?.beginViewing() };
-        return notice.show(MESSAGES.superseded, { action });
+        return notice.show(MESSAGES.superseded, { until: "read", action });
       }
       case "expired":
         return notice.show(MESSAGES.expired, { until: "playing" });

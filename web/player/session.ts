@@ -73,8 +73,10 @@ export class Session implements Environment {
 
   play(): void {
     if (this.position >= this.lecture.frames) this.seek(0);
-    if (this.viewing?.stopped === false) this.act((viewing) => viewing.resume());
-    else this.beginViewing();
+    // A student who comes back to this device wants their place saved from here again.
+    const reclaim = this.paused && this.viewing?.saver.superseded;
+    if (!this.viewing || this.viewing.stopped || reclaim) this.beginViewing();
+    else this.act((viewing) => viewing.resume());
   }
 
   pause(): void {

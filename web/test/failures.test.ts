@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Connection, Rig } from "./support/rig.js";
+import { type Connection, PAYLOAD_BYTES, Rig } from "./support/rig.js";
 
 function playing(): [Rig, Connection] {
   const rig = new Rig(1010);
@@ -245,4 +245,45 @@ test("random actions and faults never break a run or leak a connection", () => {
     assert.equal(rig.stored, rig.viewing.position, `seed ${seed}`);
     assert.deepEqual(rig.openConnections, [], `seed ${seed}`);
   }
+});
+
+test("an edge that dies before its lead-in costs no picture", () => {
+  const rig = new Rig(1010);
+  rig.run(25);
+  rig.a.state = "dead";
+  rig.run(2000);
+  assertUnbroken(rig, 45);
+});
+
+test("a rewind to before the buffer costs no picture", () => {
+  const [rig, connection] = playing();
+  connection.say({ type: "rewound", frame: 333 });
+  connection.flow(333);
+  rig.run(2000);
+  assert.deepEqual(rig.starts(), [1010, 333]);
+});
+
+test("a refused seek while paused leaves no stream filling the memory", () => {
+  const rig = new Rig(0, { seconds: 20, bytes: 1e9 });
+  rig.run(2000);
+  rig.viewing.pause();
+  rig.a.refusal = "no_slot";
+  rig.viewing.seek(50_000);
+  rig.run(60_000);
+  assert(rig.viewing.buffer.bytes <= 500 * PAYLOAD_BYTES);
+  rig.a.refusal = undefined;
+  rig.viewing.resume();
+  rig.run(1000);
+  assert.deepEqual(rig.starts(), [0, 50_000]);
+});
+
+test("what the new edge says during a handover waits for the old edge's last frame", () => {
+  const [rig, connection] = playing();
+  const frame = connection.next! + 25;
+  connection.say({ type: "handover", edge: "b", stream: 5, frame, due_in_ms: 60_000 });
+  rig.run(100);
+  rig.openConnections[1]!.say({ type: "detached", reason: "no_slot", retry_ms: 0 });
+  rig.run(3000);
+  assert.deepEqual([rig.plays[2]?.edge, rig.plays[2]?.frame], ["a", frame]);
+  assertUnbroken(rig, 200);
 });

@@ -15,6 +15,7 @@ const IDLE_SILENCE_MS = 11_000;
 const UNREACHABLE_RETRY_MS = 200;
 const MOST_EARLY_MESSAGES = 100;
 
+type StreamNews = Frames | Message<"interrupted" | "rewound" | "detached">;
 export type Refusal = RefusalReason | "unreachable";
 export type Notice = Message<"saved" | "unsaved" | "interrupted" | "rewound">;
 
@@ -42,8 +43,8 @@ export class Feed implements LinkEvents {
   shared = false;
   private link?: Link;
   private request?: Request;
-  /** The old edge sends the frames before `boundary`. The new edge's wait in `early`. */
-  private predecessor?: { link: Link; boundary: number; early: Frames[] };
+  /** The old edge sends the frames before `boundary`. The new edge's news waits in `early`. */
+  private predecessor?: { link: Link; boundary: number; early: StreamNews[] };
   // A little under what edges allow, as the network may bunch requests together.
   private readonly limit = new RateLimit(16, 110);
   private lastRequest = 0;
@@ -75,7 +76,7 @@ export class Feed implements LinkEvents {
 
   /** Replaces any request. What is flowing goes on until it is admitted. */
   ask(play: Play, near: number, urgent: boolean): void {
-    const edges = this.routes.choose(near, play.speed);
+    const edges = this.routes.choose(near, play.speed, this.edge);
     this.begin(play, edges, urgent ? URGENT_HEDGE_MS : CALM_HEDGE_MS);
   }
 
@@ -133,8 +134,6 @@ export class Feed implements LinkEvents {
 
   onMessage(link: Link, message: EdgeMessage | Frames): void {
     switch (message.type) {
-      case "frames":
-        return this.onFrames(link, message);
       case "admitted":
         return this.onAdmitted(link, message);
       case "refused":
@@ -143,11 +142,17 @@ export class Feed implements LinkEvents {
       case "unsaved":
         this.saveWait = undefined;
         return this.listener.onNotice(message);
+      case "route":
+        return this.routes.learn(message);
+      case "handover":
+        return link === this.link ? this.beginHandover(message) : undefined;
       case "error":
         return this.onClose(link);
-      default:
-        if (link === this.link) return this.onPresentEdge(link, message);
-        if (message.type === "interrupted" || message.type === "detached") this.onClose(link);
+      case "frames":
+      case "interrupted":
+      case "rewound":
+      case "detached":
+        return this.routeNews(link, message);
     }
   }
 
@@ -197,23 +202,6 @@ export class Feed implements LinkEvents {
     return old;
   }
 
-  private onPresentEdge(link: Link, message: EdgeMessage): void {
-    if (message.type === "route") this.routes.learn(message);
-    if (message.type === "handover") this.beginHandover(message);
-    if (!this.flowing) return;
-    if (message.type === "detached") {
-      if (message.reason === "edge_stalled") this.routes.suspect(link.edge);
-      this.loseFrames(message.retry_ms);
-    }
-    if (message.type === "rewound") {
-      this.dropPredecessor();
-      this.next = message.frame;
-    }
-    if (message.type === "rewound" || message.type === "interrupted") {
-      this.listener.onNotice(message);
-    }
-  }
-
   private onAdmitted(link: Link, admitted: Message<"admitted">): void {
     if (this.request?.id !== admitted.request) {
       // A withdrawn request got in first, and has ended the frames that were flowing.
@@ -243,20 +231,32 @@ export class Feed implements LinkEvents {
     this.request.giveUpOn(link);
   }
 
-  private onFrames(link: Link, frames: Frames): void {
+  private routeNews(link: Link, news: StreamNews): void {
     const { predecessor } = this;
-    if (link === predecessor?.link) {
-      const wanted = Math.max(predecessor.boundary - frames.first, 0);
-      this.deliver({ ...frames, payloads: frames.payloads.slice(0, wanted) });
+    if (link === this.link) {
+      if (!predecessor) return this.onNews(news);
+      if (predecessor.early.push(news) > MOST_EARLY_MESSAGES) this.onClose(predecessor.link);
+    } else if (link === predecessor?.link) {
+      if (news.type !== "frames") return this.onClose(link);
+      const wanted = Math.max(predecessor.boundary - news.first, 0);
+      this.onNews({ ...news, payloads: news.payloads.slice(0, wanted) });
       if (this.next >= predecessor.boundary) this.finishHandover();
-    } else if (link === this.link) {
-      if (!predecessor) return this.deliver(frames);
-      if (predecessor.early.push(frames) > MOST_EARLY_MESSAGES) this.onClose(predecessor.link);
     }
   }
 
+  private onNews(news: StreamNews): void {
+    if (!this.flowing) return;
+    if (news.type === "frames") return this.deliver(news);
+    if (news.type === "detached") {
+      if (this.link && news.reason !== "slow_reader") this.routes.suspect(this.link.edge);
+      return this.loseFrames(news.retry_ms);
+    }
+    if (news.type === "rewound") this.next = news.frame;
+    this.listener.onNotice(news);
+  }
+
   private deliver(frames: Frames): void {
-    if (!this.flowing || frames.payloads.length === 0) return;
+    if (frames.payloads.length === 0) return;
     if (!frames.leadIn) {
       if (frames.first !== this.next) return this.loseLink();
       this.next += frames.payloads.length;
@@ -307,6 +307,6 @@ export class Feed implements LinkEvents {
   private finishHandover(): void {
     const early = this.predecessor?.early ?? [];
     this.dropPredecessor();
-    for (const frames of early) this.deliver(frames);
+    for (const news of early) this.onNews(news);
   }
 }

@@ -37,12 +37,12 @@ export class Routes {
     this.suspected = { edge, until: this.environment.now() + SUSPICION_MS };
   }
 
-  /** Another speed's route will do: any edge serves, and the right one is offered later. */
-  choose(frame: number, speed: number): string[] {
+  /** Any edge serves, so another speed's route will do, and the `present` edge ends the list. */
+  choose(frame: number, speed: number, present?: string): string[] {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     const last = now < this.suspected.until ? this.suspected.edge : "";
-    const edges = edgesFor(route, frame, now - received);
+    const edges = [...new Set(edgesFor(route, frame, now - received).concat(present ?? []))];
     return [...edges.filter((edge) => edge !== last), ...edges.filter((edge) => edge === last)];
   }
 

@@ -6,8 +6,7 @@ import { nominalPeriod } from "./protocol.js";
 const RESERVE_MS = 3000;
 const LEAST_USEFUL_WAIT_MS = 5000;
 const PAUSED_PATIENCE_MS = 3_600_000;
-const FULL = 0.8;
-const REFILL = 0.6;
+export const LEAST_PATIENCE_MS = 1;
 
 export interface BufferState {
   capacity: number;
@@ -33,7 +32,7 @@ function holdsScreen({ capacity, oldest, end, screen }: BufferState): boolean {
 
 function patience({ paused, end, screen, speed }: BufferState): number {
   if (paused) return PAUSED_PATIENCE_MS;
-  return Math.max((end - screen) * nominalPeriod(speed) - RESERVE_MS, 0);
+  return Math.max((end - screen) * nominalPeriod(speed) - RESERVE_MS, LEAST_PATIENCE_MS);
 }
 
 /** After the viewer's pause, resume or seek. Unless it says "restart", the buffer absorbs it. */
@@ -52,7 +51,8 @@ export function afterAction(state: BufferState): FeedOrder {
 export function afterProgress(state: BufferState): FeedOrder {
   if (!holdsScreen(state) || state.end >= state.lectureFrames) return { kind: "keep" };
   const ahead = state.end - state.screen;
-  if (state.fed) return { kind: ahead >= Math.floor(state.capacity * FULL) ? "halt" : "keep" };
-  if (ahead > Math.floor(state.capacity * REFILL)) return { kind: "keep" };
+  const fifth = Math.floor(state.capacity / 5);
+  if (state.fed) return { kind: ahead >= state.capacity - fifth ? "halt" : "keep" };
+  if (ahead > 3 * fifth) return { kind: "keep" };
   return { kind: "extend", patience: patience(state) };
 }

@@ -6,7 +6,7 @@ import { Playhead } from "./playhead.js";
 import { type Frames, type Message, nominalPeriod, type Play } from "./protocol.js";
 import type { Routes } from "./routes.js";
 import { Saver } from "./saver.js";
-import { afterAction, afterProgress, type BufferState } from "./timeshift.js";
+import { afterAction, afterProgress, type BufferState, LEAST_PATIENCE_MS } from "./timeshift.js";
 
 // With less video than this and no stream, the screen would stall before a request could help.
 const LEAST_USEFUL_VIDEO_MS = 500;
@@ -212,6 +212,8 @@ export class Viewing implements FeedListener {
       this.askAt = retryAt;
     } else if (retrying) {
       this.jump.retryAt = retryAt;
+      // The screen will not go back to whatever is still flowing.
+      this.halt();
     } else {
       this.jump = undefined;
       if (!this.gated) this.runScreen();
@@ -286,7 +288,8 @@ export class Viewing implements FeedListener {
     const state = this.bufferState(target, speed);
     if (speed !== this.playingSpeed || (this.jump && this.feed.askedPresentEdge)) state.fed = false;
     const useful = target + LEAST_USEFUL_VIDEO_MS / nominalPeriod(speed);
-    const tooLittle = !state.fed && state.end < Math.min(useful, state.lectureFrames);
+    const tooLittle =
+      (!state.fed || this.interrupted) && state.end < Math.min(useful, state.lectureFrames);
     const order = afterAction(state);
     if (!this.paused && (order.kind === "restart" || tooLittle)) return this.askJump(jump);
     if (this.jump) this.feed.withdraw();
@@ -370,12 +373,22 @@ export class Viewing implements FeedListener {
     if (order.kind !== "extend") return;
     this.patient = true;
     const { end } = this.buffer;
-    // Any patience at all tells the edge that a screen depends on this, so overload spares it.
-    const patience_ms = Math.max(Math.floor(order.patience), 1);
-    this.feed.ask({ ...this.identity(), frame: end, patience_ms }, end, order.patience === 0);
+    const play = { ...this.identity(), frame: end, patience_ms: Math.floor(order.patience) };
+    this.feed.ask(play, end, order.patience === LEAST_PATIENCE_MS);
+  }
+
+  /** Only a new request brings a lead-in, so make one if the screen's key frame is missing. */
+  private restartForKeyFrame(): boolean {
+    const { position } = this.playhead;
+    if (position >= this.buffer.oldest) return false;
+    this.halt();
+    this.playhead.hold();
+    if (!this.paused) this.askJump({ target: position, speed: this.speed, optional: false });
+    return true;
   }
 
   private recover(): void {
+    if (this.restartForKeyFrame()) return;
     this.save(this.standingPlace());
     const { end } = this.buffer;
     const evidence = { stream: this.feed.stream, acknowledged: this.saver.acknowledged };
@@ -390,9 +403,7 @@ export class Viewing implements FeedListener {
       this.options.onTrouble({ kind: "rewound" });
     }
     this.save(this.playhead.position);
-    if (frame === this.buffer.end || this.canShow(frame)) return;
-    this.halt();
-    this.buffer.continueFrom(frame);
+    if (!this.jump) this.restartForKeyFrame();
   }
 
   private sendSave(): void {

@@ -10,7 +10,7 @@ export const MESSAGES = {
   forbidden: "You don’t have access to this lecture.",
   expired: "Your sign-in has expired. Open the lecture again from your course page.",
   rewound: "The connection was lost, so the lecture went back to your last saved place.",
-  superseded: "This lecture is open somewhere else, and your place is being saved there.",
+  superseded: "Your place is being saved in another tab or device.",
   insecure: "This page must be opened over HTTPS to play the lecture.",
   picture: "This browser can’t play the lecture. Try a recent Chrome, Edge or Firefox.",
   sound: "The sound couldn’t be started.",

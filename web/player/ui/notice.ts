@@ -1,4 +1,4 @@
-const BRIEF_MS = 6000;
+const BRIEF_MS = 10_000;
 
 export interface NoticeOptions {
   /** By default it stays until it is dismissed or replaced. */

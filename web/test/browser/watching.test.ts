@@ -117,7 +117,7 @@ test("a second device continues where the first paused, and the first is told", 
 
   await laptop.page.getByRole("button", { name: "Play", exact: true }).click();
   await laptop.page.getByRole("button", { name: "Save it here" }).click();
-  await phone.page.getByText("open somewhere else").waitFor();
+  await phone.page.getByText("another tab or device").waitFor();
 });
 
 test("the end can be reached, and the lecture watched again", async (t) => {

@@ -12,6 +12,7 @@ export const LECTURE = { id: 7, frames: 90_000, key_interval: 25 };
 export const PAYLOAD_BYTES = 100;
 const STEP_MS = 5;
 const ONE_WAY_MS = 10;
+const OPENING_MS = 20;
 
 type PlayMessage = Extract<PlayerMessage, { type: "play" }>;
 
@@ -54,6 +55,7 @@ export class Connection implements Socket {
   /** Absent while no frames flow. */
   next?: number;
   private before = LECTURE.frames;
+  private leadIn = false;
   private speed = 100;
   private dueAt = 0;
   private spokeAt = 0;
@@ -96,6 +98,9 @@ export class Connection implements Socket {
     }
     const now = this.rig.now();
     if (this.next !== undefined && this.next < this.before && now >= this.dueAt) {
+      const missed = this.leadIn ? this.next % LECTURE.key_interval : 0;
+      if (missed > 0) this.say(encodeFrames(2, this.next - missed, missed, 40));
+      this.leadIn = false;
       const count = Math.min(3, this.before - this.next);
       const period = 4000 / this.speed / this.edge.steering;
       this.say(encodeFrames(1, this.next, count, period, this.edge.shared));
@@ -124,11 +129,10 @@ export class Connection implements Socket {
     if (play.save) this.answer({ type: "save", ...play.save });
     if (play.feed === false) return;
     this.speed = play.speed;
-    const leadIn = frame % LECTURE.key_interval;
     const jump = (play.reason === "start" || play.reason === "seek") && !play.patience_ms;
-    if (jump && leadIn > 0) this.say(encodeFrames(2, frame - leadIn, leadIn, 40));
     // The worst that a patient request can get: nobody's stream passes.
-    this.flow(frame, play.due_in_ms ?? play.patience_ms);
+    this.flow(frame, play.due_in_ms ?? play.patience_ms ?? OPENING_MS);
+    this.leadIn = jump;
   }
 }
 
