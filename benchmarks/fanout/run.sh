@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Measures the rows of docs/viewer-cost.md, as many at once as there are groups of five cores.
+# Measures the rows of docs/viewer-cost.md, as many at once as there are groups of four cores.
 # usage: benchmarks/fanout/run.sh [ROW...]     A row is the arguments of build/fanout, as one word.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-readonly cores_per_row=5
+readonly cores_per_row=4
 rows=("$@")
 if ((${#rows[@]} == 0)); then
   for frames in "--viewers 2000" "--viewers 1000 --frame-bytes 7500"; do

@@ -79,8 +79,9 @@ struct EventLoop::State {
 
   void wait(const Batch& last, Time deadline) {
     if (!last.drained || !connections.ready_handshakes.empty()) return;
-    if (last.events > 0 && options.gather_time > 0s) {
-      std::this_thread::sleep_until(std::min(deadline, last.heard_until + options.gather_time));
+    const Time next_turn = last.heard_until + options.gather_time;
+    if (options.gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
+      std::this_thread::sleep_until(next_turn);
     } else {
       // Asio counts in nanoseconds, in which kNever would overflow.
       io.run_one_until(std::min(deadline, last.heard_until + 1h));

@@ -25,8 +25,8 @@ struct LoopOptions {
   Tls edge_tls;
   // For a link to open, or for an HTTP request to arrive in full.
   Duration handshake_timeout = 5s;
-  // While events keep coming, the loop sleeps this long between batches instead of waking for each.
-  // That adds as much delay, and spares a sender on the same machine the cost of waking it.
+  // While events or deadlines keep coming, turns start this far apart, instead of one for each.
+  // That adds up to as much delay. It saves wake-ups, which are dear on virtual machines.
   Duration gather_time{};
 };
 

@@ -48,8 +48,22 @@ struct LimitedParser : http::parser<kIsRequest, http::string_body> {
   }
 };
 
+std::pair<std::string_view, std::string_view> split_once(std::string_view text, char separator) {
+  const std::size_t at = text.find(separator);
+  return {text.substr(0, at), at == std::string_view::npos ? "" : text.substr(at + 1)};
+}
+
+// Boost.URL 1.81 fails its own assertions on some malformed paths, so it gets no whole URL.
+std::optional<std::string> percent_decode(std::string_view text, bool plus_is_space) {
+  const auto checked = urls::make_pct_string_view(text);
+  if (!checked) return std::nullopt;
+  urls::encoding_opts options;
+  options.space_as_plus = plus_is_space;
+  return checked->decode(options);
+}
+
 bool is_safe_path(const std::string& path) {
-  return (path + "/").find("/../") == std::string::npos &&
+  return path.starts_with('/') && (path + "/").find("/../") == std::string::npos &&
          std::ranges::none_of(path, [](unsigned char letter) { return std::iscntrl(letter); });
 }
 
@@ -71,13 +85,22 @@ bool RequestParser::keep_alive() const { return beast_->keep_alive(); }
 
 std::optional<HttpRequest> RequestParser::take_request() {
   auto& message = beast_->get();
-  const auto target = urls::parse_origin_form(message.target());
-  if (!target || !is_safe_path(target->path())) return std::nullopt;
+  const auto [encoded_path, query] = split_once(message.target(), '?');
+  auto path = percent_decode(encoded_path, false);
+  if (!path || !is_safe_path(*path)) return std::nullopt;
   HttpRequest request{.method = message.method_string(),
-                      .path = target->path(),
+                      .path = std::move(*path),
                       .headers = beast_->lower_case_headers(),
                       .body = std::move(message.body())};
-  for (const auto& parameter : target->params()) request.query[parameter.key] = parameter.value;
+  for (std::string_view rest = query; !rest.empty();) {
+    const auto [parameter, others] = split_once(rest, '&');
+    const auto [encoded_name, encoded_value] = split_once(parameter, '=');
+    const auto name = percent_decode(encoded_name, true);
+    auto value = percent_decode(encoded_value, true);
+    if (!name || !value) return std::nullopt;
+    request.query[*name] = std::move(*value);
+    rest = others;
+  }
   return request;
 }
 
@@ -146,15 +169,15 @@ std::optional<HostAndPort> parse_address(std::string_view address) {
 }
 
 std::optional<HttpUrl> parse_http_url(std::string_view url) {
-  const auto parsed = urls::parse_uri(url);
-  if (!parsed) return std::nullopt;
-  const bool secure = parsed->scheme_id() == urls::scheme::https;
-  if (!secure && parsed->scheme_id() != urls::scheme::http) return std::nullopt;
-  HttpUrl result{secure, std::string(parsed->encoded_host_and_port()),
-                 std::string(parsed->encoded_target())};
-  if (!parsed->has_port()) result.address += secure ? ":443" : ":80";
-  if (!result.target.starts_with('/')) result.target.insert(result.target.begin(), '/');
-  return result;
+  const bool secure = url.starts_with("https://");
+  if (!secure && !url.starts_with("http://")) return std::nullopt;
+  if (!std::ranges::all_of(url, [](unsigned char letter) { return std::isgraph(letter); })) {
+    return std::nullopt;
+  }
+  const auto [authority, target] = split_once(url.substr(url.find("//") + 2), '/');
+  HttpUrl result{secure, std::string(authority), fmt::format("/{}", target)};
+  if (!parse_address(result.address)) result.address += secure ? ":443" : ":80";
+  return parse_address(result.address) ? std::optional(result) : std::nullopt;
 }
 
 std::string percent_encode(std::string_view text) {

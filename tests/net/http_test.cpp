@@ -69,7 +69,8 @@ TEST_F(Http, KeepsAConnectionForTheNextRequest) {
 }
 
 TEST_F(Http, RefusesBadRequestsBeforeTheHandlerSeesThem) {
-  for (const std::string target : {"/../x", "/a/%2e%2e/x", "/a/..%2fx", "/a%00", "/%zz", "x"}) {
+  for (const std::string target :
+       {"/../x", "/a/%2e%2e/x", "/a/..%2fx", "/a%00", "/%zz", "/?a=%", "x"}) {
     EXPECT_THAT(exchange("GET " + target + " HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   }
   EXPECT_THAT(exchange("\x16\x03\x01 nonsense\r\n\r\n"), StartsWith("HTTP/1.1 400"));
@@ -114,7 +115,10 @@ TEST_F(Http, TimesOutAndIgnoresAReplyToAClientThatHasGone) {
 }
 
 TEST_F(Http, NamesWhatIsWrongWithAUrlOrAPort) {
-  EXPECT_THAT(fetch({.url = address}).error, HasSubstr("not an http or https URL"));
+  for (const std::string& url : {address, std::string("http5:\x13"), std::string("http://"),
+                                 "http://" + address + "/a b", "http://" + address + "0000/"}) {
+    EXPECT_THAT(fetch({.url = url}).error, HasSubstr("not an http or https URL")) << url;
+  }
   EXPECT_THAT([&] { loop.listen_http(address, handler); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("already in use")));
 }
