@@ -12,14 +12,14 @@ source "$(dirname "$0")/cluster.sh"
 positions=${POSITIONS:-20000000}
 runs=${RUNS:-3}
 
-# A million viewers save every 5 s.
+# Each viewer saves every 5 s.
 writes() {
   start_store "${SHARDS:-3}"
   load fill --positions "$positions" --threads 2
-  local run before seconds=${SECONDS_EACH:-30}
+  local run before rate=${RATE:-200000} seconds=${SECONDS_EACH:-30}
   for ((run = 0; run < runs; run++)); do
     before=$(cpu_ticks)
-    load write --rate "${RATE:-200000}" --active 1000000 --seconds "$seconds" --threads 2
+    load write --rate "$rate" --active $((5 * rate)) --seconds "$seconds" --threads 2
     echo "store nodes: $((($(cpu_ticks) - before) / seconds))% of a core in all"
   done
 }

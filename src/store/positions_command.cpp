@@ -100,7 +100,16 @@ std::string show_position(Console& console, const PositionKey& key) {
 template <typename Change>
 std::string change_layout(Console& console, const Change& change) {
   const LayoutChange job(console.session(), change, std::random_device()());
-  return console.run();
+  const std::string message = console.run();
+  std::vector<std::string> shards;
+  for (const Shard& shard : console.session().layout().shards) {
+    shards.push_back(
+        fmt::format(R"(["{}", "{}", "{}"])", shard[0].address, shard[1].address, shard[2].address));
+  }
+  return fmt::format(
+      "{}\nSo that nodes find the store when they next start, put this under [store] in "
+      "their config:\nshards = [{}]",
+      message, fmt::join(shards, ", "));
 }
 
 std::string back_up(Console& console, const std::string& path) {

@@ -1,12 +1,12 @@
 #include "store/rocks_disk.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
+#include <thread>
 
 namespace convoy::store {
 namespace {
@@ -16,8 +16,26 @@ constexpr std::string_view kFormatKey = "\xff/format";
 constexpr std::string_view kStateKey = "\xff/state";
 constexpr std::string_view kFormat = "convoy-positions-1";
 
+// On a fast disk, syncing for every few writes would cost much processor time and gain little.
+constexpr Duration kCommitPeriod = 5ms;
 // Keeps one commit short while a queue is worked off.
 constexpr std::size_t kMaxGroupBytes = 512 << 10;
+// Just fills a table of a million places, which takes 50 MB.
+constexpr std::size_t kRecentKeys = 850'000;
+
+// RocksDB's own log is a file in the data folder, and Debian's build aborts if that is full.
+class WarningsLogger final : public rocksdb::Logger {
+ public:
+  WarningsLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    spdlog::warn("store: RocksDB: {}", line.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
 
 rocksdb::Options database_options() {
   rocksdb::Options options;
@@ -32,12 +50,12 @@ rocksdb::Options database_options() {
   options.memtable_prefix_bloom_size_ratio = 0.05;
   rocksdb::BlockBasedTableOptions table;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table.block_cache = rocksdb::NewLRUCache(256 << 20);
+  // Reads that miss the recent values are scattered, and the system caches the files anyway.
+  table.no_block_cache = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   // Reserving space ahead would take tens of megabytes for an empty store.
   options.allow_fallocate = false;
-  options.keep_log_file_num = 4;
-  options.max_log_file_size = 8 << 20;
+  options.info_log = std::make_shared<WarningsLogger>();
   return options;
 }
 
@@ -47,27 +65,10 @@ rocksdb::Status write_synced(rocksdb::DB& database, rocksdb::WriteBatch& batch) 
   return database.Write(options, &batch);
 }
 
-// The values of keys that are sorted and distinct.
-rocksdb::Status read_values(rocksdb::DB& database, const std::vector<rocksdb::Slice>& keys,
-                            std::vector<Value>& values) {
-  std::vector<rocksdb::PinnableSlice> found(keys.size());
-  std::vector<rocksdb::Status> statuses(keys.size());
-  database.MultiGet({}, database.DefaultColumnFamily(), keys.size(), keys.data(), found.data(),
-                    statuses.data(), /*sorted_input=*/true);
-  values.assign(keys.size(), kAbsent);
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    if (statuses[i].IsNotFound()) continue;
-    if (!statuses[i].ok()) return statuses[i];
-    if (found[i].size() != kValueBytes) return rocksdb::Status::Corruption("a value's size");
-    values[i] = value_at(found[i].ToStringView());
-  }
-  return rocksdb::Status::OK();
-}
-
 }  // namespace
 
-RocksDisk::RocksDisk(std::filesystem::path folder, Post post)
-    : folder_(std::move(folder)), post_(std::move(post)) {
+RocksDisk::RocksDisk(std::filesystem::path folder, net::EventLoop& loop)
+    : folder_(std::move(folder)), loop_(loop), recent_(kRecentKeys) {
   std::filesystem::create_directories(folder_);
   const auto require = [this](const rocksdb::Status& status) {
     if (status.ok()) return;
@@ -103,16 +104,17 @@ rocksdb::Status RocksDisk::open() {
   return status;
 }
 
+void RocksDisk::report(std::function<void(Time)> callback) {
+  loop_.post([callback = std::move(callback)] { callback(net::EventLoop::now()); });
+}
+
 bool RocksDisk::try_write(const std::function<rocksdb::Status()>& write) {
-  rocksdb::Status status = last_error_.empty() ? rocksdb::Status::OK() : open();
+  rocksdb::Status status = failing_ ? open() : rocksdb::Status::OK();
   if (status.ok()) status = write();
-  if (status.ok()) {
-    last_error_.clear();
-    return true;
-  }
-  if (last_error_.empty()) spdlog::error("store: {}", status.ToString());
-  last_error_ = status.ToString();
-  return false;
+  if (!status.ok() && !failing_) spdlog::error("store: {}", status.ToString());
+  if (!status.ok()) recent_.clear();
+  failing_ = !status.ok();
+  return status.ok();
 }
 
 void RocksDisk::merge(std::string entries, Merged done) {
@@ -126,14 +128,40 @@ void RocksDisk::merge(std::string entries, Merged done) {
 }
 
 void RocksDisk::commit(const std::shared_ptr<Group>& group) {
+  std::this_thread::sleep_until(next_commit_);
+  next_commit_ = net::EventLoop::now() + kCommitPeriod;
   {
     const std::lock_guard lock(group_mutex_);
     if (open_group_ == group) open_group_.reset();
   }
   try_write([&] { return merge_all(group->merges); });
-  post_([group](Time now) {
+  report([group](Time now) {
     for (const Merge& merge : group->merges) merge.done(now, merge.values);
   });
+}
+
+rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
+  std::vector<rocksdb::Slice> keys;
+  std::vector<Value*> values;
+  for (Entry& entry : sorted) {
+    const std::optional<Value> recent = recent_.find(entry.key);
+    entry.value = recent.value_or(kAbsent);
+    if (recent) continue;
+    keys.emplace_back(entry.key);
+    values.push_back(&entry.value);
+  }
+  if (keys.empty()) return rocksdb::Status::OK();
+  std::vector<rocksdb::PinnableSlice> found(keys.size());
+  std::vector<rocksdb::Status> statuses(keys.size());
+  database_->MultiGet({}, database_->DefaultColumnFamily(), keys.size(), keys.data(), found.data(),
+                      statuses.data(), /*sorted_input=*/true);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (statuses[i].IsNotFound()) continue;
+    if (!statuses[i].ok()) return statuses[i];
+    if (found[i].size() != kValueBytes) return rocksdb::Status::Corruption("a value's size");
+    *values[i] = value_at(found[i].ToStringView());
+  }
+  return rocksdb::Status::OK();
 }
 
 rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
@@ -151,22 +179,22 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     }
   }
   std::ranges::sort(items, {}, [](const Item& item) { return item.entry.key; });
-  std::vector<rocksdb::Slice> keys;
+  std::vector<Entry> stored;
   for (const Item& item : items) {
-    if (keys.empty() || keys.back() != item.entry.key) keys.emplace_back(item.entry.key);
+    if (stored.empty() || stored.back().key != item.entry.key) stored.push_back({item.entry.key});
   }
-  std::vector<Value> stored;
-  if (auto status = read_values(*database_, keys, stored); !status.ok()) return status;
+  if (auto status = read_values(stored); !status.ok()) return status;
 
   rocksdb::WriteBatch batch;
   auto first = items.begin();
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    Value newest = stored[i];
+  for (const auto& [key, before] : stored) {
+    Value newest = before;
     auto end = first;
-    for (; end != items.end() && keys[i] == end->entry.key; ++end) {
+    for (; end != items.end() && end->entry.key == key; ++end) {
       newest = std::max(newest, end->entry.value);
     }
-    if (newest != stored[i]) batch.Put(keys[i], bytes_of(newest));
+    if (newest != before) batch.Put(key, bytes_of(newest));
+    recent_.set(key, newest);
     for (; first != end; ++first) std::ranges::copy(bytes_of(newest), first->answer);
   }
   if (batch.Count() > 0) {
@@ -185,16 +213,17 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
       rocksdb::WriteBatch batch;
       batch.Put(kFormatKey, kFormat);
       batch.Put(kStateKey, state);
+      if (!discard.empty()) recent_.clear();
       for (const KeyRange& range : discard) batch.DeleteRange(range.from, range.to);
       return write_synced(*database_, batch);
     });
-    post_([done, saved](Time now) { done(now, saved); });
+    report([done, saved](Time now) { done(now, saved); });
   });
 }
 
 void RocksDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   boost::asio::post(scanners_, [=, this, range = std::move(range), done = std::move(done)] {
-    post_([done, page = read_page(range, max_bytes)](Time now) { done(now, page); });
+    report([done, page = read_page(range, max_bytes)](Time now) { done(now, page); });
   });
 }
 
@@ -204,7 +233,6 @@ std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_
   const rocksdb::Slice limit(range.to);
   rocksdb::ReadOptions options;
   options.iterate_upper_bound = &limit;
-  options.fill_cache = false;
   const std::unique_ptr<rocksdb::Iterator> cursor(database_->NewIterator(options));
   Page page;
   for (cursor->Seek(range.from); cursor->Valid() && page.entries.size() < max_bytes;

@@ -6,7 +6,9 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "net/event_loop.h"
 #include "store/disk.h"
+#include "store/recent_values.h"
 
 namespace rocksdb {
 class DB;
@@ -20,11 +22,9 @@ namespace convoy::store {
 // the database.
 class RocksDisk final : public Disk {
  public:
-  // Runs a task on the owner's thread, in order. Called from other threads.
-  using Post = std::function<void(std::function<void(Time)>)>;
-
-  // Throws std::runtime_error if the folder is locked, damaged or of an unknown format.
-  RocksDisk(std::filesystem::path folder, Post post);
+  // Calls back on `loop`. Throws std::runtime_error if the folder is locked, damaged or of an
+  // unknown format.
+  RocksDisk(std::filesystem::path folder, net::EventLoop& loop);
   // Work that has not begun is dropped.
   ~RocksDisk() override;
 
@@ -46,20 +46,26 @@ class RocksDisk final : public Disk {
   };
 
   rocksdb::Status open();
+  void report(std::function<void(Time)> callback);
   void commit(const std::shared_ptr<Group>& group);
+  rocksdb::Status read_values(std::vector<Entry>& sorted);
   rocksdb::Status merge_all(std::vector<Merge>& merges);
   std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
   // Runs `write` on the committing thread, and says whether it succeeded.
   bool try_write(const std::function<rocksdb::Status()>& write);
 
   std::filesystem::path folder_;
-  Post post_;
+  net::EventLoop& loop_;
   std::string state_at_start_;
 
   // The committing thread alone replaces the database, so only scans lock to use it.
   std::shared_mutex database_mutex_;
   std::unique_ptr<rocksdb::DB> database_;
-  std::string last_error_;  // Empty while writes succeed.
+
+  // For the committing thread.
+  bool failing_ = false;
+  Time next_commit_{};
+  RecentValues recent_;  // Never differs from the database.
 
   std::mutex group_mutex_;
   std::shared_ptr<Group> open_group_;  // Queued, and still taking merges.

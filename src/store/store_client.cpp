@@ -9,6 +9,7 @@ namespace convoy::store {
 namespace {
 
 constexpr std::size_t kMaxBatchOperations = 4096;
+constexpr std::size_t kBurstOperations = 1024;
 // Batches without a quorum are sent again this often to the replicas that failed or refused them.
 constexpr Duration kReviewPeriod = 20ms;
 // Keeps the links warm and the layout fresh while nothing is asked.
@@ -28,14 +29,16 @@ void StoreClient::read(Time now, const PositionKey& key, Callback done) {
 
 void StoreClient::write(Time now, const PositionKey& key, const PositionRecord& record,
                         Callback done) {
-  submit(key,
-         {.value = encode_value(record), .deadline = now + kWriteDeadline, .done = std::move(done)});
+  submit(
+      key,
+      {.value = encode_value(record), .deadline = now + kWriteDeadline, .done = std::move(done)});
 }
 
 void StoreClient::submit(const PositionKey& key, Operation operation) {
   if (++stats_.pending > kMaxPending || key.student.size() > kMaxStudentBytes) {
     return failed_.push_back(std::move(operation));
   }
+  if (operation.is_read || queued_.size() >= kBurstOperations) next_send_ = {};
   operation.key = encode_key(key);
   queued_.push_back(std::move(operation));
 }
@@ -50,14 +53,19 @@ Time StoreClient::poll(Time now) {
   }
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, {});
-  if (layout_.known()) send_queued(now);
+  const auto send_time = [this] {
+    return layout_.known() && !queued_.empty() ? next_send_ : kNever;
+  };
+  if (now >= send_time()) send_queued(now);
   // The actors that were called back have had their poll in this turn, and need another.
   if (stats_.failures != failures) return now;
-  return std::min({caller_.poll(now), next_greeting_, stats_.pending > 0 ? next_review_ : kNever});
+  return std::min(
+      {caller_.poll(now), next_greeting_, send_time(), stats_.pending > 0 ? next_review_ : kNever});
 }
 
 void StoreClient::adopt(const Layout& layout) {
   layout_ = layout;
+  next_send_ = {};
   for (auto& [id, batch] : std::exchange(batches_, {})) {
     for (Operation& operation : batch.operations) {
       if (operation.done) queued_.push_back(std::move(operation));
@@ -76,6 +84,7 @@ void StoreClient::send_queued(Time now) {
     }
   }
   queued_.clear();
+  next_send_ = now + kGatherTime;
   for (auto& [route, operations] : routed) {
     if (!operations.empty()) start_batch(now, route, std::move(operations));
   }
@@ -155,6 +164,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     } else {
       ++stats_.write_backs;
       operation.writing_back = true;
+      next_send_ = {};
       queued_.push_back(std::move(operation));
     }
   }

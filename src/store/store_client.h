@@ -28,6 +28,10 @@ class StoreClient final : public PositionStore, public Actor {
   // than kMaxStudentBytes.
   static constexpr std::size_t kMaxPending = 200'000;
 
+  // A trickle of writes leaves at most this often, since a message costs far more than a write in
+  // it. A write after a pause, a read or a burst leaves at once.
+  static constexpr Duration kGatherTime = 10ms;
+
   // The layout is learnt from the seeds, so one live replica among them is enough.
   StoreClient(Network& network, std::vector<Address> seeds);
 
@@ -80,6 +84,7 @@ class StoreClient final : public PositionStore, public Actor {
   std::vector<Operation> queued_;
   std::vector<Operation> failed_;
   std::map<std::uint64_t, Batch> batches_;
+  Time next_send_{};
   Time next_review_{};
   Time next_greeting_{};
   ClientStats stats_;

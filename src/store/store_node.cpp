@@ -8,12 +8,6 @@
 namespace convoy::store {
 namespace {
 
-RocksDisk::Post post_to(net::EventLoop& loop) {
-  return [&loop](std::function<void(Time)> task) {
-    loop.post([task = std::move(task)] { task(net::EventLoop::now()); });
-  };
-}
-
 std::uint64_t draw_entropy() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
@@ -23,16 +17,17 @@ std::uint64_t draw_entropy() {
 
 struct StoreNode::Parts {
   Parts(net::EventLoop& loop, const std::filesystem::path& data, ReplicaSettings settings)
-      : disk(data, post_to(loop)), replica(loop, disk, std::move(settings), draw_entropy()) {}
+      : disk(data, loop), replica(loop, disk, std::move(settings), draw_entropy()) {}
 
   RocksDisk disk;
   Replica replica;
 };
 
 StoreNode::StoreNode(net::EventLoop& loop, const StoreNodeOptions& options)
-    : parts_(std::make_unique<Parts>(
-          loop, options.data,
-          ReplicaSettings{.self = options.advertise, .first_layout = first_layout(options.shards)})) {
+    : parts_(
+          std::make_unique<Parts>(loop, options.data,
+                                  ReplicaSettings{.self = options.advertise,
+                                                  .first_layout = first_layout(options.shards)})) {
   loop.listen_nodes(options.listen, parts_->replica);
   loop.add(parts_->replica);
 }

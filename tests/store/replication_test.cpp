@@ -43,6 +43,24 @@ TEST(Replication, WritesOfOneTurnTravelAsOneBatchForEachShard) {
   EXPECT_EQ(cluster.read_many(3000), 3000);
 }
 
+TEST(Replication, ATrickleOfWritesIsGatheredAndAReadIsNot) {
+  StoreCluster cluster;
+  cluster.read(key(0));
+  for (std::size_t i = 0; i < 1000; ++i) {
+    cluster.client_host.post(i * 1ms, [&, i](Time now) {
+      cluster.client.write(now, key(i), record(1), [](Time, const auto&) {});
+    });
+  }
+  cluster.world.run_for(1020ms);
+  EXPECT_EQ(cluster.client.stats().writes, 1000);
+  EXPECT_LT(cluster.client.stats().batches, 110);
+
+  cluster.write(key(1), record(2));
+  const Time start = cluster.world.now();
+  cluster.read(key(2));
+  EXPECT_LE(cluster.world.now() - start, 5ms);
+}
+
 TEST(Replication, OneFaultyReplicaCausesNoPause) {
   const std::vector<std::function<void(SimulatedStoreNode&)>> faults{
       [](auto& node) { node.stop(); }, [](auto& node) { node.host().freeze(); },
@@ -52,6 +70,7 @@ TEST(Replication, OneFaultyReplicaCausesNoPause) {
     cluster.write(key(1), record(1));
     fault(cluster.node("a0"));
     for (std::uint64_t sequence = 2; sequence < 2000; ++sequence) {
+      cluster.world.run_for(store::StoreClient::kGatherTime);
       const Time start = cluster.world.now();
       ASSERT_TRUE(cluster.write(key(1), record(sequence)).quorum);
       ASSERT_LT(cluster.world.now() - start, 6ms);
@@ -165,6 +184,15 @@ TEST(FirstStart, NeedsEveryNodeWithTheSameConfig) {
   cluster.world.run_for(5s);
   EXPECT_EQ(first.stats().phase, Phase::kSeekingLayout);
   EXPECT_EQ(third.stats().phase, Phase::kSeekingLayout);
+}
+
+TEST(FirstStart, AConfigThatListsTodaysNodesFindsTheSameStore) {
+  StoreCluster cluster;
+  cluster.write_many(50);
+  cluster.node("c0").stop();
+  SimulatedStoreNode blank(cluster.world, "c0", {{"c0", "b0", "a0"}, {"x", "y", "z"}});
+  ASSERT_TRUE(cluster.run_until([&] { return blank.ready(); }));
+  EXPECT_EQ(blank.disk().contents.entries.size(), 50);
 }
 
 TEST(FirstStart, AShardAddedOnlyToTheConfigBecomesSpares) {
