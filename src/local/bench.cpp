@@ -108,7 +108,9 @@ void print_usage(const std::map<std::string, RoleUsage>& usage) {
 int run_bench(BenchOptions options) {
   node::planner_settings(options.settings);
   const Trace trace = read_trace_file(options.trace_file, options.until);
-  if (options.report.to != Duration::max()) options.load.at_least = options.report.to;
+  for (const Duration given : {options.report.to, options.until}) {
+    if (given != Duration::max()) options.load.at_least = std::max(options.load.at_least, given);
+  }
   options.load.fresh_store = true;
   check_times(options, trace);
   options.demand.viewers = load::forecast_audience(trace, trace.end()).peak_viewers;

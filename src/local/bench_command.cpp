@@ -42,7 +42,7 @@ Command::Action define(CLI::App& app) {
   app.add_option("--trace", options->trace_file, "A CSV file, or - for standard input")->required();
   add_seconds(app, "--from", options->report.from, "Streams are averaged from this time");
   add_seconds(app, "--to", options->report.to, "and up to this. Promises are checked throughout");
-  add_seconds(app, "--until", options->until, "Leaves out the trace's later rows");
+  add_seconds(app, "--until", options->until, "Ends the run at this time");
   add_seconds(app, "--buffer", options->load.timeshift, "The players' time-shift. 0 for none");
   app.add_option("--fault", *faults,
                  "Hits the busiest node of a role, as in 60:kill:edge. KIND is kill or freeze; "
