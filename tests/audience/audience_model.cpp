@@ -4,6 +4,7 @@
 #include <boost/random/discrete_distribution.hpp>
 #include <boost/random/lognormal_distribution.hpp>
 #include <cmath>
+#include <ctime>
 
 #include "core/synthetic_library.h"
 #include "routing/control_link.h"
@@ -23,12 +24,14 @@ double draw_skip_seconds(Random& random) {
 
 }  // namespace
 
-AudienceModel::AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party, std::uint64_t seed)
+AudienceModel::AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party,
+                             std::uint64_t seed)
     : capacity_(capacity), party_(party), random_(seed) {
   MapDelta delta;
   for (int index = 0; index < edges; ++index) {
     const NodeName name = "edge-" + std::to_string(index);
-    delta.nodes[name] = NodeInfo{.name = name, .address = name + ".example:7400", .capacity = capacity};
+    delta.nodes[name] =
+        NodeInfo{.name = name, .address = name + ".example:7400", .capacity = capacity};
   }
   for (const auto& [name, node] : delta.nodes) names_.push_back(name);
   router_.apply(delta);
@@ -98,7 +101,8 @@ std::map<NodeName, LoadReport> AudienceModel::reports() const {
   std::map<NodeName, LoadReport> reports;
   for (const NodeInfo& edge : router_.edges()) {
     const auto& own = streams[intern(edge) - names_.data()];
-    reports[edge.name] = summarise_load(clock_, {static_cast<std::uint32_t>(own.size() * party_)}, own);
+    reports[edge.name] =
+        summarise_load(clock_, {static_cast<std::uint32_t>(own.size() * party_)}, own);
   }
   return reports;
 }
@@ -109,9 +113,9 @@ void AudienceModel::step() {
   totals.peak_fill = std::max(totals.peak_fill, fullest_edge());
 
   const auto heard = reports();
-  const auto start = std::chrono::steady_clock::now();
+  const std::clock_t start = std::clock();
   const MapDelta delta = placement_.decide(clock_, router_, heard);
-  decision_time_ = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start);
+  decision_time_ = from_seconds(static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
   if (delta.empty()) return;
   // Over the link, as that refuses an invalid placement.
   const control::Delta message = control::encode(delta);

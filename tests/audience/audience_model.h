@@ -8,7 +8,8 @@
 namespace convoy::testing {
 
 // Viewers on edges, a second at a time, under the real Placement and Router. Nothing merges, and an
-// edge takes whoever is sent to it, so that overload shows. Viewers come in parties that act as one.
+// edge takes whoever is sent to it, so that overload shows. Viewers come in parties that act as
+// one.
 class AudienceModel {
  public:
   struct Totals {
@@ -20,7 +21,8 @@ class AudienceModel {
 
   AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party, std::uint64_t seed);
 
-  // They start at position 0, or else anywhere. A fraction of a party carries over to the next call.
+  // They start at position 0, or else anywhere. A fraction of a party carries over to the next
+  // call.
   void add(LectureId lecture, double viewers, bool at_start);
   // Over 12,000 lectures by Zipf's law, anywhere in them.
   void add_catalogue(double viewers);
@@ -37,7 +39,7 @@ class AudienceModel {
   const Router& router() const { return router_; }
   std::size_t bands(LectureId lecture) const;
   double fullest_edge() const;
-  // How long the last call of Placement::decide really took.
+  // The processor time of the last call of Placement::decide.
   Duration decision_time() const { return decision_time_; }
 
   Totals totals;
