@@ -43,7 +43,7 @@ Headers read_headers(const fs::path& file) {
       ffprobe(file,
               {"-of", "json", "-show_entries",
                "format=start_time,duration:stream=index,codec_type,width,height,"
-               "color_space,color_transfer:"
+               "color_space,color_transfer,field_order:"
                "stream_disposition=attached_pic,default"},
               [&](std::string_view line) { text += line; });
   return {json::parse(text), boost::contains(result.messages, "Estimating duration")};
@@ -119,7 +119,10 @@ Recording probe_recording(const fs::path& file) {
   }
 
   if (recording.picture) {
-    recording.colours = colours_of(headers.fields.at("streams").at(*recording.picture));
+    const json& stream = headers.fields.at("streams").at(*recording.picture);
+    const std::string field_order = stream.value("field_order", "unknown");
+    recording.interlaced = field_order != "progressive" && field_order != "unknown";
+    recording.colours = colours_of(stream);
   }
 
   const json& format = headers.fields.at("format");
@@ -136,6 +139,8 @@ Recording probe_recording(const fs::path& file) {
     throw std::runtime_error(
         fmt::format("it is cut short or damaged (FFmpeg: {})", complaint(scan)));
   }
+
+  recording.open_ended = boost::contains(scan.messages, "Ignoring maximum wav data size");
 
   double found = 0;
   for (const auto& [stream, end] : ends) found = std::max(found, end);

@@ -21,6 +21,9 @@ struct Recording {
   std::filesystem::path file;
   std::optional<int> picture;
   std::optional<int> sound;
+  bool interlaced = false;
+  // A WAV file that was written to a pipe. FFmpeg takes its last, short packet for damage.
+  bool open_ended = false;
   Colours colours = Colours::kAsTagged;
   Frame frames = 0;  // To the end of the longer one.
 };

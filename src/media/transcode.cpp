@@ -40,11 +40,12 @@ Arguments picture_arguments(const Recording& recording, int stream, Frame key_in
   // Square pixels, within the size limit, in even numbers. FFmpeg has applied any rotation.
   const std::string shrink = fmt::format("min(1,{}/max(iw*sar,ih))", kLongestSide);
   const std::string filters = fmt::format(
-      "fps={0}:start_time=0:eof_action=pass,yadif=deint=interlaced,"
+      "fps={0}:start_time=0:eof_action=pass,{4}"
       "scale=w='max(16,2*round(iw*sar*{1}/2))':h='max(16,2*round(ih*{1}/2))':"
       "flags=bicubic+accurate_rnd+full_chroma_int{3},setsar=1,format=yuv420p,"
       "tpad=stop=-1:stop_mode=clone,trim=end_frame={2}",
-      kFramesPerSecond, shrink, recording.frames, colour_conversion(recording.colours));
+      kFramesPerSecond, shrink, recording.frames, colour_conversion(recording.colours),
+      recording.interlaced ? "yadif," : "");
   // Constant quality under a ceiling: slides take little, and with the sound no 10 s pass a slot.
   const std::string x264 = fmt::format(
       "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:"
@@ -68,10 +69,13 @@ Arguments sound_arguments(int stream, Frame frames, const fs::path& output) {
   return arguments;
 }
 
-void ffmpeg(const fs::path& input, const Arguments& outputs,
+void ffmpeg(const Recording& input, const Arguments& outputs,
             const std::function<void(std::string_view)>& on_progress = {}) {
   Arguments arguments{"-v", "level+error", "-xerror", "-nostats", "-progress", "pipe:1"};
-  append(arguments, input_arguments(input));
+  // A screen capture changes size with its window. Starting the filters afresh would lose count.
+  append(arguments, {"-reinit_filter:v", "0"});
+  if (input.open_ended) append(arguments, {"-fflags", "+discardcorrupt"});
+  append(arguments, input_arguments(input.file));
   append(arguments, outputs);
   const ProgramResult result = run_program("ffmpeg", arguments, on_progress);
   if (!result.succeeded) {
@@ -95,7 +99,7 @@ Transcoded transcode(const Recording& recording, Frame key_interval, const fs::p
   // The sound is quicker to encode, so the picture's count is the honest one.
   const std::string_view counter = recording.picture ? "frame=" : "out_time_us=";
   const double total = recording.frames * (recording.picture ? 1 : 1e6 / kFramesPerSecond);
-  ffmpeg(recording.file, outputs, [&](std::string_view line) {
+  ffmpeg(recording, outputs, [&](std::string_view line) {
     if (!progress || !line.starts_with(counter)) return;
     double done = 0;
     std::from_chars(line.begin() + counter.size(), line.end(), done);
@@ -109,7 +113,7 @@ void make_poster(const fs::path& picture, Frame frame, const fs::path& poster) {
       "trim=start_frame={},scale=480:480:force_original_aspect_ratio=decrease:"
       "out_color_matrix=bt601:flags=bicubic+accurate_rnd+full_chroma_int",
       frame);
-  ffmpeg(picture,
+  ffmpeg({.file = picture},
          {"-vf", filters, "-frames:v", "1", "-q:v", "4", "-f", "mjpeg", "file:" + poster.string()});
 }
 

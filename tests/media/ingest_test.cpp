@@ -125,6 +125,16 @@ TEST_F(IngestTest, OddDimensionsBecomeEven) {
   EXPECT_EQ(sized("321x99"), "322x100");
 }
 
+TEST_F(IngestTest, APictureThatChangesSizeKeepsItsFirst) {
+  write_file(scratch / "window.h264",
+             read_file(make("small.h264", "-f lavfi -i color=black:s=160x90:d=1 -bf 0")) +
+                 read_file(make("large.h264", "-f lavfi -i color=white:s=320x200:d=1 -bf 0")));
+  const Lecture lecture =
+      add(make("window.mkv", "-c copy", make("w.mp4", "-c copy", scratch / "window.h264")));
+  EXPECT_EQ(lecture.width, 160);
+  EXPECT_EQ(decode_pictures(lecture), std::string(25 * 4, '\0') + std::string(25 * 4, '\xFF'));
+}
+
 TEST_F(IngestTest, WidePixelsBecomeSquare) {
   const Lecture lecture = add(make("dv.mp4", "-f lavfi -i testsrc=d=1:s=160x120 -vf setsar=2"));
   EXPECT_EQ(lecture.width, 320);
@@ -180,6 +190,10 @@ TEST_F(IngestTest, TakesOtherContainers) {
   for (const char* name : {"a.ts", "a.avi", "a.flv", "a.wmv", "a.mov", "a.wav", "a.aac"}) {
     EXPECT_NEAR(add(ordinary(name)).frames, 75, 3) << name;
   }
+  // As it comes from a pipe: the sizes in its header were never filled in.
+  std::string piped = read_file(scratch / "a.wav");
+  write_file(scratch / "piped.wav", piped.replace(piped.find("data") + 4, 4, 4, '\xFF'));
+  EXPECT_NEAR(add(scratch / "piped.wav").frames, 75, 3);
   // As a browser records it: the header gives no length.
   EXPECT_NEAR(add(ordinary("a.webm", "-c:v libvpx -live 1 ")).frames, 75, 3);
 }
