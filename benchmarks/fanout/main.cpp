@@ -5,6 +5,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "check/verdict.h"
 #include "fanout/audience.h"
 #include "fanout/servers.h"
 #include "local/scratch_folder.h"
@@ -73,7 +74,7 @@ nlohmann::ordered_json describe(const Options& options, const Tally& tally, doub
           {"viewers_per_core", std::lround(viewers / cores)},
           {"kb_per_viewer", rounded(memory_bytes / viewers / 1000)},
           {"frames_checked", findings.frames_received},
-          {"worst_rate_percent", rounded(100 * findings.worst_socket_rate)},
+          {"worst_rate_percent", rounded(100 * check::judge(findings, {}).worst_socket_rate)},
           {"worst_lateness_ms", rounded(1000 * to_seconds(tally.worst_lateness))},
           {"slowest_handshake_ms", rounded(1000 * to_seconds(tally.slowest_handshake))},
           // No node fails here, so nothing excuses a suspicion.

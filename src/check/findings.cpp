@@ -35,8 +35,8 @@ void Findings::add(const Findings& other) {
   first_frame.add(other.first_frame);
   first_frame_from_buffer.add(other.first_frame_from_buffer);
   acknowledgement.add(other.acknowledgement);
-  worst_socket_rate = std::max(worst_socket_rate, other.worst_socket_rate);
-  worst_screen_rate = std::max(worst_screen_rate, other.worst_screen_rate);
+  socket_rate_error.add(other.socket_rate_error);
+  screen_rate_error.add(other.screen_rate_error);
   for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
     violations.counts[i] += other.violations.counts[i];
   }

@@ -24,6 +24,8 @@ inline constexpr Duration kSilence = 1100ms;
 inline constexpr Duration kStartLimit = 500ms;
 inline constexpr Duration kSaveInterval = 5s;
 inline constexpr Duration kRecoveryLimit = 3s;
+// Frames that a node sent before it failed may be on their way, or held by the edge, this long.
+inline constexpr Duration kInFlight = 1s;
 
 struct PromiseCounts {
   std::array<std::uint64_t, kPromiseNames.size()> counts{};
@@ -86,9 +88,9 @@ struct Findings {
   Histogram first_frame;
   Histogram first_frame_from_buffer;
   Histogram acknowledgement;
-  // The largest distance from nominal, as a fraction, in windows that span no outage.
-  double worst_socket_rate = 0;
-  double worst_screen_rate = 0;
+  // How far from nominal the windows that end in each second were, in millionths.
+  Peaks socket_rate_error;
+  Peaks screen_rate_error;
 
   PromiseCounts violations;  // Those that no failure could excuse.
   std::vector<Violation> examples;

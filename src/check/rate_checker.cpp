@@ -45,12 +45,9 @@ void RateChecker::judge_window(Duration start, Duration end, std::size_t frames)
   const double error =
       static_cast<double>(frames) * micros_per_frame_ / static_cast<double>((end - start).count()) -
       1;
-  if (recoveries_.empty()) {
-    Findings& findings = witness_.findings;
-    double& worst =
-        place_ == Place::kSocket ? findings.worst_socket_rate : findings.worst_screen_rate;
-    worst = std::max(worst, std::abs(error));
-  }
+  Findings& findings = witness_.findings;
+  (place_ == Place::kSocket ? findings.socket_rate_error : findings.screen_rate_error)
+      .raise(end, static_cast<std::int64_t>(1e6 * std::abs(error)));
   if (std::abs(error) > kRateTolerance + 1e-12) {
     Episode& episode = episode_for(start, end);
     if (std::abs(error) > std::abs(episode.worst)) episode.worst = error;
@@ -95,8 +92,10 @@ void RateChecker::file_episode() {
           ? fmt::format("no frame {} for {:.3f} s", name_of(place_), to_seconds(episode.silence))
           : fmt::format("{:+.2f}% from nominal {}, in windows that end from {:.3f} s on",
                         100 * episode.worst, name_of(place_), to_seconds(episode.first_end));
-  // Every window in it must span a failure or the recovery from one.
-  const Duration from = std::max(episode.first_start - kRecoveryLimit, last_passed_recovery_);
+  // Every window in it must span a failure or the recovery from one. A failure from before the last
+  // recovery is spent, unless that was made of frames in flight and another outage followed.
+  const Duration spent = last_passed_recovery_ - (recoveries_.empty() ? 0s : kInFlight);
+  const Duration from = std::max(episode.first_start - kRecoveryLimit, spent);
   witness_.suspicion(Promise::kRate, episode.last_start, std::move(what), from, episode.first_end,
                      std::max(episode.last_start - kRecoveryLimit - from, Duration{}));
 }

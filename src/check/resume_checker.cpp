@@ -84,7 +84,7 @@ void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame po
   const bool on_screen = is_on_screen(position, stall);
   if (owed_ && (owed_->position ? owed_->position == position : on_screen)) owed_.reset();
   if (on_screen) {
-    played_unsaved_ = (std::max(*screen_, position) - position) * frame_length_;
+    played_unsaved_ = (std::max(screen_.value_or(0), position) - position) * frame_length_;
   } else {
     for (const Save& place : last_places_) {
       if (place.position != position) continue;

@@ -9,8 +9,6 @@ namespace {
 
 // The harness may note a failure a little after its first effect, and on another machine's clock.
 constexpr Duration kLateNotice = 250ms;
-// Frames that a node sent before it failed may be on their way, or held by the edge, this long.
-constexpr Duration kInFlight = 1s;
 // A replica that returns has to catch up before it counts.
 constexpr Duration kCatchUp = 60s;
 
@@ -55,6 +53,16 @@ bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
   return true;
 }
 
+double worst_rate(Peaks errors, std::span<const Fault> faults) {
+  for (const Fault& fault : faults) {
+    if (fault.role != "edge" && fault.role != "stream") continue;
+    for (Duration end = fault.at; end <= fault.at + kRecoveryLimit + kRateWindow; end += 1s) {
+      if (end / 1s < std::ssize(errors.seconds)) entry_for(errors.seconds, end) = 0;
+    }
+  }
+  return errors.seconds.empty() ? 0 : static_cast<double>(std::ranges::max(errors.seconds)) / 1e6;
+}
+
 void convict(Verdict& verdict, Violation violation) {
   ++verdict.violations[violation.promise];
   verdict.examples.push_back(std::move(violation));
@@ -87,7 +95,10 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
 }  // namespace
 
 Verdict judge(const Findings& findings, std::span<const Fault> faults) {
-  Verdict verdict{.violations = findings.violations, .examples = findings.examples};
+  Verdict verdict{.violations = findings.violations,
+                  .examples = findings.examples,
+                  .worst_socket_rate = worst_rate(findings.socket_rate_error, faults),
+                  .worst_screen_rate = worst_rate(findings.screen_rate_error, faults)};
   for (const Suspicion& suspicion : findings.suspicions) {
     if (is_excused(suspicion, faults)) {
       ++verdict.excused[suspicion.violation.promise];

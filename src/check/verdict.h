@@ -12,6 +12,9 @@ struct Verdict {
   PromiseCounts violations;
   PromiseCounts excused;  // By the failure of a node that was serving the viewer.
   std::vector<Violation> examples;
+  // The largest distance from nominal, as a fraction, in windows that span no failure or recovery.
+  double worst_socket_rate = 0;
+  double worst_screen_rate = 0;
   std::uint64_t victims = 0;
   Histogram recovery;  // From the failure to the next frame, for the victims who still wanted one.
   std::uint64_t unexplained_outages = 0;  // Judged as if nothing had failed.

@@ -21,6 +21,10 @@ void ViewerChecker::on_play(Time now, LectureId lecture, std::optional<Frame> fr
 void ViewerChecker::on_seek(Time now, Frame target) {
   const Duration time = now - start_;
   break_screen(time);
+  const std::optional<Frame> from = screen_order_.next();
+  if (skip_ && from && lecture_frames_ > 0) {
+    target = static_cast<Frame>(std::clamp<std::int64_t>(*from + *skip_, 0, lecture_frames_));
+  }
   screen_order_.expect(target);
   recovery_.waive_place();
   resume_.on_viewing_began(time, std::nullopt, lecture_frames_);

@@ -42,6 +42,8 @@ class ViewerChecker final : public ViewerEvents {
   void on_saved(Time now, std::uint64_t sequence, Frame position) override;
   void on_unsaved(Time now, std::uint64_t sequence, bool superseded) override;
 
+  // The player reports a skip as a seek. This gives the distance that the next one must have.
+  void expect_skip(std::optional<std::int64_t> frames) { skip_ = frames; }
   // Ends the open runs, so that a silence or an unanswered action counts.
   void finish(Time now);
   std::optional<Frame> acknowledged(LectureId lecture) const {
@@ -78,6 +80,7 @@ class ViewerChecker final : public ViewerEvents {
   std::optional<Duration> fed_at_;  // The last sign of a feed that is owed. Absent if none is.
   std::optional<Settled> settled_;
   std::optional<Frame> rewound_to_;
+  std::optional<std::int64_t> skip_;
   Duration frame_time_{};
   Frame lecture_frames_ = 0;
   SpeedPercent speed_ = kNormalSpeed;

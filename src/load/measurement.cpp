@@ -27,6 +27,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Promise, {{Promise::kOrder, "order"},
                                        {Promise::kFraction, "fraction"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts, total, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Peaks, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, time, student, lecture, edge, stream_server,
                                    what)
@@ -58,7 +59,7 @@ static void from_json(const nlohmann::json& in, Usage& usage) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, frames_received, frames_shown, overtaken, continues,
                                    rewinds, refusals, first_frame, first_frame_from_buffer,
-                                   acknowledgement, worst_socket_rate, worst_screen_rate,
+                                   acknowledgement, socket_rate_error, screen_rate_error,
                                    violations, examples, suspicions, outages, usage)
 
 }  // namespace convoy::check

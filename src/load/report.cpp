@@ -146,8 +146,8 @@ class ReportBuilder {
         {"frames_checked", findings_.frames_received},
         {"frames_shown", findings_.frames_shown},
         {"worst_rate_percent",
-         {{"socket", rounded(100 * findings_.worst_socket_rate)},
-          {"screen", rounded(100 * findings_.worst_screen_rate)}}},
+         {{"socket", rounded(100 * verdict_.worst_socket_rate)},
+          {"screen", rounded(100 * verdict_.worst_screen_rate)}}},
         {"first_frame_ms", quantiles(findings_.first_frame)},
         {"first_frame_from_buffer_ms", quantiles(findings_.first_frame_from_buffer)},
         {"actions_overtaken", findings_.overtaken},
@@ -225,15 +225,8 @@ class ReportBuilder {
     return list;
   }
 
-  // The generator's worst lag in the windows round a moment.
   Duration lag_near(Duration time) const {
-    Duration worst{};
-    const std::int64_t end =
-        std::min((time + check::kRateWindow) / 1s + 1, std::ssize(run_.lag.worst));
-    for (auto second = std::max<std::int64_t>(time / 1s - 1, 0); second < end; ++second) {
-      worst = std::max(worst, run_.lag.worst[second]);
-    }
-    return worst;
+    return Duration(run_.lag.worst.max(time - 1s, time + check::kRateWindow));
   }
 
   Report examples() const {

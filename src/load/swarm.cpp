@@ -36,7 +36,9 @@ class Swarm::Viewer final : public PlayerHost {
       case Action::kSeek:
         return player_->seek(now, row.value);
       case Action::kSkip:
-        return player_->skip(now, row.value);
+        checker_.expect_skip(row.value);
+        player_->skip(now, row.value);
+        return checker_.expect_skip(std::nullopt);
       case Action::kSpeed:
         return player_->set_speed(now, static_cast<SpeedPercent>(row.value));
       case Action::kPause:
@@ -116,9 +118,7 @@ class Swarm::Viewer final : public PlayerHost {
 void Lag::add(const Lag& other) {
   turns.add(other.turns);
   actions.add(other.actions);
-  worst.resize(std::max(worst.size(), other.worst.size()));
-  for (std::size_t i = 0; i < other.worst.size(); ++i)
-    worst[i] = std::max(worst[i], other.worst[i]);
+  worst.add(other.worst);
 }
 
 Swarm::Swarm(Network& network, const Trace& trace, Page& page, SwarmSettings settings)
@@ -195,9 +195,7 @@ Time Swarm::measure_lag(Time now) {
 
 void Swarm::note_lag(Time now, Duration lag, check::Histogram& histogram) {
   histogram.add(lag);
-  const auto second = static_cast<std::size_t>((now - settings_.start) / 1s);
-  if (second >= lag_.worst.size()) lag_.worst.resize(second + 1);
-  lag_.worst[second] = std::max(lag_.worst[second], lag);
+  lag_.worst.raise(now - settings_.start, lag.count());
 }
 
 void Swarm::finish(Time now) {

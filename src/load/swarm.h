@@ -39,9 +39,9 @@ struct SwarmSettings {
 
 // How late the generator itself was.
 struct Lag {
-  check::Histogram turns;       // Of a timer that is due every 10 ms.
-  check::Histogram actions;     // Of the trace's rows.
-  std::vector<Duration> worst;  // In each second of the run.
+  check::Histogram turns;    // Of a timer that is due every 10 ms.
+  check::Histogram actions;  // Of the trace's rows.
+  check::Peaks worst;        // Of either, in microseconds.
 
   void add(const Lag& other);
 };

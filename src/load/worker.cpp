@@ -99,7 +99,7 @@ void Worker::close_second(Time now) {
       .playing = findings.usage.playing.sum(second - 1s, second) / 1e6,
       .possible_violations = findings.violations.total() + findings.suspicions.size()};
   for (const auto& [reason, count] : findings.refusals) progress.refused += count;
-  if (second / 1s < std::ssize(swarm_.lag().worst)) progress.lag = swarm_.lag().worst[second / 1s];
+  progress.lag = Duration(swarm_.lag().worst.max(second, now - start_));
   const std::lock_guard lock(mutex_);
   progress_ = progress;
 }

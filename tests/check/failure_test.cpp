@@ -31,7 +31,6 @@ TEST_F(Failure, OfTheServingNodeBreaksTheRun) {
   EXPECT_EQ(result.excused[Promise::kRate], 2);
   EXPECT_EQ(result.victims, 1);
   EXPECT_EQ(result.recovery.max, 1500ms);
-  EXPECT_LT(findings.worst_socket_rate, 0.001);
 }
 
 TEST_F(Failure, AServersWordExcusesNothing) {
@@ -39,6 +38,8 @@ TEST_F(Failure, AServersWordExcusesNothing) {
   flow(15s);
   EXPECT_EQ(verdict().violations[Promise::kRate], 2);
   EXPECT_EQ(verdict().unexplained_outages, 1);
+  EXPECT_GT(verdict().worst_socket_rate, 0.07);
+  EXPECT_LT(verdict({server}).worst_socket_rate, 0.001);
   EXPECT_EQ(verdict().victims, 0);
 }
 
@@ -68,6 +69,19 @@ TEST_F(Failure, TwoStallsInARowEachNeedTheirOwn) {
   EXPECT_THAT(violations({edge, again}), IsEmpty());
   EXPECT_THAT(violations({edge}), Contains(broke("rate", "from nominal")));
   EXPECT_THAT(violations({again}), Contains(broke("rate", "from nominal")));
+}
+
+TEST_F(Failure, MayComeWhileTheLastRecoverysFramesAreInFlight) {
+  interrupt(200ms);
+  edge.at = elapsed() - 20ms;
+  events.on_feed_lost(now + 700ms, "silent");
+  now += 800ms;
+  save();
+  admit(next, true, "edge:2");
+  flow(15s);
+  EXPECT_THAT(violations({server, edge}), IsEmpty());
+  EXPECT_THAT(violations({{.node = "stream-1", .at = server.at - 900ms}}),
+              Contains(broke("rate", "")));
 }
 
 TEST_F(Failure, DoesNotExcuseASkippedFrame) {

@@ -17,7 +17,7 @@ TEST_F(Order, ACleanRecordKeepsEveryPromise) {
   now += 1min;
   EXPECT_THAT(violations(), IsEmpty());
   EXPECT_EQ(findings.frames_received, findings.frames_shown);
-  EXPECT_NEAR(findings.worst_socket_rate, 0.045, 1e-4);
+  EXPECT_NEAR(verdict().worst_socket_rate, 0.045, 1e-4);
   EXPECT_NEAR(findings.usage.playing.sum(0s, 1h) / 1e6, 72, 0.1);
   EXPECT_NEAR(count_streams(findings.usage).all.sum(0s, 1h) / 1e6, 72, 0.1);
 }
@@ -71,6 +71,15 @@ TEST_F(Order, TheFirstFrameMustBeTheOneAskedFor) {
   admit(499);
   show_first_frame();
   EXPECT_THAT(violations(), ElementsAre(broke("order", "499 on the screen, where 500 was due")));
+}
+
+TEST_F(Order, ASkipCountsFromTheScreen) {
+  play(100);
+  events.expect_skip(-500);
+  seek(0);
+  events.expect_skip(250);
+  seek(250);
+  EXPECT_THAT(violations(), ElementsAre(broke("order", "250 on the screen, where 251 was due")));
 }
 
 TEST_F(Order, ALectureMayNotEndEarly) {

@@ -114,7 +114,7 @@ TEST(RateDefinition, TheCheckerAgreesWithEveryPairOfFrames) {
     checker.start_run(times.front(), kNormalSpeed);
     for (const Duration time : times) checker.on_frame(time);
     checker.end_run(times.back());
-    ASSERT_NEAR(findings.worst_socket_rate, worst, 1e-9);
+    ASSERT_NEAR(judge(findings, {}).worst_socket_rate, worst, 2e-6);
     ASSERT_EQ(!findings.suspicions.empty(), worst > 0.05);
     broken_runs += worst > 0.05;
   }
