@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <boost/algorithm/string.hpp>
@@ -136,10 +137,14 @@ class Reader {
   std::string key_;
 };
 
+std::string variable_for(std::string_view section, std::string_view key) {
+  return boost::to_upper_copy(fmt::format("CONVOY_{}_{}", section, key));
+}
+
 // A variable holds a TOML value, and text needs no quotes.
 template <typename Value, typename... Rule>
 void apply_variable(std::string_view section, const char* key, Value& value, Rule... rule) {
-  const std::string name = boost::to_upper_copy(fmt::format("CONVOY_{}_{}", section, key));
+  const std::string name = variable_for(section, key);
   const char* text = std::getenv(name.c_str());
   if (text == nullptr) return;
   std::ostringstream line;
@@ -292,6 +297,16 @@ Config load_config(const fs::path& file) {
     throw std::runtime_error(fmt::format("{}:{}: {}", *error.source().path,
                                          error.source().begin.line, error.description()));
   }
+}
+
+void drop_config_variables() {
+  Config any;
+  for_each_setting(any, [](const char* section, const char* key, const auto&...) {
+    const std::string name = variable_for(section, key);
+    if (std::getenv(name.c_str()) == nullptr) return;
+    spdlog::warn("{} does not apply to a local cluster", name);
+    unsetenv(name.c_str());
+  });
 }
 
 std::string format_config(const Config& config, const fs::path& folder) {

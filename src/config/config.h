@@ -78,6 +78,9 @@ std::filesystem::path find_config();
 // line or the variable, for an unknown key or a bad value.
 Config load_config(const std::filesystem::path& file);
 
+// Removes those variables from this process and its later children, with a warning for each.
+void drop_config_variables();
+
 // Text that load_config reads back. Paths inside `folder`, where the file will be, become relative.
 std::string format_config(const Config& config, const std::filesystem::path& folder);
 

@@ -44,6 +44,8 @@ LocalCluster::LocalCluster(const fs::path& folder, fs::path program)
   if (!lock_.lock(LOCK_EX | LOCK_NB)) {
     throw std::runtime_error("a cluster is already running in " + folder_.string());
   }
+  // They may name a real cluster's etcd or store.
+  drop_config_variables();
   if (fs::exists(config_file())) {
     config_ = load_config(config_file());
   } else {
@@ -55,6 +57,7 @@ LocalCluster::LocalCluster(const fs::path& folder, fs::path program)
 
 void LocalCluster::use_tls(bool on) {
   const auth::KeyFolder keys{config_.keys.folder};
+  if (!config_.tls.certificate.empty() && config_.tls.certificate != keys.certificate()) return;
   config_.tls =
       on ? Config::Tls{keys.certificate(), keys.private_key(), keys.certificate()} : Config::Tls{};
 }

@@ -26,6 +26,7 @@ class LocalCluster {
 
   // Changes reach the nodes that start afterwards.
   Config& config() { return config_; }
+  // With the self-signed certificate. An operator's own certificate stays in use.
   void use_tls(bool on);
   // Adds nodes to the config until it has at least this shape. Shards and etcd's members are
   // fixed the first time.

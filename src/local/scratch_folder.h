@@ -4,10 +4,12 @@
 #include <filesystem>
 #include <system_error>
 
+#include "local/interruption.h"
+
 namespace convoy::local {
 
 // A new private folder for a cluster that is used once. It goes with this object, except that its
-// logs stay if they were asked for or an exception is on its way.
+// logs stay if they were asked for or an error is on its way.
 class ScratchFolder {
  public:
   ScratchFolder() {
@@ -22,7 +24,7 @@ class ScratchFolder {
 
   ~ScratchFolder() {
     std::error_code ignored;
-    const bool keep = keep_logs_ || std::uncaught_exceptions() > 0;
+    const bool keep = keep_logs_ || (std::uncaught_exceptions() > 0 && !interrupted);
     std::filesystem::remove_all(keep ? path_ / "data" : path_, ignored);
   }
 

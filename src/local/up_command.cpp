@@ -49,7 +49,7 @@ void print_links(LocalCluster& cluster, const UpOptions& options) {
              "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"
              "Catalogue  {}://{}/#token={}\n\nDashboard  http://{}/#token={}\n\nLogs       {}\n"
              "Other commands, such as `convoy status` and `convoy ingest`, {}.\n\n",
-             cluster.probe().names().size(), options.tls ? "https" : "http",
+             cluster.probe().names().size(), config.tls.certificate.empty() ? "http" : "https",
              config.cluster.edges.at(0), viewer_token, admin_address(director),
              issue_admin_token(config, kLinkLifetime), cluster.log_of("NAME").string(),
              options.folder == kLocalFolder

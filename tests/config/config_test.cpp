@@ -18,9 +18,7 @@ class ConfigTest : public testing::Test {
   ConfigTest() { fs::create_directories(folder_); }
   ~ConfigTest() override {
     fs::remove_all(folder_);
-    for (const char* name : {"CONVOY_STREAM_SLOTS", "CONVOY_EDGE_POLICY", "CONVOY_CLUSTER_ETCD"}) {
-      unsetenv(name);
-    }
+    drop_config_variables();
   }
 
   Config load(const std::string& text) {
@@ -75,6 +73,9 @@ TEST_F(ConfigTest, VariablesOverrideTheFile) {
 
   setenv("CONVOY_STREAM_SLOTS", "many", 1);
   expect_refused("", "$CONVOY_STREAM_SLOTS");
+
+  drop_config_variables();
+  EXPECT_EQ(load("[stream]\nslots = 10").stream.slots, 10);
 }
 
 TEST_F(ConfigTest, WhatIsWrittenReadsBackAndCanMoveWithItsFolder) {

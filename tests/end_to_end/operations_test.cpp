@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <csignal>
 
 #include "end_to_end/harness.h"
@@ -41,6 +43,35 @@ TEST_F(Operations, NewNodesTakeOverFromDrainedOnes) {
       cluster_.inject(role + "-1", SIGKILL);
     }
   });
+}
+
+TEST_F(Operations, ANodeGivenByFlagsAloneJoins) {
+  start({.edges = 1, .stream_servers = 1});
+  local::PortPool ports(0);
+  const int port = ports.take_pair();
+  const local::Process extra(
+      {CONVOY_PROGRAM, "stream", "--config", cluster_.config_file(), "--name", "extra", "--listen",
+       fmt::format("127.0.0.1:{}", port), "--admin-listen", fmt::format("127.0.0.1:{}", port + 1)},
+      cluster_.log_of("extra"));
+  wait_until("the edge uses it", [&] { return stat("edge-1", "stream_servers") == 2; });
+  EXPECT_THAT(operate({"status"}), testing::HasSubstr("extra"));
+}
+
+TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
+  start({.edges = 1, .stream_servers = 1});
+  const std::string taken = cluster_.probe().address_of("edge-1");
+  const std::vector<std::pair<std::vector<std::string>, std::string>> mistakes{
+      {{"edge", "--name", "stream-1"}, "gives stream-1 the role stream"},
+      {{"edge", "--name", "new"}, "give --listen"},
+      {{"edge", "--name", "new", "--listen", "0.0.0.0:7400"}, "give --advertise"},
+      {{"edge", "--name", "new", "--listen", taken}, taken},
+      {{"store", "--name", "new", "--listen", taken}, "give --data"}};
+  for (auto [arguments, message] : mistakes) {
+    arguments.insert(arguments.end(), {"--config", cluster_.config_file()});
+    const Outcome outcome = convoy(arguments);
+    EXPECT_EQ(outcome.exit_code, 2);
+    EXPECT_THAT(outcome.errors, testing::HasSubstr(message));
+  }
 }
 
 }  // namespace
