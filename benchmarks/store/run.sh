@@ -2,7 +2,7 @@
 # Benchmarks the position store with real processes on this machine. Every answer is checked, and
 # each scenario ends by reading every position back.
 #
-#   benchmarks/store/run.sh writes|catch-up|operations
+#   benchmarks/store/run.sh writes|catch-up|operations|full-disk
 #
 # Needs the targets convoy and store_load, and about 250 bytes of disk under $TMPDIR a position.
 set -euo pipefail
@@ -74,10 +74,37 @@ operations() {
   kill_node 1
 }
 
+fill_disk_and_free_it() {
+  local round
+  for ((round = 0; round < 8; round++)); do
+    sleep 2
+    # Leaves a different scrap free each time, so that the log, a flush or a compaction fails.
+    head -c $((RANDOM * 600)) /dev/zero >"$folder/data-0/scrap"
+    cat /dev/zero >"$folder/data-0/ballast" 2>/dev/null || rm "$folder/data-0/scrap"
+    sleep 5
+    "$build/convoy" positions status | grep "$(address 0)"
+    rm "$folder/data-0/ballast"
+    await_serving 0
+  done
+}
+
+# Mounts a small file system, so run it under `unshare --mount`.
+full_disk() {
+  mkdir "$folder/data-0"
+  mount -t tmpfs -o size=600m none "$folder/data-0"
+  trap 'umount --lazy "$folder/data-0"; clean_up' EXIT
+  start_store 1
+  positions=1000000
+  load fill --positions "$positions"
+  RATE=60000 under_load 75 fill_disk_and_free_it
+  kill_node 1
+}
+
 case ${1:-} in
   writes) writes ;;
   catch-up) catch_up ;;
   operations) operations ;;
-  *) echo "usage: $0 writes|catch-up|operations" >&2 && exit 2 ;;
+  full-disk) full_disk ;;
+  *) echo "usage: $0 writes|catch-up|operations|full-disk" >&2 && exit 2 ;;
 esac
 load verify --threads 2

@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "store/planted_bugs.h"
+
 namespace convoy::store {
 
 LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std::uint32_t seed)
     : LayoutChange(session, {replacement.joining}, seed, [this, replacement](const auto& replies) {
         return plan_replacement(session_.layout(), replies, replacement);
-      }) {}
+      }) {
+  leaving_ = replacement.leaving;
+}
 
 LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
                            std::uint32_t seed)
@@ -64,6 +68,7 @@ void LayoutChange::prepare(Time now, const Layout& wanted) {
                 pb::Proposal proposal;
                 to_message(wanted, *proposal.mutable_layout());
                 for (const auto& [address, reply] : replies) {
+                  if (planted(Bug::kIgnoreRivalProposals)) break;
                   if (reply.accepted().ballot() > proposal.ballot()) proposal = reply.accepted();
                 }
                 proposal.set_ballot(ballot);
@@ -80,15 +85,29 @@ void LayoutChange::accept(Time now, const pb::Proposal& proposal) {
   });
 }
 
+// A replica that is catching up may have forgotten a vote, so it has none. A replacement cannot
+// wait for that, as it is what revives a stopped shard. It hears both replicas that stay instead,
+// and trusts their disks with votes as it does with positions.
+bool LayoutChange::has_quorum(const Shard& shard, const Caller::Replies& replies) const {
+  Votes votes;
+  for (std::size_t index = 0; index < kReplicas; ++index) {
+    const auto found = replies.find(shard[index].address);
+    if (found == replies.end()) continue;
+    const auto& [address, reply] = *found;
+    if (leaving_ ? address != *leaving_ : reply.status().phase() == pb::SERVING)
+      votes[index] = vote_in(reply);
+  }
+  return find_quorum(votes).has_value();
+}
+
 void LayoutChange::put_to_vote(Time now, pb::Request request, Session::Surveyed carried) {
   const auto count = [this, layout = session_.layout(), carried = std::move(carried)](
                          Time then, const Caller::Replies& replies) {
     for (const auto& [address, reply] : replies) {
       highest_ballot_ = std::max(highest_ballot_, reply.promised_ballot());
     }
-    const bool consented = layout.has_two_in_every_shard([&](const Address& address) {
-      return replies.contains(address) && replies.at(address).ok();
-    });
+    const bool consented = std::ranges::all_of(
+        layout.shards, [&](const Shard& shard) { return has_quorum(shard, replies); });
     if (consented && session_.layout() == layout) return carried(then, replies);
     session_.set_activity("waiting for two replicas of every shard to agree on the new layout");
     look_again(then);

@@ -26,6 +26,7 @@ class LayoutChange {
   void take(Time now, const Step& step);
   void prepare(Time now, const Layout& wanted);
   void accept(Time now, const pb::Proposal& proposal);
+  bool has_quorum(const Shard& shard, const Caller::Replies& replies) const;
   // Goes on only if two replicas of every shard consent and the layout is still the same.
   void put_to_vote(Time now, pb::Request request, Session::Surveyed carried);
   void copy(Time now);
@@ -33,6 +34,7 @@ class LayoutChange {
   Session& session_;
   std::vector<Address> newcomers_;
   Plan plan_;
+  std::optional<Address> leaving_;
   Random random_;
   std::uint32_t seed_;
   std::uint64_t highest_ballot_ = 0;

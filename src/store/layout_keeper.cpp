@@ -33,20 +33,25 @@ void LayoutKeeper::note_served_as(const Member& member) {
   save();
 }
 
-void LayoutKeeper::vote(const pb::Request& request, std::function<void(pb::Reply)> answer) {
+void LayoutKeeper::vote(const pb::Request& request, std::function<void(bool)> answer) {
   const std::uint64_t ballot = request.has_accept() ? request.accept().ballot() : request.prepare();
-  pb::Reply reply;
-  if (ballot < state_.promised_ballot()) {
-    reply.set_promised_ballot(state_.promised_ballot());
-    return answer(std::move(reply));
-  }
+  if (ballot < state_.promised_ballot()) return answer(false);
   state_.set_promised_ballot(ballot);
   if (request.has_accept()) *state_.mutable_accepted() = request.accept();
+  save(std::move(answer));
+}
+
+void LayoutKeeper::report_votes(pb::Reply& reply) const {
+  reply.set_promised_ballot(state_.promised_ballot());
   *reply.mutable_accepted() = state_.accepted();
-  save([reply, answer = std::move(answer)](bool saved) mutable {
-    reply.set_ok(saved);
-    answer(std::move(reply));
-  });
+}
+
+void LayoutKeeper::recover_votes(const pb::Reply& peer) {
+  if (peer.promised_ballot() == 0 || peer.layout_number() != newest_layout_.number) return;
+  state_.set_promised_ballot(std::max(state_.promised_ballot(), peer.promised_ballot()));
+  if (peer.accepted().ballot() > state_.accepted().ballot())
+    *state_.mutable_accepted() = peer.accepted();
+  save();
 }
 
 void LayoutKeeper::save(std::function<void(bool)> done) {
@@ -54,8 +59,10 @@ void LayoutKeeper::save(std::function<void(bool)> done) {
   const std::optional<Seat> seat = newest_layout_.seat_of(self_);
   if (seat && newest_layout_ != saved_layout_)
     discard = newest_layout_.ranges_not_held(seat->shard);
+  ++saves_under_way_;
   disk_.save_state(state_.SerializeAsString(), std::move(discard),
                    [this, layout = newest_layout_, done = std::move(done)](Time now, bool saved) {
+                     --saves_under_way_;
                      if (saved) saved_layout_ = layout;
                      on_saved_(now, saved);
                      if (done) done(saved);

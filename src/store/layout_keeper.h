@@ -27,7 +27,11 @@ class LayoutKeeper {
   void adopt(const Layout& layout);
   void note_served_as(const Member& member);
   // A prepare or an accept for the layout after the current one. Answers once its word is synced.
-  void vote(const pb::Request& request, std::function<void(pb::Reply)> answer);
+  void vote(const pb::Request& request, std::function<void(bool consented)> answer);
+  // Votes are lost with a disk just as positions are, so they too are taken back from the peers.
+  void report_votes(pb::Reply& reply) const;
+  void recover_votes(const pb::Reply& peer);
+  bool saving() const { return saves_under_way_ > 0; }
   void save(std::function<void(bool saved)> done = nullptr);
 
  private:
@@ -37,6 +41,7 @@ class LayoutKeeper {
   pb::State state_;  // Ahead of the disk while a save is under way, or after one has failed.
   Layout newest_layout_;
   Layout saved_layout_;
+  std::size_t saves_under_way_ = 0;
 };
 
 }  // namespace convoy::store

@@ -44,6 +44,7 @@ void Peer::take_answer(Time now, const pb::Reply* reply) {
   if (!incarnation_known_) incarnation_ = reply->crash_vector(seat_);
   incarnation_known_ = true;
   known_as_ = reply->crash_vector(self_.seat);
+  if (known_as_ == self_.incarnation) keeper_.recover_votes(*reply);
   next_hello_ = now;
 }
 

@@ -2,14 +2,11 @@
 
 #include <memory>
 
+#include "store/layout_keeper.h"
 #include "store/pull.h"
 #include "store/quorum.h"
 
 namespace convoy::store {
-
-namespace pb {
-class Hello;
-}
 
 // What one incarnation of a replica knows of, and still needs from, another member of its shard.
 class Peer : public std::enable_shared_from_this<Peer> {
@@ -20,9 +17,10 @@ class Peer : public std::enable_shared_from_this<Peer> {
   };
 
   // `placeholder` is random, and stands for the peer's incarnation until that is known.
-  Peer(const Pull::Surroundings& surroundings, Self self, std::size_t seat, Member member,
-       Incarnation placeholder)
+  Peer(const Pull::Surroundings& surroundings, LayoutKeeper& keeper, Self self, std::size_t seat,
+       Member member, Incarnation placeholder)
       : surroundings_(surroundings),
+        keeper_(keeper),
         self_(self),
         seat_(seat),
         member_(std::move(member)),
@@ -44,6 +42,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void take_answer(Time now, const pb::Reply* reply);
 
   const Pull::Surroundings& surroundings_;
+  LayoutKeeper& keeper_;
   Self self_;
   std::size_t seat_;
   Member member_;

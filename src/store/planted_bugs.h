@@ -15,6 +15,7 @@ enum class Bug : std::uint8_t {
   kSkipWriteBack,
   kAcceptOldLayout,
   kWriteOnlyToOldShard,
+  kIgnoreRivalProposals,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

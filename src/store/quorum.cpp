@@ -1,8 +1,16 @@
 #include "store/quorum.h"
 
 #include "store/planted_bugs.h"
+#include "store/store.pb.h"
 
 namespace convoy::store {
+
+std::optional<Vote> vote_in(const pb::Reply& reply) {
+  if (!reply.ok() || reply.crash_vector_size() != kReplicas) return std::nullopt;
+  Vote vote{.values = reply.values()};
+  std::ranges::copy(reply.crash_vector(), vote.crash_vector.begin());
+  return vote;
+}
 
 std::optional<std::array<const Vote*, 2>> find_quorum(const Votes& votes) {
   for (std::size_t a = 0; a < kReplicas; ++a) {

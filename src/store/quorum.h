@@ -8,6 +8,10 @@
 
 namespace convoy::store {
 
+namespace pb {
+class Reply;
+}
+
 // A random name for one replica's run, from a start or a disk error to the next. It is compared
 // only for equality, so it needs neither a clock nor a disk that can be trusted.
 using Incarnation = std::uint64_t;
@@ -22,6 +26,9 @@ struct Vote {
 };
 
 using Votes = std::array<std::optional<Vote>, kReplicas>;
+
+// Nothing unless the reply consents.
+std::optional<Vote> vote_in(const pb::Reply& reply);
 
 // Two votes whose replicas knew each other's incarnation. Otherwise one of them has restarted since
 // it voted, and may have lost the write and caught up from the other before that one had it.

@@ -96,8 +96,8 @@ void Replica::take_seat(Time now) {
   for (std::size_t index = 0; index < kReplicas; ++index) {
     const Member& member = layout().at({seat->shard, index});
     if (index == seat->index || (peers_[index] && peers_[index]->member() == member)) continue;
-    peers_[index] = std::make_shared<Peer>(surroundings_, Peer::Self{seat->index, incarnation_},
-                                           index, member, random_());
+    peers_[index] = std::make_shared<Peer>(
+        surroundings_, keeper_, Peer::Self{seat->index, incarnation_}, index, member, random_());
     if (!caught_up_) start_pull(index);
   }
 }
@@ -127,7 +127,7 @@ void Replica::advance_pulls(Time now) {
                    100 * peer.share_pulled());
     }
   }
-  if (caught_up_ || pulling) return;
+  if (caught_up_ || pulling || keeper_.saving()) return;
   caught_up_ = true;
   ++stats_.catch_ups;
   // Spread out, so that replicas that started together do not repair together.

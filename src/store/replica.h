@@ -50,6 +50,7 @@ class Replica final : public LinkHandler, public Actor {
   void merge(const Ticket& ticket, std::string entries);
   void fetch(const Ticket& ticket, pb::Fetch request);
   void hear(const Ticket& ticket, const pb::Hello& hello);
+  void vote(const Ticket& ticket, const pb::Request& request);
   void report_status(const Ticket& ticket);
   bool can_honour(const Ticket& ticket) const;
   pb::Reply reply_with_crash_vector() const;

@@ -33,9 +33,7 @@ void Replica::on_message(Time /*now*/, LinkId link, Encoding /*encoding*/,
       return hear(ticket, request.hello());
     case pb::Request::kPrepare:
     case pb::Request::kAccept:
-      if (!can_honour(ticket)) return answer(ticket, {});
-      return keeper_.vote(request,
-                          [this, ticket](pb::Reply vote) { answer(ticket, std::move(vote)); });
+      return vote(ticket, request);
     case pb::Request::kShare:
       keeper_.adopt(from_message(request.share()));
       return report_status(ticket);
@@ -104,7 +102,21 @@ void Replica::hear(const Ticket& ticket, const pb::Hello& hello) {
     return answer(ticket, {});
   }
   peers_[hello.seat()]->hear(hello);
-  answer(ticket, reply_with_crash_vector());
+  pb::Reply reply = reply_with_crash_vector();
+  keeper_.report_votes(reply);
+  answer(ticket, std::move(reply));
+}
+
+void Replica::vote(const Ticket& ticket, const pb::Request& request) {
+  if (!can_honour(ticket)) return answer(ticket, {});
+  keeper_.vote(request, [this, ticket](bool consented) {
+    if (!can_honour(ticket)) return answer(ticket, {});
+    pb::Reply reply = reply_with_crash_vector();
+    reply.set_ok(consented);
+    reply.mutable_status()->set_phase(ticket.serving ? pb::SERVING : pb::CATCHING_UP);
+    keeper_.report_votes(reply);
+    answer(ticket, std::move(reply));
+  });
 }
 
 void Replica::report_status(const Ticket& ticket) {

@@ -129,12 +129,9 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
   Batch& batch = found->second;
   ShardVotes& voted = *std::ranges::find(batch.shards, seat.shard, &ShardVotes::shard);
   voted.waiting[seat.index] = false;
-  if (reply == nullptr || !reply->ok() || reply->crash_vector_size() != kReplicas ||
-      reply->values().size() != batch.operations.size() * kValueBytes) {
-    return;
-  }
-  Vote& vote = voted.votes[seat.index].emplace(Vote{.values = reply->values()});
-  std::ranges::copy(reply->crash_vector(), vote.crash_vector.begin());
+  std::optional<Vote> vote = reply != nullptr ? vote_in(*reply) : std::nullopt;
+  if (!vote || vote->values.size() != batch.operations.size() * kValueBytes) return;
+  voted.votes[seat.index] = std::move(vote);
 
   std::vector<const Vote*> quorum;
   for (const ShardVotes& shard : batch.shards) {

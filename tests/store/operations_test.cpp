@@ -154,6 +154,52 @@ TEST_F(Operations, AnInterruptedMoveServesBacksUpAndResumes) {
   EXPECT_FALSE(cluster.client.layout().moving);
 }
 
+// The first operator had the votes of a0 and b0 and may yet announce its layout, so a second one
+// must not give that number to another, whether or not b0 has caught up since it lost its disk.
+TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
+  struct StalledOperator {
+    StalledOperator(Session& session, const store::Layout& current, const store::Layout& next) {
+      session.adopt(current);
+      store::pb::Request request;
+      request.mutable_accept()->set_ballot(1);
+      store::to_message(next, *request.mutable_accept()->mutable_layout());
+      session.at({}, [&session, request](Time now) {
+        session.caller().call_all(now, {"a0", "b0"}, session.caller().encode(request),
+                                  [&session](Time, const auto&) { session.end(true, ""); });
+      });
+    }
+  };
+  for (const bool caught_up : {false, true}) {
+    StoreCluster other;
+    const store::Layout first = store::first_layout(other.shards);
+    store::Layout agreed = first;
+    agreed.shards[0][2] = {"new", ++agreed.number};
+    run<StalledOperator>(other, first, agreed);
+    other.node("b0").stop();
+    other.node("b0").disk().contents = {};
+    other.node("b0").start();
+    if (caught_up) other.run_until_ready({"b0"});
+    other.node("a0").stop();
+    const std::vector<Address> shard = StoreCluster::shard(1);
+    for (const Address& address : shard) other.node(address);
+    const Operator<LayoutChange> rival(other.world.host("rival"), other.seeds(), shard, 1);
+    other.run_until([&] { return rival.session().layout().number == 2; });
+    EXPECT_EQ(rival.session().layout(), caught_up ? agreed : first);
+  }
+}
+
+TEST_F(Operations, TwoStoppedShardsAreRevivedOneAfterTheOther) {
+  StoreCluster other(2);
+  other.write_many(kKeys);
+  for (auto& [address, node] : other.nodes) node.stop();
+  for (const Address address : {"a0", "b0", "a1", "b1"}) other.node(address).start();
+  for (const Address dead : {"c0", "c1"}) {
+    other.node("new-" + dead);
+    ASSERT_TRUE(run<LayoutChange>(other, Replacement{dead, "new-" + dead}, 1).success);
+  }
+  EXPECT_EQ(other.read_many(kKeys), kKeys);
+}
+
 TEST_F(Operations, ABackupHasWhatOnlyOneAnsweringReplicaHolds) {
   cluster.world.cut("client", "a0");
   ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);

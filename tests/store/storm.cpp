@@ -28,6 +28,7 @@ class Storm {
     }
     if (chance(2)) changes_.push_back({.name = "add-shard", .start = some_time()});
     if (chance(2)) changes_.push_back({.name = "replace", .start = some_time(), .replaces = true});
+    if (changes_.size() == 2 && chance(2)) changes_[1].start = changes_[0].start + some_while();
   }
 
   StormResult run() {
@@ -215,18 +216,26 @@ class Storm {
   }
 
   void step() {
-    world().run_for(10ms);
+    // Fine enough to catch an operator between a vote and its announcement.
+    const bool changing =
+        std::ranges::any_of(changes_, [](const Change& change) { return change.run != nullptr; });
+    world().run_for(changing ? 1ms : 10ms);
     for (Change& change : changes_) drive(change);
     for (Address& lost : lost_) {
       if (!lost.empty() && cluster_.node(lost).ready()) lost.clear();
     }
-    for (auto& [address, node] : cluster_.nodes) check_layout(node.disk().contents.state);
+    for (auto& [address, node] : cluster_.nodes) examine_state(node.disk().contents.state);
   }
 
-  void check_layout(const std::string& stored) {
+  void examine_state(const std::string& stored) {
     if (stored.empty() || !states_seen_.insert(stored).second) return;
     store::pb::State state;
     state.ParseFromString(stored);
+    if (state.has_accepted() && world().now() < end_ && chance(3)) {
+      Host& host = world().host(changes_[below(changes_.size())].name);
+      host.freeze();
+      later([&host] { host.wake(); });
+    }
     const store::Layout layout = store::from_message(state.layout());
     if (layouts_.try_emplace(layout.number, layout).first->second != layout) {
       result_.violations.push_back(fmt::format("layout {} has two meanings", layout.number));

@@ -49,10 +49,12 @@ class PlantedBug : public ::testing::TestWithParam<Bug> {
   void TearDown() override { store::planted_bug = Bug::kNone; }
 };
 
-TEST_P(PlantedBug, ShowsAsAStaleAnswer) {
-  const auto stale = ::testing::Contains(::testing::HasSubstr(" after "));
+TEST_P(PlantedBug, IsCaught) {
+  // A store that merely stalls would not count.
+  const auto symptom = ::testing::Contains(
+      ::testing::HasSubstr(GetParam() == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
   for (std::uint32_t seed = 1; seed <= 1000; ++seed) {
-    if (::testing::Value(run_storm(seed).violations, stale)) {
+    if (::testing::Value(run_storm(seed).violations, symptom)) {
       std::cout << "caught by seed " << seed << '\n';
       return;
     }
@@ -63,7 +65,8 @@ TEST_P(PlantedBug, ShowsAsAStaleAnswer) {
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug,
                          ::testing::Values(Bug::kAcknowledgeAfterOne, Bug::kSkipCatchUp,
                                            Bug::kIgnoreCrashVectors, Bug::kSkipWriteBack,
-                                           Bug::kAcceptOldLayout, Bug::kWriteOnlyToOldShard),
+                                           Bug::kAcceptOldLayout, Bug::kWriteOnlyToOldShard,
+                                           Bug::kIgnoreRivalProposals),
                          [](const auto& info) { return std::to_string(info.index); });
 
 TEST(History, ObjectsToLostStaleAndInventedRecords) {
