@@ -63,7 +63,7 @@ std::string Audience::play_request(Time now, std::size_t number) const {
   if (settings_.scattered) {
     play.frame = std::mt19937(number)() % (kSyntheticFrames * 9 / 10);
   } else if (number >= settings_.feed.streams) {
-    play.frame = static_cast<Frame>(to_seconds(now - settings_.start + 1s) * kFramesPerSecond);
+    play.frame = static_cast<Frame>(to_seconds(now - settings_.start + 2s) * kFramesPerSecond);
     play.patience = 5s;
   }
   return wire::encode(wire::PlayerMessage(play));

@@ -23,7 +23,7 @@ Time Feed::poll(Time now) {
   for (; due() <= now; ++messages_) {
     const std::size_t stream = messages_ % shape_.streams;
     std::vector<std::string> payloads(shape_.frames_per_message);
-    for (std::string& payload : payloads) payload = readers_[stream]->next().value();
+    for (std::string& payload : payloads) payload = readers_[stream]->next().value_or("");
     const wire::Frames frames{
         .shared = true,
         .stream = stream + 1,

@@ -35,7 +35,7 @@ net::HttpRequest read_request(const BlockingViewer& viewer) {
   net::RequestParser parser;
   parser.put(std::span(space).first(size));
   invariant(parser.state() == net::ParseState::kDone, "a handshake arrives in one piece");
-  return parser.take_request().value();
+  return parser.take_request().value_or(net::HttpRequest{});
 }
 
 }  // namespace

@@ -61,7 +61,9 @@ class Program : public Server {
 
  protected:
   void start(const ServerSettings& settings, const std::vector<std::string>& command) {
-    on_core(settings.core, [&] { process_.emplace(command, settings.folder / "server.log"); });
+    on_core(settings.core, [&] {
+      process_ = std::make_unique<local::Process>(command, settings.folder / "server.log");
+    });
     std::this_thread::sleep_for(kTimeToListen);
     if (process_->exit_code()) {
       std::string line;
@@ -74,7 +76,7 @@ class Program : public Server {
   const int port = ports.take_pair();
 
  private:
-  std::optional<local::Process> process_;
+  std::unique_ptr<local::Process> process_;
 };
 
 class Sender final : public Program {

@@ -6,8 +6,8 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 #include <boost/beast/websocket.hpp>
+#include <boost/beast/websocket/ssl.hpp>
 #include <deque>
 
 #include "fanout/sender.h"
@@ -86,7 +86,7 @@ void send_through_beast(const SenderSettings& settings) {
   tls.use_certificate_chain_file(settings.tls->certificate());
   tls.use_private_key_file(settings.tls->private_key(), asio::ssl::context::pem);
   serve(settings, [&](Socket socket) {
-    beast::ssl_stream<Socket> stream(std::move(socket), tls);
+    asio::ssl::stream<Socket> stream(std::move(socket), tls);
     stream.handshake(asio::ssl::stream_base::server);
     return stream;
   });

@@ -27,7 +27,7 @@ class Protocol {
   virtual void on_end(Time /*now*/, std::string_view /*failure*/) {}
 
   // Network's methods, for protocols that are links.
-  virtual void send(Encoding /*encoding*/, Bytes /*message*/) {}
+  virtual void send(Encoding /*encoding*/, Bytes&& /*message*/) {}
   virtual void close() {}
   virtual std::size_t held_bytes() const { return 0; }
 

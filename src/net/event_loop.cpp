@@ -1,6 +1,8 @@
 #include "net/event_loop.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -32,11 +34,17 @@ constexpr Duration kHandshakeTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
 
-void raise_open_file_limit() {
+constexpr rlim_t kMostFilesPrepared = 1 << 17;
+
+void prepare_for_many_files() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Linux doubles the table of open files as it fills, and in a process with threads each doubling
+  // blocks for tens of milliseconds. Using a high number once makes it grow now, and it stays so.
+  ::close(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kMostFilesPrepared) - 1));
 }
 
 }  // namespace
@@ -138,7 +146,7 @@ struct EventLoop::State {
 };
 
 EventLoop::EventLoop(LoopOptions options) : state_(std::make_unique<State>(std::move(options))) {
-  raise_open_file_limit();
+  prepare_for_many_files();
   std::signal(SIGPIPE, SIG_IGN);
 }
 

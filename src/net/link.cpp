@@ -4,7 +4,7 @@
 
 namespace convoy::net {
 
-void Link::send(Encoding encoding, Bytes message) {
+void Link::send(Encoding encoding, Bytes&& message) {
   if (closed_) return;
   if (held_bytes_ + connection().backlog_bytes() + message->size() > max_backlog_bytes_) {
     connection().abort("the backlog passed its limit");

@@ -12,7 +12,7 @@ inline constexpr Duration kCloseGrace = 5s;
 // closing.
 class Link : public Protocol {
  public:
-  void send(Encoding encoding, Bytes message) final;
+  void send(Encoding encoding, Bytes&& message) final;
   void close() final;
   std::size_t held_bytes() const final { return held_bytes_; }
   void on_end(Time now, std::string_view failure) override;

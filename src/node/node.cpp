@@ -11,6 +11,9 @@
 namespace convoy::node {
 namespace {
 
+// Saves a tenth of an edge's CPU time, for as much delay at most (journal/wake-ups.md).
+constexpr Duration kEdgeGatherTime = 2ms;
+
 constexpr Duration kReviewPeriod = 100ms;
 // A stall this long uses up the rate promise's margin.
 constexpr Duration kNotableStall = 100ms;
@@ -52,7 +55,8 @@ MemberConfig Context::membership(NodeRole role) const {
 
 Node::Node(const std::string& name, const Config& config, const NodeConfig& addresses,
            MakeService make_service)
-    : loop_({.cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret())}),
+    : loop_({.cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
+             .gather_time = addresses.role == "edge" ? kEdgeGatherTime : 0ms}),
       tokens_(keys_of(config).token_keys()),
       context_{name, config, with_defaults(addresses), loop_, tokens_},
       service_(make_service(context_)),

@@ -30,6 +30,19 @@ TEST(EventLoop, SleepsUntilAnActorsDeadline) {
   EXPECT_LT(polls, 5);
 }
 
+TEST(EventLoop, GathersCloseDeadlinesIntoOneTurn) {
+  EventLoop loop({.gather_time = 10ms});
+  std::vector<Time> polls;
+  Callback actor([&](Time now) {
+    polls.push_back(now);
+    if (polls.size() == 3) loop.stop();
+    return now + 1ms;
+  });
+  loop.add(actor);
+  loop.run();
+  EXPECT_GE(polls.at(2) - polls.at(0), 20ms);
+}
+
 TEST(EventLoop, PollsAfterATaskFromAnotherThread) {
   EventLoop loop;
   std::thread::id ran_on;
@@ -91,6 +104,9 @@ TEST(EventLoop, HearsEveryPeerBeforeItPollsAfterAStall) {
 }
 
 TEST(EventLoop, AcceptsAgainAfterRunningOutOfFiles) {
+#ifdef CONVOY_SANITIZE
+  GTEST_SKIP() << "The sanitizer opens files of its own to check virtual calls.";
+#endif
   EventLoop loop({.handshake_timeout = 60s});
   const RawSocket client(loop.listen_http(kFreePort, nullptr));
   client.send("GET / HTTP/1.0\r\n\r\n");
