@@ -19,11 +19,6 @@ void pause_or_skip(Script& viewer, Dice& dice) {
   }
 }
 
-SpeedPercent choose_speed(Dice& dice) {
-  static const boost::random::discrete_distribution<> share{2, 58, 15, 15, 3, 7};
-  return kSpeeds.at(share(dice.random()));
-}
-
 // Dragging along the bar: seeks that mostly come faster than their first frames.
 void scrub(Script& viewer, Dice& dice) {
   const double stride = dice.between(-90, 120);
@@ -50,6 +45,11 @@ bool leave(Script& viewer, Dice& dice) {
 }
 
 }  // namespace
+
+SpeedPercent choose_speed(Dice& dice) {
+  static const boost::random::discrete_distribution<> share{2, 58, 15, 15, 3, 7};
+  return kSpeeds.at(share(dice.random()));
+}
 
 void follow_brief_habit(Script& viewer, Dice& dice) {
   while (viewer.watch(dice.exponential(kSecondsBetweenSeeks))) {

@@ -16,4 +16,7 @@ void follow_study_habit(Script& viewer, Dice& dice);
 // coming back.
 void follow_rough_habit(Script& viewer, Dice& dice);
 
+// An assumed mix: 58% keep the normal speed, and most others choose 1.25 or 1.5.
+SpeedPercent choose_speed(Dice& dice);
+
 }  // namespace convoy

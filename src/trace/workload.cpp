@@ -27,13 +27,17 @@ boost::random::discrete_distribution<LectureId> zipf_catalogue(double exponent) 
 class Audience {
  public:
   Audience(const WorkloadOptions& options, double seconds)
-      : dice(options.seed), scale_(options.scale), seconds_(seconds) {}
+      : dice(options.seed),
+        scale_(options.scale),
+        mixed_speeds_(options.mixed_speeds),
+        seconds_(seconds) {}
 
   long scaled(int viewers) const { return std::max(1L, std::lround(viewers * scale_)); }
 
   Script arrive(double time, LectureId lecture, double position) {
     Script viewer(trace_, time, seconds_);
     viewer.play(lecture, position);
+    if (mixed_speeds_) viewer.set_speed(choose_speed(dice));
     return viewer;
   }
 
@@ -66,6 +70,7 @@ class Audience {
 
  private:
   double scale_;
+  bool mixed_speeds_;
   double seconds_;
   Trace trace_;
 };

@@ -14,6 +14,7 @@ struct WorkloadOptions {
   std::string name;
   double scale = 1;  // Multiplies the viewers.
   std::uint32_t seed = 1;
+  bool mixed_speeds = false;         // Each viewer chooses a speed as they arrive.
   Duration until = Duration::max();  // The result is a prefix of the whole trace.
 };
 

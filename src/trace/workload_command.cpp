@@ -15,6 +15,7 @@ Command::Action define(CLI::App& app) {
   app.add_option("--scale", options->scale, "Multiplies the viewers")->capture_default_str();
   app.add_option("--seed", options->seed, "The same seed gives the same trace")
       ->capture_default_str();
+  app.add_flag("--mixed-speeds", options->mixed_speeds, "Each viewer chooses a speed on arriving");
   app.add_option_function<double>(
          "--until", [options](double seconds) { options->until = from_seconds(seconds); },
          "Leaves out the rows after this many seconds")
