@@ -104,7 +104,8 @@ Command::Action define(CLI::App& app) {
       ->capture_default_str();
   app.add_option("--viewers", options->demand.viewers,
                  "Simulated viewers, who all start one lecture within a minute")
-      ->check(CLI::Range(0, 100'000));
+      ->check(CLI::Range(0, 100'000))
+      ->take_last();
   app.add_option("--edges", options->demand.edges, "At least this many")->check(CLI::Range(1, 100));
   app.add_option("--stream-servers", options->demand.stream_servers, "At least this many")
       ->check(CLI::Range(1, 200));
