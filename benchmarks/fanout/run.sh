@@ -7,7 +7,7 @@ cd "$(dirname "$0")/../.."
 readonly cores_per_row=4
 rows=("$@")
 if ((${#rows[@]} == 0)); then
-  for frames in "--viewers 2000" "--viewers 1000 --frame-bytes 7500"; do
+  for frames in "--viewers 1500" "--viewers 1000 --frame-bytes 7500"; do
     for tls in "" --tls; do
       for server in edge nchan "nchan --batch 5" bare "bare --batch 5"; do
         rows+=("$server $frames $tls")
