@@ -207,7 +207,8 @@ void Edge::Reception::handle(Time, Viewer& viewer, const wire::Halt& halt) {
 
 void Edge::Reception::handle(Time now, Viewer& viewer, const wire::Save& save) {
   if (!viewer.viewing) return expel(now, viewer, {"malformed", "save comes after admitted"});
-  const wire::Save within{save.sequence, std::min(save.position, viewer.lecture.frames)};
+  wire::Save within = save;
+  within.position = std::min(save.position, viewer.lecture.frames);
   Recovery::on_save(viewer, within);
   viewer.viewing->save(now, within);
 }

@@ -33,6 +33,7 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
       continue;
     }
     viewer->standing = Standing::kAsked;
+    viewer->interrupted_at = missing;
     victims.push_back(viewer);
   }
   outbox_.tell_all(now, victims, wire::Interrupted{missing});
@@ -57,6 +58,7 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   gathering.open_until = std::min(now + kQuietSpell, gathering.began + kLongestGathering);
   gathering.last_asked = now;
   table_.seat(now, viewer, *stream, frame);
+  viewer.interrupted_at.reset();
   viewer.standing = play.save ? Standing::kAsked : Standing::kSettled;
   ++outbox_.stats().recovered;
   next_round_ = std::min(next_round_, now + kRound);
@@ -64,6 +66,11 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
 
 void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
   if (viewer.standing == Standing::kSettled) return;
+  // A save that crossed `interrupted` on the way says nothing of where the viewer stands now.
+  if (viewer.standing == Standing::kAsked && viewer.interrupted_at &&
+      save.interrupted != viewer.interrupted_at) {
+    return;
+  }
   viewer.standing = Standing::kSaving;
   viewer.stands_at = save;
 }

@@ -60,6 +60,7 @@ struct Viewer {
   bool holds_place = false;          // Counts against the edge's capacity.
   std::optional<Frame> acknowledged;
   Standing standing = Standing::kSettled;
+  std::optional<Frame> interrupted_at;  // As last told.
   wire::Save stands_at;
 
   Time connected;

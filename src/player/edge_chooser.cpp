@@ -23,8 +23,9 @@ std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent 
   if (!route_.bands.empty()) std::ranges::for_each(route_.edges_for(frame, now - received_), add);
   if (!hosts.bands.empty()) std::ranges::for_each(hosts.edges_for(frame, 0s), add);
   if (present != nullptr) add(present->address());
-  if (now < suspected_until_) {
-    std::ranges::stable_partition(edges, [this](const Address& edge) { return edge != suspect_; });
+  for (const auto& [suspect, until] : suspects_) {
+    const auto found = std::ranges::find(edges, suspect);
+    if (now < until && found != edges.end()) std::rotate(found, found + 1, edges.end());
   }
   return edges;
 }
@@ -36,8 +37,8 @@ void EdgeChooser::learn(Time now, const wire::Route& route) {
 }
 
 void EdgeChooser::suspect(Time now, const Address& edge) {
-  suspect_ = edge;
-  suspected_until_ = now + kSuspicion;
+  std::erase_if(suspects_, [&](const auto& old) { return old.first == edge || old.second <= now; });
+  suspects_.emplace_back(edge, now + kSuspicion);
 }
 
 }  // namespace convoy::player

@@ -28,8 +28,7 @@ class EdgeChooser {
   wire::Route route_;
   Time received_;
   bool trusted_ = true;
-  Address suspect_;
-  Time suspected_until_ = Time::min();
+  std::vector<std::pair<Address, Time>> suspects_;  // Oldest first, each until its time.
 };
 
 }  // namespace convoy::player

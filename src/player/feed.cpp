@@ -12,9 +12,18 @@ constexpr Duration kCalmHedge = 700ms;
 constexpr Duration kSaveAnswerLimit = 2500ms;
 // Just inside the promised 500 ms.
 constexpr Duration kLatestRefusal = 470ms;
+// Leaves a victim time for another round, with a newer map.
+constexpr Duration kLatestCalmRefusal = 1s;
 constexpr Duration kIdleSilenceLimit = 11s;
 constexpr Duration kUnreachableRetry = 200ms;
 constexpr std::size_t kMostEarlyMessages = 100;
+
+Duration hedge_after(Duration handshake, bool urgent) {
+  if (!urgent) return kCalmHedge + handshake;
+  // A distant viewer must hedge early for the second edge to answer in time. That costs little, as
+  // the loser is closed before its handshake is through.
+  return std::clamp(kLatestRefusal - handshake, kUrgentHedge, kUrgentHedge + handshake);
+}
 
 }  // namespace
 
@@ -34,9 +43,9 @@ EdgeLink* Feed::find(LinkId link) const {
 
 void Feed::ask(Time now, const wire::Play& play, Frame near, bool urgent) {
   edge_full_.reset();
-  refuse_at_ = urgent ? now + kLatestRefusal : kNever;
+  refuse_at_ = now + (urgent ? kLatestRefusal : kLatestCalmRefusal);
   request_.emplace(context_, play, chooser_.edges_for(now, near, play.speed, link_.get()),
-                   urgent ? kUrgentHedge : kCalmHedge);
+                   hedge_after(context_.handshake_time(), urgent));
 }
 
 void Feed::withdraw(Time now) {
@@ -98,8 +107,11 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     listener_.on_notice(now, message);
   } else if (link_ && link_->id() == link) {
     on_present_edge(now, message);
+  } else if (const auto* source = std::get_if<wire::Source>(&message)) {
+    context_.events.on_served_by(now, find(link)->address(), source->server);
   } else if (std::holds_alternative<wire::Error>(message) ||
              std::holds_alternative<wire::Interrupted>(message) ||
+             std::holds_alternative<wire::Rewound>(message) ||
              std::holds_alternative<wire::Detached>(message)) {
     on_close(now, link);
   }

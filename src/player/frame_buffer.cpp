@@ -3,8 +3,7 @@
 namespace convoy::player {
 
 FrameBuffer::FrameBuffer(const PlayerSettings& settings)
-    : digest_(settings.digest),
-      capacity_(static_cast<Frame>(to_seconds(settings.timeshift) * kFramesPerSecond)) {}
+    : digest_(settings.digest), capacity_(timeshift_capacity(settings.timeshift)) {}
 
 std::string_view FrameBuffer::at(Frame frame) const {
   if (digest_ == nullptr) return payloads_[frame - oldest_];

@@ -41,8 +41,8 @@ void Request::advance(Time now, EdgeLink* present) {
 Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
-  // Each further silent edge has less of the viewer's time to spend.
-  return attempts_.back().asked + hedge_after_ / std::ssize(attempts_) + context_.handshake_time();
+  // A second silent edge has less of the viewer's time to spend.
+  return attempts_.back().asked + (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 3);
 }
 
 Time Request::deadline() const {

@@ -12,7 +12,7 @@ namespace convoy::player {
 // them. Links that lose the race close with the request.
 class Request {
  public:
-  // `hedge_after` is how long one edge has, beyond a handshake, before the next is asked too.
+  // `hedge_after` is how long the first edge has before the next is asked too.
   Request(Context& context, const wire::Play& play, std::vector<Address> edges,
           Duration hedge_after);
 

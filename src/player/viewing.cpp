@@ -262,6 +262,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else {
     context_.events.on_feed_lost(now, "interrupted");
     interrupted_ = true;
+    interrupted_at_ = std::get<wire::Interrupted>(message).frame;
     save(now, standing_place());
   }
 }
@@ -336,7 +337,11 @@ void Viewing::recover(Time now) {
 }
 
 void Viewing::send_save(Time now) {
-  if (feed_.connected()) return feed_.send(now, saver_.take(now));
+  if (feed_.connected()) {
+    wire::Save save = saver_.take(now);
+    save.interrupted = std::exchange(interrupted_at_, std::nullopt);
+    return feed_.send(now, save);
+  }
   if (!needs_link_for_saving() || ask_at_ > now) return;
   wire::Play play = identity();
   play.feed = false;

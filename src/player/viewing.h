@@ -85,6 +85,7 @@ class Viewing : private Feed::Listener {
   SpeedPercent speed_ = kNormalSpeed;
   std::optional<Jump> jump_;
   std::optional<std::int64_t> early_skip_;  // Made before the saved position was known.
+  std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.
   Time ask_at_ = Time::min();               // No request of the player's own accord before this.
   std::optional<Time> stopped_;
   bool paused_ = false;

@@ -43,6 +43,7 @@ concept Is = std::same_as<std::remove_const_t<Actual>, Message>;
 void fields(auto& io, Is<Save> auto& save) {
   io.required("sequence", save.sequence);
   io.required("position", save.position);
+  io.optional("interrupted", save.interrupted);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 

@@ -23,6 +23,7 @@ inline constexpr std::size_t kMaxPlayerMessageBytes = 2048;
 struct Save {
   std::uint64_t sequence = 0;
   Frame position = 0;
+  std::optional<Frame> interrupted;
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };

@@ -117,7 +117,9 @@ class Client : public LinkHandler, public Actor {
     if (encoding == Encoding::kText) {
       messages_.push_back(wire::decode_edge_message(message).value());
       const auto* interrupted = std::get_if<wire::Interrupted>(&messages_.back());
-      if (interrupted != nullptr && answers_interruptions) save(interrupted->frame);
+      if (interrupted != nullptr && answers_interruptions) {
+        send(wire::Save{++sequence, interrupted->frame, interrupted->frame});
+      }
       return;
     }
     wire::Frames batch;

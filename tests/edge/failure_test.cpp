@@ -91,6 +91,18 @@ TEST_F(Failure, AnEdgeThatReachesNoServerSendsItsViewersElsewhere) {
   EXPECT_EQ(late.told<wire::Refused>().at(0).reason, wire::RefusalReason::kEdgeFull);
 }
 
+TEST_F(Failure, ASaveThatCrossesInterruptedIsNoAnswerToIt) {
+  start();
+  Client& client = play(0);
+  client.answers_interruptions = false;
+  world.run_for(1s);
+  server_of(client).kill();
+  world.run_for(5ms);
+  client.save(2);
+  world.run_for(285ms);
+  EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
+}
+
 TEST_F(Failure, NoHeldFrameFollowsInterrupted) {
   start();
   store.quorum = false;

@@ -164,6 +164,20 @@ TEST_F(Failures, AHandoverJoinsTwoSocketsIntoOneRun) {
   EXPECT_EQ(client.open_links(), 1);
 }
 
+TEST_F(Failures, AnOldEdgeThatGoesBackDuringAHandoverIsLeft) {
+  watch(0, 10);
+  a.say(wire::Handover{"b", 5, 15, 200ms});
+  wait();
+  b.admit();
+  wait();
+  a.say(wire::Rewound{1});
+  a.next = 1;
+  stream(a, 1);
+  EXPECT_EQ(received, range(0, 10));
+  EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kRecover);
+  EXPECT_EQ(b.plays.back().frame, 10);
+}
+
 TEST_F(Failures, AHandoverAdmittedTooLateIsDropped) {
   watch(0, 10);
   a.say(wire::Handover{"b", 5, 11, 40ms});

@@ -65,7 +65,8 @@ void World::push(LinkId sender, Packet packet) {
   if (found == pipes_.end() || found->second.closed) return;
   Pipe& pipe = found->second;
   pipe.closed = packet.kind == Packet::Kind::kClose;
-  packet.arrival = now_ + random_between(random_, latency_, latency_ + jitter_);
+  packet.arrival = now_ + random_between(random_, latency_, latency_ + jitter_) +
+                   pipe.from->distance_ + pipe.to->distance_;
   if (packet.bytes) pipe.bytes += packet.bytes->size();
   if (pipe.packets.empty()) at(packet.arrival, [this, sender] { pump(sender); });
   pipe.packets.push_back(std::move(packet));

@@ -42,6 +42,9 @@ class Host : public Network {
   // The process runs on, but what is sent to it piles up at the senders.
   void set_reading(bool reading);
 
+  // Adds to the time that every message to or from this host takes.
+  void set_distance(Duration one_way) { distance_ = one_way; }
+
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
   LinkId dial_edge(const Address& address, const std::string& token,
                    const std::string& first_message, LinkHandler& handler) override;
@@ -57,6 +60,7 @@ class Host : public Network {
   World& world_;
   Address address_;
   Duration clock_offset_;
+  Duration distance_{};
   LinkHandler* node_handler_ = nullptr;
   ViewerLinkHandler* viewer_handler_ = nullptr;
   std::vector<Actor*> actors_;

@@ -23,6 +23,7 @@ TEST(Wire, PlayerMessagesSurviveARoundTrip) {
   for (const std::string_view text :
        {R"({"type":"play","request":1,"lecture":7})", recover.c_str(), R"({"type":"halt"})",
         R"({"type":"halt","before":0})", R"({"type":"save","sequence":4,"position":1200})",
+        R"({"type":"save","sequence":4,"position":1200,"interrupted":1210})",
         R"({"type":"beat"})"}) {
     const Decoded<PlayerMessage> decoded = decode_player_message(text);
     ASSERT_EQ(decoded.index(), 0) << text;

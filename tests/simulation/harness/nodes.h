@@ -25,6 +25,7 @@ struct Shape {
   Frame key_interval = 1;
   Duration latency = 200us;  // One way, between any two hosts.
   Duration jitter = 800us;
+  Duration viewer_distance{};  // One way, on top of that.
 };
 
 // Synthetic frames that need a lead-in, as real video does.

@@ -28,7 +28,8 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.lecture_frames = any_of<Frame>(random, {1000, 5000, kSyntheticFrames});
   shape.key_interval = any_of<Frame>(random, {1, 1, 50});
   shape.edge.planner.max_lead = any_of(random, {shape.edge.planner.max_lead, 0us, 200000us});
-  shape.latency = any_of<Duration>(random, {100us, 1ms, 10ms});
+  shape.latency = any_of<Duration>(random, {100us, 1ms, 3ms});
+  shape.viewer_distance = any_of<Duration>(random, {0ms, 10ms, 40ms});
   shape.jitter = any_of<Duration>(random, {200us, 2ms, 10ms});
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
   const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
@@ -113,10 +114,10 @@ RunResult run_seed(std::uint32_t seed) {
   RunResult result{simulation.broken_invariants(), {}, simulation.world().fingerprint()};
   result.story.push_back(fmt::format(
       "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, lead {} us, "
-      "delay {} + {} us",
+      "delay {} + {} us, viewers {} us away",
       viewers, shape.edges, shape.edge.capacity, shape.stream_servers, shape.slots,
       shape.lecture_frames, shape.edge.planner.policy, shape.edge.planner.max_lead.count(),
-      shape.latency.count(), shape.jitter.count()));
+      shape.latency.count(), shape.jitter.count(), shape.viewer_distance.count()));
   append(result.story, nemesis.diary());
   for (const std::size_t audience : audiences) {
     const check::Findings& findings = simulation.findings(audience);

@@ -1,0 +1,2 @@
+add_executable(plain_reconnect main.cpp)
+target_link_libraries(plain_reconnect PRIVATE convoy_simulation convoy_store_support)
