@@ -51,7 +51,8 @@ def read_payloads(lecture: Path) -> list[bytes]:
 def psnr(payloads: list[bytes], source: Path) -> float:
     stream = source.with_suffix(".h264")
     stream.write_bytes(b"".join(p[2 + struct.unpack_from("<H", p)[0] :] for p in payloads))
-    log = run("ffmpeg", "-i", stream, "-i", source, "-lavfi", "psnr", "-f", "null", "-").stderr
+    by_number = "[0:v]settb=1/25,setpts=N[a];[1:v]settb=1/25,setpts=N[b];[a][b]psnr"
+    log = run("ffmpeg", "-i", stream, "-i", source, "-lavfi", by_number, "-f", "null", "-").stderr
     return float(re.findall(r"PSNR y:([\d.]+)", log)[0])
 
 

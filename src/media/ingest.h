@@ -11,7 +11,7 @@ namespace convoy::media {
 inline constexpr std::size_t kMaxTitleBytes = 300;
 inline constexpr std::size_t kMaxCaptionBytes = 4 << 20;
 // journal/key-frames.md has the measurements behind this.
-inline constexpr Frame kKeyInterval = 25;
+inline constexpr Frame kKeyInterval = 50;
 
 struct IngestRequest {
   std::filesystem::path file;

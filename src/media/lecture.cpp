@@ -39,14 +39,15 @@ std::string encode(const Lecture& lecture) {
 
 Lecture decode_lecture(LectureId id, std::string_view text) {
   const auto file = nlohmann::json::parse(text);
-  if (const int format = file.at("format"); format != kFormatVersion) {
-    throw std::runtime_error(
-        fmt::format("it has format {}, and this program reads format {}", format, kFormatVersion));
+  if (const auto& format = file.at("format"); format != kFormatVersion) {
+    throw std::runtime_error(fmt::format("it has format {}, and this program reads format {}",
+                                         format.dump(), kFormatVersion));
   }
   if (file.at("checksum") != checksum(file.at("lecture"))) {
     throw std::runtime_error("its description does not match its checksum");
   }
   auto lecture = file.at("lecture").get<Lecture>();
+  if (lecture.frames == 0 || lecture.key_interval == 0) throw std::runtime_error("it is empty");
   lecture.id = id;
   return lecture;
 }

@@ -137,7 +137,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private async load(signal: AbortSignal): Promise<void> {
-    if (!this.hasAttribute("lecture")) return;
+    const lecture = this.getAttribute("lecture");
+    if (lecture === null) return;
+    if (!/^\d{1,9}$/.test(lecture)) return this.controls.notice.show(MESSAGES.notFound);
     const api = new Api(new URL(this.getAttribute("server") ?? "/", import.meta.url), this);
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!signal.aborted) {
@@ -219,7 +221,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private onTrouble(trouble: Parameters<SessionOptions["onTrouble"]>[0]): void {
     const { notice } = this.controls;
-    const viewing = this.session?.viewing;
     switch (trouble.kind) {
       case "rewound":
         return notice.show(MESSAGES.rewound, { until: "read" });
@@ -229,20 +230,24 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       }
       case "expired":
         return notice.show(MESSAGES.expired, { until: "playing" });
-      case "refused": {
-        const text = messageForRefusal(trouble.reason, trouble.retrying);
-        if (!trouble.retrying)
-          return notice.show(text, { until: viewing?.stopped ? "playing" : "read" });
-        // Trouble that the buffer hides is not worth a word.
-        if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(MESSAGES.expired))
-          return;
-        const action = { label: "Start from the beginning", run: () => this.session?.seek(0) };
-        notice.show(text, {
-          until: "playing",
-          action: trouble.reason === "no_quorum" ? action : undefined,
-        });
-      }
+      case "refused":
+        return this.onRefused(trouble.reason, trouble.retrying);
     }
+  }
+
+  private onRefused(reason: string, retrying: boolean): void {
+    const { notice } = this.controls;
+    const viewing = this.session?.viewing;
+    const text = messageForRefusal(reason, retrying);
+    if (!retrying) {
+      // If it was a change of speed, the menu must go back. The viewing is in mid-step now.
+      queueMicrotask(() => viewing && this.controls.setSpeed(viewing.speed));
+      return notice.show(text, { until: viewing?.stopped ? "playing" : "read" });
+    }
+    // Trouble that the buffer hides is not worth a word.
+    if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(MESSAGES.expired)) return;
+    const fromStart = { label: "Start from the beginning", run: () => this.session?.seek(0) };
+    notice.show(text, { until: "playing", action: reason === "no_quorum" ? fromStart : undefined });
   }
 }
 

@@ -51,6 +51,7 @@ export class Controls implements Commands {
     this.speed = this.part("speed");
     this.notice = new Notice(this.part("notice"));
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
+    this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;
     this.listen();
   }
@@ -105,6 +106,7 @@ export class Controls implements Commands {
   }
 
   setSpeed(speed: number): void {
+    this.speed.value = String(speed);
     this.prefer({ speed });
     void this.owner.session?.setSpeed(speed);
   }
@@ -184,7 +186,7 @@ export class Controls implements Commands {
     }
   }
 
-  private renderLecture({ lecture, position, speed, viewing }: Session): void {
+  private renderLecture({ lecture, position, viewing }: Session): void {
     setAttribute(this.frame, "aria-label", `Player: ${lecture.title}`);
     setText(this.part("title"), lecture.title);
     setAttribute(this.scrub, "max", String(lecture.frames));
@@ -200,6 +202,5 @@ export class Controls implements Commands {
     }
     const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
     setText(this.part("invitation"), position === 0 ? "Play" : invitation);
-    if (this.root.activeElement !== this.speed) this.speed.value = String(speed);
   }
 }

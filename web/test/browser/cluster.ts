@@ -23,9 +23,10 @@ export class Cluster {
     private readonly up: ChildProcess,
   ) {}
 
-  static async start(...options: string[]): Promise<Cluster> {
+  static async start(options: string[] = [], settings: NodeJS.ProcessEnv = {}): Promise<Cluster> {
     const folder = await mkdtemp(join(tmpdir(), "convoy-browser-"));
     const up = spawn(CONVOY, ["up", "--folder", folder, "--edges", "2", ...options], {
+      env: { ...process.env, ...settings },
       stdio: ["ignore", "pipe", "inherit"],
     });
     const cluster = new Cluster(folder, up);

@@ -139,6 +139,7 @@ test("sound alone plays", async (t) => {
 test("a refusal is put in plain words", async (t) => {
   const cases = [
     [`lecture="${lecture}"`, await newToken("--lectures", "5"), "don’t have access"],
+    [`lecture="../map"`, await newToken(), "isn’t available"],
     [`lecture="99999"`, await newToken(), "isn’t available"],
     [`lecture="${lecture}"`, "stale", "sign-in has expired"],
   ] as const;
@@ -183,7 +184,7 @@ test("the catalogue lists what the token permits, keeps titles as text, and fits
 });
 
 // Last, as the cluster does not get its nodes back.
-test("two viewers merge, and stay together when their stream server and their edge die", async (t) => {
+test("two viewers merge, and stay together through a drain and two crashes", async (t) => {
   const first = await embed(t, `lecture="${lecture}"`);
   const second = await embed(t, `lecture="${lecture}"`);
   await first.play();
@@ -199,14 +200,21 @@ test("two viewers merge, and stay together when their stream server and their ed
     assert.deepEqual([one.edge, one.stream], [other.edge, other.stream]);
     return one.edge!;
   };
-  const edge = await together();
+  const leave = async (edge: string): Promise<string> => {
+    for (const viewer of viewers) {
+      await viewer.until((old) => (player.diagnostics?.edge ?? old) !== old, edge);
+    }
+    return together();
+  };
 
+  const drained = await together();
+  await cluster.convoy("drain", await cluster.nameOf(drained));
+  await leave(drained);
+  await cluster.convoy("undrain", await cluster.nameOf(drained));
   await cluster.kill(await cluster.convoy("stats", "--busiest", "stream"));
-  await together();
-  await cluster.kill(await cluster.nameOf(edge));
-  for (const viewer of viewers)
-    await viewer.until((dead) => (player.diagnostics?.edge ?? dead) !== dead, edge);
-  await together();
+  const killed = await together();
+  await cluster.kill(await cluster.nameOf(killed));
+  await leave(killed);
 
   await assertSoundIsRight(t, second);
   for (const viewer of viewers) {

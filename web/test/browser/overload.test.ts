@@ -1,0 +1,31 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Cluster } from "./cluster.js";
+import { launchBrowser, Viewer } from "./viewer.js";
+
+test("a student who is refused is told so, and starts when a slot is free", async (t) => {
+  const cluster = await Cluster.start([], { CONVOY_STREAM_SLOTS: "2" });
+  t.after(() => cluster.stop());
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const token = await cluster.convoy("token", "ana");
+
+  const playing: Viewer[] = [];
+  for (;;) {
+    assert(playing.length < 20, "nobody was refused");
+    const link = `${cluster.origin}/?lecture=${playing.length}#token=${token}`;
+    const viewer = await Viewer.open(browser, link, 400);
+    await viewer.page.locator("#start").click();
+    await viewer.until(() => painted.length > 0 || player.shadowRoot?.querySelector(".shown"));
+    if (await viewer.page.evaluate(() => painted.length > 0)) {
+      playing.push(viewer);
+      continue;
+    }
+    await viewer.page.getByText("A lot of people are watching").waitFor();
+    for (const other of playing) await other.close();
+    await viewer.watch(5);
+    await viewer.page.getByText("A lot of people are watching").waitFor({ state: "detached" });
+    assert.deepEqual(await viewer.runStarts(false), [0]);
+    return viewer.close();
+  }
+});
