@@ -28,12 +28,12 @@ each link's queue is copied into one buffer that the loop owns, and written once
 shared buffer too. The price is about 100 lines of framing, which are fuzzed, and tested against
 RFC 6455's examples. Beast still parses HTTP.
 
-It is 12–15% faster than Beast at the median and within a tenth of the floor, and it needs a fifth of
+It is 8–12% faster than Beast at the median and within a tenth of the floor, and it needs a fifth of
 the memory with TLS. The speed alone would not have justified it.
 
 ## What we learned
 
-- **The write path was the wrong suspect.** In a profile of the edge, 87–91% of the samples were in
+- **The write path was the wrong suspect.** In a profile of the edge, 84–91% of the samples were in
   the kernel. No transport can win more than the rest. Writing less often won 3.6 times.
 - **Left alone: a system call to wait again.** Asio's `async_wait` calls `epoll_ctl` after each read,
   which was 6% of a load generator's profile. Its `async_read_some` would try one more `recv`

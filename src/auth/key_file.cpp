@@ -15,6 +15,7 @@ namespace convoy::auth {
 namespace {
 
 constexpr std::string_view kFirstLine = "# convoy token keys, version 1";
+constexpr std::string_view kAdminPrefix = "admin-";
 constexpr std::size_t kIdDigits = 8;
 
 [[noreturn]] void throw_errno(const char* verb, const std::filesystem::path& file) {
@@ -30,6 +31,18 @@ bool sync_folder_of(const std::filesystem::path& file) {
 }
 
 }  // namespace
+
+Audience audience_of(std::string_view key_id) {
+  return key_id.starts_with(kAdminPrefix) ? Audience::kAdmin : Audience::kViewer;
+}
+
+const TokenKey* signing_key(const std::vector<TokenKey>& keys, Audience audience) {
+  const TokenKey* last = nullptr;
+  for (const TokenKey& key : keys) {
+    if (audience_of(key.id) == audience) last = &key;
+  }
+  return last;
+}
 
 std::vector<TokenKey> read_token_keys(const std::filesystem::path& file) {
   std::vector<TokenKey> keys;
@@ -54,13 +67,18 @@ std::vector<TokenKey> read_token_keys(const std::filesystem::path& file) {
 }
 
 std::string format_token_keys(const std::vector<TokenKey>& keys) {
-  std::string text =
-      fmt::format("{}\n# Each line is ID SECRET. All verify; the last signs.\n", kFirstLine);
+  std::string text = fmt::format(
+      "{}\n# Each line is ID SECRET. An id that starts with admin- is for operators' tokens.\n"
+      "# All keys verify, and the last of each kind signs.\n",
+      kFirstLine);
   for (const TokenKey& key : keys) text += fmt::format("{} {}\n", key.id, key.secret);
   return text;
 }
 
-TokenKey random_token_key() { return {random_secret().substr(0, kIdDigits), random_secret()}; }
+TokenKey random_token_key(Audience audience) {
+  const std::string prefix(audience == Audience::kAdmin ? kAdminPrefix : "");
+  return {prefix + random_secret().substr(0, kIdDigits), random_secret()};
+}
 
 std::string read_file(const std::filesystem::path& file) {
   std::ifstream stream(file);

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "auth/tokens.h"
+
 namespace convoy::auth {
 
 inline const std::vector<std::string> kLoopbackHosts{"localhost", "127.0.0.1", "::1"};
@@ -22,8 +24,8 @@ struct KeyFolder {
   void create_missing(const std::vector<std::string>& hosts = kLoopbackHosts) const;
 
   // Adds a key, which signs from now on, and returns its id.
-  std::string add_token_key() const;
-  // Tokens that it signed stop working. The signing key cannot be retired.
+  std::string add_token_key(Audience audience = Audience::kViewer) const;
+  // Tokens that it signed stop working. A signing key cannot be retired.
   void retire_token_key(const std::string& id) const;
 };
 

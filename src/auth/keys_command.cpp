@@ -29,7 +29,7 @@ Command::Action define_token(CLI::App& app) {
   app.add_option("name", options->name, "The student, or with --admin the operator")->required();
   auto* lectures = app.add_option("--lectures", options->lectures,
                                   "The permitted lectures, such as 7,12. Default: all");
-  lectures->delimiter(',');
+  lectures->delimiter(',')->allow_extra_args(false);
   app.add_flag("--admin", options->admin, "For the admin ports instead of for watching")
       ->excludes(lectures);
   app.add_option("--hours", options->hours, "How long it is valid")
@@ -56,17 +56,21 @@ Command::Action define_keys(CLI::App& app) {
   create->add_option("--host", *hosts, "A name or address for the self-signed certificate")
       ->capture_default_str();
   auto* rotate = app.add_subcommand("rotate", "Add a token key, which signs from now on");
+  const auto* admin =
+      rotate->add_flag("--admin")->description("For operators' tokens instead of students'");
   auto* retire = app.add_subcommand("retire", "Remove a token key: its tokens stop working");
   retire->add_option("id", *id, "As `convoy keys list` shows it")->required();
   app.add_subcommand("list", "Show the token keys' ids");
   return [=, find_folder = add_folder_options(app)] {
     const KeyFolder folder = find_folder();
     if (create->parsed()) folder.create_missing(*hosts);
-    if (rotate->parsed()) folder.add_token_key();
+    if (rotate->parsed()) folder.add_token_key(*admin ? Audience::kAdmin : Audience::kViewer);
     if (retire->parsed()) folder.retire_token_key(*id);
     const std::vector<TokenKey> keys = read_token_keys(folder.token_keys());
     for (const TokenKey& key : keys) {
-      std::cout << key.id << (&key == &keys.back() ? " signs and verifies\n" : " verifies\n");
+      std::cout << key.id
+                << (&key == signing_key(keys, audience_of(key.id)) ? " signs and verifies\n"
+                                                                   : " verifies\n");
     }
     return 0;
   };

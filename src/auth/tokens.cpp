@@ -12,26 +12,32 @@ namespace convoy::auth {
 namespace {
 
 using nlohmann::json;
-using Secrets = std::map<std::string, std::string>;
+using Keys = std::vector<TokenKey>;
 
-constexpr const char* kViewerAudience = "convoy";
-constexpr const char* kAdminAudience = "convoy-admin";
 constexpr double kIssuerClockLeadSeconds = 60;
+
+const char* name_of(Audience audience) {
+  return audience == Audience::kAdmin ? "convoy-admin" : "convoy";
+}
 
 bool is_valid_subject(const std::string& subject) {
   return !subject.empty() && subject.size() <= kMaxStudentBytes &&
          std::ranges::none_of(subject, [](unsigned char letter) { return std::iscntrl(letter); });
 }
 
-std::string sign(const std::string& key_id, const std::string& secret, const char* audience,
-                 const Grant& grant, WallTime expiry) {
+std::string sign(const Keys& keys, Audience audience, const Grant& grant, WallTime expiry) {
+  const TokenKey* key = signing_key(keys, audience);
+  if (key == nullptr)
+    throw std::runtime_error("no key signs such tokens: run `convoy keys create`");
   if (!is_valid_subject(grant.student)) {
     throw std::invalid_argument(
         fmt::format("a name needs 1 to {} bytes and no control character", kMaxStudentBytes));
   }
-  jwt::jwt_object object{jwt::params::algorithm("HS256"), jwt::params::secret(secret)};
-  object.header().add_header("kid", key_id);
-  object.add_claim("aud", audience).add_claim("sub", grant.student).add_claim("exp", expiry);
+  jwt::jwt_object object{jwt::params::algorithm("HS256"), jwt::params::secret(key->secret)};
+  object.header().add_header("kid", key->id);
+  object.add_claim("aud", name_of(audience))
+      .add_claim("sub", grant.student)
+      .add_claim("exp", expiry);
   if (grant.lectures) object.add_claim("lectures", json(*grant.lectures));
   std::string token = object.signature();
   if (token.size() > kMaxTokenBytes) {
@@ -50,7 +56,7 @@ bool has_token_shape(std::string_view token) {
 
 // Not jwt::decode, which compares signatures in a time that depends on their content and reads the
 // clock itself. Throws json::exception for a missing or mistyped field.
-std::optional<json> signed_claims(std::string_view token, const Secrets& secrets) {
+std::optional<json> signed_claims(std::string_view token, const Keys& keys, Audience audience) {
   if (!has_token_shape(token)) return std::nullopt;
   const auto decode = [](std::string_view part) {
     return json::parse(jwt::base64_uri_decode(part.data(), part.size()));
@@ -58,11 +64,12 @@ std::optional<json> signed_claims(std::string_view token, const Secrets& secrets
   const std::size_t claims_start = token.find('.') + 1;
   const std::string_view content = token.substr(0, token.rfind('.'));
   const json header = decode(content.substr(0, claims_start - 1));
-  const auto key = secrets.find(header.at("kid").get<std::string>());
-  if (header.at("alg") != "HS256" || header.contains("crit") || key == secrets.end()) {
+  const auto key = std::ranges::find(keys, header.at("kid").get<std::string>(), &TokenKey::id);
+  if (header.at("alg") != "HS256" || header.contains("crit") || key == keys.end() ||
+      audience_of(key->id) != audience) {
     return std::nullopt;
   }
-  std::string signature = net::base64(net::hmac_sha256(key->second, content));
+  std::string signature = net::base64(net::hmac_sha256(key->secret, content));
   signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
   if (!net::equal_secrets(signature, token.substr(content.size() + 1))) return std::nullopt;
   return decode(content.substr(claims_start));
@@ -93,11 +100,11 @@ std::optional<Grant> read_grant(const json& claims) {
   return grant;
 }
 
-std::optional<Grant> verify(std::string_view token, const Secrets& secrets, const char* audience,
+std::optional<Grant> verify(std::string_view token, const Keys& keys, Audience audience,
                             WallTime now) {
   try {
-    const auto claims = signed_claims(token, secrets);
-    return claims && applies(*claims, audience, now) ? read_grant(*claims) : std::nullopt;
+    const auto claims = signed_claims(token, keys, audience);
+    return claims && applies(*claims, name_of(audience), now) ? read_grant(*claims) : std::nullopt;
   } catch (const json::exception&) {
     return std::nullopt;
   }
@@ -106,36 +113,27 @@ std::optional<Grant> verify(std::string_view token, const Secrets& secrets, cons
 }  // namespace
 
 TokenKeys TokenKeys::load(const std::filesystem::path& file) {
-  TokenKeys keys;
-  for (const auto& [id, secret] : read_token_keys(file)) {
-    keys.secrets_[id] = secret;
-    keys.signing_id_ = id;
-  }
-  return keys;
+  return TokenKeys(read_token_keys(file));
 }
 
 TokenKeys TokenKeys::generate() {
-  const TokenKey key = random_token_key();
-  TokenKeys keys;
-  keys.secrets_[key.id] = key.secret;
-  keys.signing_id_ = key.id;
-  return keys;
+  return TokenKeys({random_token_key(Audience::kAdmin), random_token_key(Audience::kViewer)});
 }
 
 std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry) const {
-  return sign(signing_id_, secrets_.at(signing_id_), kViewerAudience, grant, expiry);
+  return sign(keys_, Audience::kViewer, grant, expiry);
 }
 
 std::string TokenKeys::issue_admin(const std::string& name, WallTime expiry) const {
-  return sign(signing_id_, secrets_.at(signing_id_), kAdminAudience, {name}, expiry);
+  return sign(keys_, Audience::kAdmin, {name}, expiry);
 }
 
 std::optional<Grant> TokenKeys::verify_viewer(std::string_view token, WallTime now) const {
-  return verify(token, secrets_, kViewerAudience, now);
+  return verify(token, keys_, Audience::kViewer, now);
 }
 
 bool TokenKeys::verify_admin(std::string_view token, WallTime now) const {
-  return verify(token, secrets_, kAdminAudience, now).has_value();
+  return verify(token, keys_, Audience::kAdmin, now).has_value();
 }
 
 TokenKeyFile::TokenKeyFile(std::filesystem::path file)

@@ -2,10 +2,10 @@
 
 #include <chrono>
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/network.h"
 
@@ -16,14 +16,21 @@ using WallTime = std::chrono::system_clock::time_point;
 inline constexpr std::size_t kMaxStudentBytes = 128;
 inline constexpr std::size_t kMaxTokenBytes = 8192;
 
+// Each has keys of its own, so a course platform that signs for students cannot sign for operators.
+enum class Audience : std::uint8_t { kViewer, kAdmin };
+
+struct TokenKey {
+  std::string id;
+  std::string secret;
+};
+
 // Issues and verifies tokens (JWT, HS256). A copyable value, whose const methods any thread may
 // call.
 class TokenKeys {
  public:
-  // Reads a file of "ID SECRET" lines. All of them verify, and the last one signs. Throws
-  // std::runtime_error, naming the line.
+  // Reads a file of "ID SECRET" lines. Throws std::runtime_error, naming the line.
   static TokenKeys load(const std::filesystem::path& file);
-  // One random key that exists only in memory.
+  // Random keys that exist only in memory.
   static TokenKeys generate();
 
   // Both throw std::invalid_argument for a token that would not verify.
@@ -35,10 +42,9 @@ class TokenKeys {
   bool verify_admin(std::string_view token, WallTime now) const;
 
  private:
-  TokenKeys() = default;
+  explicit TokenKeys(std::vector<TokenKey> keys) : keys_(std::move(keys)) {}
 
-  std::map<std::string, std::string> secrets_;
-  std::string signing_id_;
+  std::vector<TokenKey> keys_;
 };
 
 // Follows a key file, so that a rotation needs no restart. For one thread.

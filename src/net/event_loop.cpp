@@ -30,7 +30,7 @@ namespace asio = boost::asio;
 constexpr Duration kBatchTime = 1ms;
 constexpr Duration kCatchUpTime = 100ms;
 constexpr Duration kStall = 100ms;
-constexpr Duration kHandshakeTimePerTurn = 1ms;
+constexpr Duration kCostlyReadTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
 
@@ -86,7 +86,7 @@ struct EventLoop::State {
   }
 
   void wait(const Batch& last, Time deadline) {
-    if (!last.drained || !connections.ready_handshakes.empty()) return;
+    if (!last.drained || !connections.costly_reads.empty()) return;
     const Time next_turn = last.heard_until + options.gather_time;
     if (options.gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
       std::this_thread::sleep_until(next_turn);
@@ -160,7 +160,7 @@ void EventLoop::run() {
   State& state = *state_;
   State::Batch batch{now()};
   while (true) {
-    state.connections.advance_handshakes(now() + kHandshakeTimePerTurn);
+    state.connections.do_costly_reads(now() + kCostlyReadTimePerTurn);
     batch = state.handle_ready_events(batch.heard_until);
     const Time deadline = state.poll_actors(batch.heard_until);
     state.connections.flush();

@@ -41,11 +41,11 @@ void ConnectionTable::flush() {
   unflushed.clear();
 }
 
-void ConnectionTable::advance_handshakes(Time end) {
-  while (!ready_handshakes.empty() && EventLoop::now() < end) {
-    const auto connection = std::move(ready_handshakes.front());
-    ready_handshakes.pop_front();
-    connection->read();
+void ConnectionTable::do_costly_reads(Time end) {
+  while (!costly_reads.empty() && EventLoop::now() < end) {
+    const auto connection = std::move(costly_reads.front());
+    costly_reads.pop_front();
+    connection->read_from_queue();
   }
 }
 
@@ -131,13 +131,23 @@ void TcpConnection::await_writable() {
 void TcpConnection::on_readable() {
   if (!tls_ || tls_->is_established()) return read();
   // Those under way go first. Otherwise nobody in a burst would finish before the last had begun.
-  auto& queue = table_.ready_handshakes;
-  queue.insert(tls_->has_written() ? queue.begin() : queue.end(), shared_from_this());
+  queue_read(tls_->has_written());
 }
 
-// One read for each wake-up, so that a fast sender cannot hold the loop.
+void TcpConnection::queue_read(bool urgent) {
+  if (std::exchange(read_queued_, true)) return;
+  auto& queue = table_.costly_reads;
+  queue.insert(urgent ? queue.begin() : queue.end(), shared_from_this());
+}
+
+void TcpConnection::read_from_queue() {
+  read_queued_ = false;
+  read();
+}
+
+// At most one buffer's worth for each wake-up, so that a fast sender cannot hold the loop.
 void TcpConnection::read() {
-  while (phase_ != Phase::kEnded) {
+  for (std::size_t records = 1; phase_ != Phase::kEnded; ++records) {
     Transfer transfer = read_some(table_.read_space);
     if (transfer.status == Status::kEnded) {
       flush();  // A peer that has only shut its own half may still want the answer.
@@ -147,6 +157,7 @@ void TcpConnection::read() {
     if (transfer.status == Status::kWantsRead) break;
     deliver(std::span(table_.read_space).first(transfer.bytes));
     if (!tls_ || !tls_->has_buffered_input()) break;
+    if (records * kTlsRecordBytes >= table_.read_space.size()) return queue_read(false);
   }
   if (tls_ && !outbox_.empty()) request_flush();  // It may have waited for the handshake.
   await_readable();

@@ -24,13 +24,13 @@ struct ConnectionTable {
   TcpConnection* find(LinkId id) const;
   // Writes what has been queued since the last call.
   void flush();
-  // Does steps of TLS handshakes, the one costly kind of read, until `end`.
-  void advance_handshakes(Time end);
+  // Until `end`: steps of TLS handshakes, and TLS input that was too long for one wake-up.
+  void do_costly_reads(Time end);
 
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
-  std::deque<std::shared_ptr<TcpConnection>> ready_handshakes;
+  std::deque<std::shared_ptr<TcpConnection>> costly_reads;
   std::vector<char> read_space = std::vector<char>(128 << 10);
   std::vector<char> write_space = std::vector<char>(64 << 10);
 };
@@ -43,7 +43,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void start_accepted(const Tls& tls);
   void dial(Resolver& resolver, const Address& address, Tls tls);
-  void read();
+  void read_from_queue();
   void flush();
   Protocol& protocol() const { return *protocol_; }
 
@@ -72,6 +72,8 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void await_readable();
   void await_writable();
   void on_readable();
+  void queue_read(bool urgent);
+  void read();
   Transfer read_some(std::span<char> space);
   Transfer write_some();
   void deliver(std::span<char> bytes);
@@ -82,6 +84,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Phase phase_ = Phase::kDialling;
   bool flush_requested_ = false;
   bool awaiting_readable_ = false;
+  bool read_queued_ = false;
   bool awaiting_writable_ = false;
   bool shut_down_when_written_ = false;
   ConnectionTable& table_;

@@ -30,14 +30,17 @@ struct Tokens : testing::Test {
   TokenKey key = read_token_keys(folder.token_keys()).back();
 
   // Signs as a course platform would, after changing a valid token by JSON merge patches.
-  std::optional<Grant> verify_patched(const char* claims_patch, const char* header_patch = "{}") {
+  std::string sign_patched(const char* claims_patch, const char* header_patch = "{}") {
     json header{{"alg", "HS256"}, {"kid", key.id}};
     json claims{{"aud", "convoy"}, {"sub", "ada"}, {"exp", 1'800'000'001}};
     header.merge_patch(json::parse(header_patch));
     claims.merge_patch(json::parse(claims_patch));
     const std::string content = base64_url(header.dump()) + "." + base64_url(claims.dump());
-    return keys.verify_viewer(content + "." + base64_url(net::hmac_sha256(key.secret, content)),
-                              kNow);
+    return content + "." + base64_url(net::hmac_sha256(key.secret, content));
+  }
+
+  std::optional<Grant> verify_patched(const char* claims_patch, const char* header_patch = "{}") {
+    return keys.verify_viewer(sign_patched(claims_patch, header_patch), kNow);
   }
 };
 
@@ -56,6 +59,13 @@ TEST_F(Tokens, KeepViewersAndOperatorsApart) {
   EXPECT_TRUE(keys.verify_admin(keys.issue_admin("root", kLater), kNow));
   EXPECT_FALSE(keys.verify_viewer(keys.issue_admin("root", kLater), kNow));
   EXPECT_FALSE(keys.verify_admin(keys.issue_viewer({"root"}, kLater), kNow));
+}
+
+TEST_F(Tokens, ForOperatorsCannotBeSignedWithTheCoursePlatformsKey) {
+  EXPECT_FALSE(keys.verify_admin(sign_patched(R"({"aud":"convoy-admin"})"), kNow));
+  key = read_token_keys(folder.token_keys()).front();
+  EXPECT_TRUE(keys.verify_admin(sign_patched(R"({"aud":"convoy-admin"})"), kNow));
+  EXPECT_THROW(folder.retire_token_key(key.id), std::runtime_error);
 }
 
 TEST_F(Tokens, FailAfterAnyChangeOrCut) {
