@@ -62,6 +62,12 @@ Trace victims_trace(std::uint32_t seed) {
   return builder.build();
 }
 
+std::uint64_t streams_opened(const Cluster& cluster) {
+  std::uint64_t opened = 0;
+  for (const StreamNode& node : cluster.stream_servers) opened += node->server.stats().opened;
+  return opened;
+}
+
 void run(std::uint32_t seed, std::uint32_t slots, bool freeze, const Method& method) {
   Estranger estranger;
   Shape shape{.edges = 4, .edge = {.capacity = 6000}, .stream_servers = 20, .slots = slots};
@@ -75,17 +81,20 @@ void run(std::uint32_t seed, std::uint32_t slots, bool freeze, const Method& met
   const std::size_t others = simulation.add({lone.build(), kEnd, /*timeshift=*/0s});
   simulation.run_until(kFault);
   Cluster& cluster = simulation.cluster();
+  const std::uint64_t opened_before = streams_opened(cluster);
   freeze ? cluster.freeze(cluster.busiest_edge()) : cluster.kill(cluster.busiest_edge());
+  simulation.run_until(kEnd);
+  const std::uint64_t opened = streams_opened(cluster) - opened_before;
   simulation.finish();
 
   const check::Verdict verdict = simulation.verdict(victims);
   const check::Verdict bystanders = simulation.verdict(others);
   const std::uint64_t before = simulation.peak_streams(kFault - 100ms, kFault);
-  fmt::print("| {} | {} | {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {} | {} |\n", 20 * slots,
+  fmt::print("| {} | {} | {} | {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {} | {} |\n", 20 * slots,
              freeze ? "freeze" : "kill", method.name, seed, verdict.victims, before,
-             simulation.peak_streams(kFault, kEnd), to_seconds(verdict.recovery.quantile(0.5)),
-             to_seconds(verdict.recovery.max), verdict.violations.total(),
-             bystanders.violations.total());
+             simulation.peak_streams(kFault, kEnd), opened,
+             to_seconds(verdict.recovery.quantile(0.5)), to_seconds(verdict.recovery.max),
+             verdict.violations.total(), bystanders.violations.total());
   std::fflush(stdout);
 }
 
@@ -95,7 +104,8 @@ void run(std::uint32_t seed, std::uint32_t slots, bool freeze, const Method& met
 int main(int argc, char** argv) {
   const auto seed = static_cast<std::uint32_t>(argc > 1 ? std::atoi(argv[1]) : 1);
   fmt::print(
-      "| Slots | Fault | Recovery | Seed | Victims | Streams before | Peak | Median s | Worst s | "
+      "| Slots | Fault | Recovery | Seed | Victims | Streams before | Peak | Opened | Median s | "
+      "Worst s | "
       "Victims' violations | Others' |\n");
   for (const std::uint32_t slots : {60, 300}) {
     for (const bool freeze : {false, true}) {

@@ -18,7 +18,7 @@ constexpr Duration kLongestBackOff = 1s;
 }  // namespace
 
 bool ServerLinks::suspect(Time now, const Server& server) {
-  return now - server.heard > kSuspectAfter;
+  return now - std::min(server.heard, server.unconfirmed) > kSuspectAfter;
 }
 
 ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Priority priority,
@@ -99,6 +99,8 @@ void ServerLinks::tend(Time now, Server& server) {
 
 void ServerLinks::send_orders(Time now, Server& server) {
   listener_.before_orders(now, server);
+  server.orders.set_sent_micros(now.time_since_epoch().count());
+  server.unconfirmed = std::min(server.unconfirmed, now);
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
@@ -111,6 +113,7 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
     return lose(now, server, "it sent a malformed delivery");
   }
   server.heard = now;
+  if (Time(Duration(delivery_.sent_micros())) >= server.unconfirmed) server.unconfirmed = kNever;
   server.answering = true;
   server.back_off = {};
   server.used_millislots = delivery_.used_millislots();
@@ -130,6 +133,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   network_.close(server.link);
   by_link_.erase(std::exchange(server.link, 0));
   server.answering = false;
+  server.unconfirmed = kNever;
   server.orders.Clear();
   server.back_off = std::clamp(server.back_off * 2, kFirstBackOff, kLongestBackOff);
   server.next_dial = now + random_between(random_, server.back_off / 2, server.back_off);

@@ -19,6 +19,7 @@ class ServerLinks : public LinkHandler {
     bool listed = true;
     bool answering = false;
     Time heard;
+    Time unconfirmed = kNever;  // When orders were sent that the server has not yet echoed.
     Time next_beat;
     Time next_dial;
     Duration back_off{};
@@ -43,7 +44,7 @@ class ServerLinks : public LinkHandler {
   ServerLinks(Network& network, const EdgeDirectory& directory, Random& random, Listener& listener)
       : network_(network), directory_(directory), random_(random), listener_(listener) {}
 
-  // Quiet for longer than a healthy server ever is, though not yet given up.
+  // Quiet, or deaf, for longer than a healthy server ever is, though not yet given up.
   static bool suspect(Time now, const Server& server);
   // The least loaded server that seems to have room, or null.
   Server* pick(Time now, std::uint64_t millislots, stream_link::Priority priority,

@@ -22,7 +22,7 @@ Duration hedge_after(Duration handshake, bool urgent) {
   if (!urgent) return kCalmHedge + handshake;
   // A distant viewer must hedge early for the second edge to answer in time. That costs little, as
   // the loser is closed before its handshake is through.
-  return std::clamp(kLatestRefusal - handshake, kUrgentHedge, kUrgentHedge + handshake);
+  return std::clamp(2 * kUrgentHedge - handshake, kUrgentHedge, kUrgentHedge + handshake);
 }
 
 }  // namespace

@@ -21,8 +21,7 @@ class RateLimit {
   Time next_allowed_ = Time::min();
 };
 
-// Delays that grow and spread out while failures keep coming. Only a quiet spell resets them, so an
-// edge that admits and then drops a player cannot start a storm.
+// Delays that grow and spread out while failures keep coming. A quiet spell resets them.
 class Backoff {
  public:
   // When to try again. `at_least` is the edge's wish, and gets jitter of its own.
@@ -35,6 +34,7 @@ class Backoff {
     calm_at_ = retry + kQuietSpell;
     return retry;
   }
+  void reset() { failures_ = 0; }
 
  private:
   // Companions must reach a successor together, also when the first successor dies.

@@ -42,7 +42,7 @@ Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
   // A second silent edge has less of the viewer's time to spend.
-  return attempts_.back().asked + (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 3);
+  return attempts_.back().asked + (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 4);
 }
 
 Time Request::deadline() const {

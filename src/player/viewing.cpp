@@ -8,6 +8,9 @@ namespace {
 // With less video than this and no stream, the screen would stall before a request could help.
 constexpr Duration kLeastUsefulVideo = 500ms;
 constexpr Duration kStandingReach = 1s;
+// Admission alone does not reset the back-off, or an edge that admits and then drops its viewers
+// would start a storm.
+constexpr Duration kProvenService = 500ms;
 constexpr Duration kLastSaveLimit = 30s;
 // How often a screen that plays from memory alone is looked at.
 constexpr Duration kUnfedCheck = 250ms;
@@ -187,6 +190,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
   lost_ = false;
+  admitted_at_ = now;
   buffer_.continue_from(admitted.frame);
   if (!jump_) return;
   jump_.reset();
@@ -227,6 +231,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
 
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
   patient_ = false;
+  if (now - admitted_at_ >= kProvenService) backoff_.reset();
   if (std::exchange(interrupted_, false) && screen_.running() &&
       screen_.position() >= buffer_.end() && !saver_.superseded() &&
       saver_.acknowledged().value_or(screen_.position()) < screen_.position()) {

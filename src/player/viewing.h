@@ -87,6 +87,7 @@ class Viewing : private Feed::Listener {
   std::optional<std::int64_t> early_skip_;  // Made before the saved position was known.
   std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.
   Time ask_at_ = Time::min();               // No request of the player's own accord before this.
+  Time admitted_at_;
   std::optional<Time> stopped_;
   bool paused_ = false;
   bool shown_any_ = false;

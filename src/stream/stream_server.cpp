@@ -45,6 +45,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   }
   EdgeLink& edge = found->second;
   edge.heard = now;
+  edge.sent_micros = orders_.sent_micros();
   for (const StreamId id : orders_.close()) {
     if (auto closed = edge.streams.extract(id)) release(closed.mapped());
   }
@@ -161,6 +162,7 @@ void StreamServer::append_due_frames(Time now, StreamId id, Stream& stream) {
 }
 
 void StreamServer::send_delivery(LinkId link) {
+  delivery_.set_sent_micros(edges_.at(link).sent_micros);
   delivery_.set_used_millislots(stats_.used_millislots);
   delivery_.set_total_millislots(stats_.total_millislots);
   Bytes message = make_bytes(delivery_.SerializeAsString());

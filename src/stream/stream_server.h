@@ -53,6 +53,7 @@ class StreamServer : public LinkHandler, public Actor {
   struct EdgeLink {
     std::map<StreamId, Stream> streams;
     Time heard;
+    std::int64_t sent_micros = 0;
   };
   using Edges = std::map<LinkId, EdgeLink>;
 

@@ -103,6 +103,15 @@ TEST_F(Failure, ASaveThatCrossesInterruptedIsNoAnswerToIt) {
   EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
 }
 
+TEST_F(Failure, APlayGoesRoundAServerThatSpeaksButCannotHear) {
+  start();
+  world.cut(edge_host.address(), "stream0");
+  const Client& client = play(0);
+  world.run_for(200ms);
+  EXPECT_FALSE(client.frames.empty());
+  EXPECT_EQ(client.told<wire::Source>().at(0).server, "stream1");
+}
+
 TEST_F(Failure, NoHeldFrameFollowsInterrupted) {
   start();
   store.quorum = false;

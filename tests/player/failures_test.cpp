@@ -114,6 +114,19 @@ TEST_F(Failures, AnExpiredTokenBacksOffAndIsReplaced) {
   EXPECT_FALSE(b.plays.empty());
 }
 
+TEST_F(Failures, AnEdgeThatAdmitsAndDropsStartsNoStorm) {
+  watch(0, 10);
+  b.host.kill();
+  for (std::size_t answered = 0; now() < shown_at.front() + 30s; wait()) {
+    if (std::exchange(answered, a.plays.size()) == a.plays.size()) continue;
+    a.admit();
+    a.send_frames(1);
+    a.host.close(a.link);
+  }
+  EXPECT_GT(a.plays.size(), 5);
+  EXPECT_LT(a.plays.size(), 25);
+}
+
 TEST_F(Failures, ASupersededViewingPlaysOnAndSavesNoMore) {
   watch(0, 10);
   a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded});
