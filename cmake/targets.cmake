@@ -11,6 +11,12 @@ macro(convoy_add_folders)
   endforeach()
 endmacro()
 
+# Optimising instrumented code takes most of a sanitized build's time, and gains nothing where the
+# code only parses flags or states expectations.
+function(convoy_skip_optimising target)
+  target_compile_options(${target} PRIVATE $<$<BOOL:${CONVOY_SANITIZE}>:-O0>)
+endfunction()
+
 # convoy_library(NAME DEPENDENCIES...) makes convoy_NAME from this folder's .cpp and .proto files.
 # FOLDER/x.proto is included as "FOLDER/x.pb.h". A NAME_command.cpp file goes into the program.
 function(convoy_library name)
@@ -39,6 +45,7 @@ function(convoy_library name)
   if(commands)
     add_library(convoy_${name}_commands OBJECT ${commands})
     target_link_libraries(convoy_${name}_commands PUBLIC convoy_${name})
+    convoy_skip_optimising(convoy_${name}_commands)
     set_property(GLOBAL APPEND PROPERTY CONVOY_COMMANDS convoy_${name}_commands)
   endif()
 endfunction()
@@ -49,6 +56,7 @@ function(convoy_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  convoy_skip_optimising(${name}_test)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 60)
 endfunction()
