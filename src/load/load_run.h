@@ -11,7 +11,7 @@
 
 namespace convoy::load {
 
-// The last whole second of a run.
+// How a run stands, at its last whole second.
 struct Progress {
   Duration time{};
   Duration end{};

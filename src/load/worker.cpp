@@ -95,8 +95,7 @@ void Worker::close_second(Time now) {
   const check::Findings& findings = swarm_.findings();
   Progress progress{
       .viewers = swarm_.viewers(),
-      // The screen reports lazily, so the second before last is the complete one.
-      .playing = findings.usage.playing.sum(second - 1s, second) / 1e6,
+      .playing = static_cast<double>(findings.screens_playing),
       .possible_violations = findings.violations.total() + findings.suspicions.size()};
   for (const auto& [reason, count] : findings.refusals) progress.refused += count;
   progress.lag = Duration(swarm_.lag().worst.max(second, now - start_));
