@@ -49,7 +49,8 @@ class LoadRun final : Actor {
         audience_(forecast_audience(trace, end_)),
         tls_(config.tls.certificate.empty() ? nullptr : net::make_client_tls(config.tls.authority)),
         mint_{auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys()),
-              options.student_prefix, options.start.value_or(WallClock::now()) + end_ + 1h},
+              options.student_prefix,
+              std::max(options.start.value_or(WallClock::now()), WallClock::now()) + end_ + 1h},
         follower_(loop_, config.cluster.edges, tls_, mint_.issue("map"),
                   [this](const HeardMap& map) { learn(map); }) {
     refuse_impossible_run();

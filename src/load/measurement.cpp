@@ -67,7 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, frames_received, frames_shown, over
 namespace convoy::load {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, actions, worst)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, reads, actions, worst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerCounts, servers, servers_heard, streams,
                                    top_lecture_streams, payload_bytes, message_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_rows, timeshift,

@@ -205,9 +205,11 @@ class ReportBuilder {
   }
 
   Report generator() const {
-    const Duration usual_lag = run_.lag.turns.quantile(0.99);
+    const Duration usual_lag =
+        std::max(run_.lag.turns.quantile(0.99), run_.lag.reads.quantile(0.99));
     return {{"overloaded", usual_lag > kUsualLagLimit || run_.busiest_thread > kBusyLimit},
             {"lag_ms", quantiles(run_.lag.turns)},
+            {"read_lag_ms", quantiles(run_.lag.reads)},
             {"action_lag_ms", quantiles(run_.lag.actions)},
             {"threads", run_.threads},
             {"cpu_seconds", to_seconds(run_.cpu)},

@@ -106,14 +106,17 @@ void print_warnings(const Report& report, std::ostream& output) {
                count(report["unexplained_outages"]));
   }
   const Report& generator = report["generator"];
+  const auto lag = [&](const char* quantile) {
+    return std::max(number(generator["lag_ms"][quantile]),
+                    number(generator["read_lag_ms"][quantile]));
+  };
   fmt::print(output,
              "{}The generator lagged by {:.0f} ms at p99 and {:.0f} ms at most; its busiest "
              "thread used {:.0f}% of a core.\n",
              generator["overloaded"] ? "\nOVERLOADED GENERATOR: these times are no measure of the "
                                        "cluster. Give it more cores or machines.\n"
                                      : "",
-             number(generator["lag_ms"]["p99"]), number(generator["lag_ms"]["max"]),
-             number(generator["busiest_thread_percent"]));
+             lag("p99"), lag("max"), number(generator["busiest_thread_percent"]));
 }
 
 void print_examples(const Report& examples, std::ostream& output) {

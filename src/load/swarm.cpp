@@ -117,6 +117,7 @@ class Swarm::Viewer final : public PlayerHost {
 
 void Lag::add(const Lag& other) {
   turns.add(other.turns);
+  reads.add(other.reads);
   actions.add(other.actions);
   worst.add(other.worst);
 }

@@ -40,8 +40,9 @@ struct SwarmSettings {
 // How late the generator itself was.
 struct Lag {
   check::Histogram turns;    // Of a timer that is due every 10 ms.
+  check::Histogram reads;    // Of messages waiting in sockets.
   check::Histogram actions;  // Of the trace's rows.
-  check::Peaks worst;        // Of either, in microseconds.
+  check::Peaks worst;        // Of any of them, in microseconds.
 
   void add(const Lag& other);
 };
@@ -63,6 +64,8 @@ class Swarm : public Actor {
   void wind_down(Time now);
   // Everyone has stopped, their last saves are answered or overdue, and the findings are complete.
   bool done() const { return done_; }
+
+  void note_read_lag(Time now, Duration lag) { note_lag(now, lag, lag_.reads); }
 
   const check::Findings& findings() const { return findings_; }
   const Lag& lag() const { return lag_; }

@@ -3,6 +3,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "auth/key_folder.h"
 #include "core/synthetic_library.h"
 
 namespace convoy::load {
@@ -40,12 +41,14 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
                const net::Tls& tls, const HeardMap& map)
     : mint_(mint),
       start_(settings.start),
-      loop_({.edge_tls = tls, .gather_time = 1ms}),
+      loop_({.cluster_secret = auth::random_secret(), .edge_tls = tls, .gather_time = 1ms}),
       router_(map.published.map),
       clock_offset_(clock_offset_of(map)),
       swarm_(loop_, trace, *this, with_own_record(std::move(settings))),
+      probe_(loop_, start_, [this](Time now, Duration lag) { swarm_.note_read_lag(now, lag); }),
       second_start_(start_) {
   loop_.add(swarm_);
+  loop_.add(probe_);
   loop_.add(*this);
   thread_ = std::jthread([this] {
     loop_.run();

@@ -7,6 +7,7 @@
 #include "auth/tokens.h"
 #include "load/load_run.h"
 #include "load/map_follower.h"
+#include "load/read_probe.h"
 #include "routing/router.h"
 
 namespace convoy::load {
@@ -52,6 +53,7 @@ class Worker final : Page, Actor {
   Duration clock_offset_;  // The cluster clock, less this machine's.
   std::optional<std::osyncstream> record_;
   Swarm swarm_;
+  ReadProbe probe_;
   Time second_start_;
   std::uint64_t bytes_counted_ = 0;
   check::Series bytes_;
