@@ -4,6 +4,7 @@ import { Api, type Credentials } from "./api.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "./core/protocol.js";
+import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
 import { Session, type SessionOptions } from "./session.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
@@ -12,6 +13,7 @@ import type { Preferences } from "./ui/preferences.js";
 import { parseTime } from "./ui/time.js";
 
 const LOAD_RETRY_MS = 1000;
+const STALL_WORTH_A_WORD_MS = 8000;
 const LEAST_BUFFER_SECONDS = 10;
 
 export interface Diagnostics {
@@ -41,6 +43,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private playWhenReady = false;
   private announced = "pause";
   private animation = 0;
+  private stalledSince = Infinity;
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -203,12 +206,23 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const viewing = this.session?.viewing;
     if (!viewing) return;
     this.presentation?.sound?.follow(viewing);
-    if (viewing.playhead.moving) this.controls.notice.onPlaying();
+    this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
     if (state === this.announced) return;
     this.announced = state;
     // A listener may call the player, which is in the middle of a tick.
     queueMicrotask(() => this.dispatchEvent(new Event(state)));
+  }
+
+  private watchForStall({ paused, playhead }: Viewing): void {
+    const { notice } = this.controls;
+    const now = performance.now();
+    if (playhead.moving) notice.onPlaying();
+    this.stalledSince = paused || playhead.moving ? Infinity : Math.min(this.stalledSince, now);
+    if (now > this.stalledSince + STALL_WORTH_A_WORD_MS && notice.isShowing("")) {
+      notice.show(MESSAGES.stalled, { until: "playing" });
+      this.stalledSince = now;
+    }
   }
 
   private onRefresh(): void {

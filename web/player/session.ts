@@ -105,6 +105,7 @@ export class Session implements Environment {
     const frame = this.viewing ? position : options.frame;
     const { speed, limits } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
+    const previous = this.viewing?.id;
     this.retire();
     this.viewing = new Viewing(this, this.routes, {
       lecture,
@@ -112,6 +113,7 @@ export class Session implements Environment {
       near: position,
       speed,
       limits,
+      previous,
       onTrouble,
     });
     this.tick();

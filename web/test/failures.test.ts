@@ -106,6 +106,7 @@ test("answers `interrupted` with the place where it will stand", () => {
   connection.say({ type: "interrupted", frame });
   rig.run(500);
   assert.equal(rig.stored, frame);
+  assert.equal(rig.sent.filter((message) => message.type === "save").at(-1)?.interrupted, frame);
   connection.flow(frame);
   rig.run(1000);
   assertUnbroken(rig, 700);

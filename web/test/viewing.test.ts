@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Playhead } from "../player/core/playhead.js";
 import { LECTURE, PAYLOAD_BYTES, Rig } from "./support/rig.js";
 
 function playing(frame = 1010, duration = 3000): Rig {
@@ -187,4 +188,14 @@ test("a device that slept does not skip what it had buffered", () => {
   rig.run(3000);
   assert.deepEqual(rig.starts(), [0, 0]);
   assert(rig.viewing.position < 110);
+});
+
+test("a first message that was late does not delay the start twice", () => {
+  const playhead = new Playhead();
+  playhead.run(100);
+  playhead.advance(1000, 5);
+  assert(!playhead.advance(1040, 5));
+  playhead.noteArrival(1040, 5, 40);
+  assert(playhead.advance(1040, 10));
+  assert.equal(playhead.position, 1);
 });

@@ -235,6 +235,10 @@ export class Feed implements LinkEvents {
     const { predecessor } = this;
     if (link === this.link) {
       if (!predecessor) return this.onNews(news);
+      if (news.type === "frames") {
+        // An interruption that was mended before the boundary never reached this viewer.
+        predecessor.early = predecessor.early.filter(({ type }) => type !== "interrupted");
+      }
       if (predecessor.early.push(news) > MOST_EARLY_MESSAGES) this.onClose(predecessor.link);
     } else if (link === predecessor?.link) {
       if (news.type !== "frames") return this.onClose(link);

@@ -20,6 +20,8 @@ export class Playhead {
   cushion = 120;
   /** When `position` is due. Infinite while it waits for that frame to arrive. */
   private dueAt = Infinity;
+  /** Nothing has been shown since `dueAt` was set. */
+  private starting = false;
   private nominal = this.period;
   private advancedAt = 0;
 
@@ -45,6 +47,11 @@ export class Playhead {
   /** A message has brought frames from `first` on, `period` apart. */
   noteArrival(now: number, first: number, period: number): void {
     if (!this.moving) return;
+    if (this.starting) {
+      // A first message that queued behind its lead-in was late, and has used up the cushion.
+      const onSchedule = now + this.cushion - (first - this.position) * period;
+      this.dueAt = Math.min(this.dueAt, Math.max(onSchedule, now));
+    }
     const lead = (first - this.placeAt(now)) * this.period;
     const wanted = (this.nominal / period) * (1 + (lead - this.cushion) / CUSHION_STIFFNESS_MS);
     this.period = this.nominal / Math.min(Math.max(wanted, SLOWEST), 1);
@@ -61,10 +68,14 @@ export class Playhead {
     if (now - this.advancedAt > SLEEP_MS) this.dueAt = Infinity;
     this.advancedAt = now;
     if (!this.running) return false;
-    if (this.dueAt === Infinity && this.position < end) this.dueAt = now + this.cushion;
+    if (this.dueAt === Infinity && this.position < end) {
+      this.dueAt = now + this.cushion;
+      this.starting = true;
+    }
     while (this.dueAt <= now) {
       if (this.position < end) {
         this.position++;
+        this.starting = false;
         this.dueAt += this.period;
       } else {
         this.dueAt = Infinity;

@@ -11,6 +11,8 @@ export function nominalPeriod(speed: number): number {
 export interface Save {
   sequence: number;
   position: number;
+  /** The frame of the `interrupted` that this answers. */
+  interrupted?: number;
 }
 
 export interface Play {

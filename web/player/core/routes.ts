@@ -16,7 +16,7 @@ export class Routes {
   /** The quickest handshake so far: the time in which a new connection can get an answer. */
   handshake: number;
   private readonly bySpeed = new Map<number, { route: Route; received: number }>();
-  private suspected = { edge: "", until: 0 };
+  private readonly suspectedAt = new Map<string, number>();
 
   constructor(
     private readonly environment: Environment,
@@ -34,16 +34,17 @@ export class Routes {
 
   /** Moves an edge that has just failed to the end of the line for a while. */
   suspect(edge: string): void {
-    this.suspected = { edge, until: this.environment.now() + SUSPICION_MS };
+    this.suspectedAt.set(edge, this.environment.now());
   }
 
   /** Any edge serves, so another speed's route will do, and the `present` edge ends the list. */
   choose(frame: number, speed: number, present?: string): string[] {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
-    const last = now < this.suspected.until ? this.suspected.edge : "";
+    const suspicion = (edge: string): number =>
+      Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
     const edges = [...new Set(edgesFor(route, frame, now - received).concat(present ?? []))];
-    return [...edges.filter((edge) => edge !== last), ...edges.filter((edge) => edge === last)];
+    return edges.sort((one, other) => suspicion(one) - suspicion(other));
   }
 
   all(): string[] {

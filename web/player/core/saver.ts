@@ -12,6 +12,8 @@ export class Saver {
   acknowledged?: number;
   unsettled?: number;
   superseded = false;
+  /** The edge waits for a save that names this frame. */
+  interrupted?: number;
   private readonly backoff: Backoff;
   private readonly limit = new RateLimit(10, 100);
   private wantedAt = 0;
@@ -45,7 +47,9 @@ export class Saver {
     if (this.unsettled === undefined || !this.limit.take(now)) return undefined;
     this.sendAt = now + ANSWER_LIMIT_MS;
     this.awaited = ++this.sequence;
-    return { sequence: this.sequence, position: this.unsettled };
+    const { sequence, unsettled: position, interrupted } = this;
+    this.interrupted = undefined;
+    return { sequence, position, interrupted };
   }
 
   sendAgain(): void {

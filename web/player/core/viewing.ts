@@ -26,6 +26,8 @@ export interface ViewingOptions {
   near: number;
   speed: number;
   limits: BufferLimits;
+  /** The id of the viewing that this one replaces, and must outrank. */
+  previous?: number;
   onTrouble: (trouble: Trouble) => void;
 }
 
@@ -47,6 +49,8 @@ export class Viewing implements FeedListener {
   readonly playhead = new Playhead();
   readonly feed: Feed;
   readonly saver: Saver;
+  /** 0 until it is admitted. */
+  id = 0;
   paused = false;
   shownAny = false;
   /** The frame that belongs on the screen. */
@@ -54,7 +58,6 @@ export class Viewing implements FeedListener {
   /** Where the present run of frames began. A new object marks each break. */
   cut = { frame: 0 };
   private readonly backoff: Backoff;
-  private id = 0;
   private playingSpeed: number;
   private jump?: Jump;
   /** No request of the player's own accord before this. */
@@ -181,7 +184,7 @@ export class Viewing implements FeedListener {
 
   identity(): Play {
     const play = { lecture: this.options.lecture.id, speed: this.playingSpeed };
-    if (this.id === 0) return { ...play, reason: "start" };
+    if (this.id === 0) return { ...play, reason: "start", viewing: this.options.previous };
     return { ...play, reason: "seek", viewing: this.id, epoch: this.saver.epoch };
   }
 
@@ -250,6 +253,7 @@ export class Viewing implements FeedListener {
   onNotice(notice: Notice): void {
     if (notice.type === "interrupted") {
       this.interrupted = true;
+      this.saver.interrupted = notice.frame;
       // The edge waits for this answer, even from a viewer who has seen nothing yet.
       return this.saver.want(this.standingPlace());
     }

@@ -164,9 +164,12 @@ export class Controls implements Commands {
     this.speed.onchange = () => this.setSpeed(Number(this.speed.value));
     // A drag seeks once, at its end: every seek outside the buffer costs a stream.
     this.scrub.oninput = () => (this.scrubbing = true);
-    this.scrub.onchange = () => this.owner.session?.seek(this.scrub.valueAsNumber);
-    for (const type of ["change", "blur", "pointercancel"]) {
-      this.scrub.addEventListener(type, () => (this.scrubbing = false));
+    // A drag that ends where it began raises no `change`.
+    for (const type of ["change", "pointerup", "blur"]) {
+      this.scrub.addEventListener(type, () => {
+        if (this.scrubbing) this.owner.session?.seek(this.scrub.valueAsNumber);
+        this.scrubbing = false;
+      });
     }
   }
 

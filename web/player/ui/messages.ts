@@ -5,6 +5,7 @@ export const MESSAGES = {
   busy: "A lot of people are watching right now. Trying again…",
   notNow: "That isn’t possible right now, so the lecture carries on. Try again in a moment.",
   unreachable: "Can’t reach the video service. Trying again…",
+  stalled: "The lecture isn’t coming through. Still trying…",
   noPosition: "Can’t look up where you left off. Trying again…",
   notFound: "This lecture isn’t available.",
   forbidden: "You don’t have access to this lecture.",

@@ -73,6 +73,10 @@ export class Cluster {
     return Number(await this.convoy("ingest", file, ...options));
   }
 
+  framesFile(lecture: number): string {
+    return join(this.folder, "library", "lectures", String(lecture), "frames");
+  }
+
   async nameOf(address: string): Promise<string> {
     const config = await readFile(join(this.folder, "convoy.toml"), "utf8");
     const table = config

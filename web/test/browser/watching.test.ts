@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { Cluster, TONE_HERTZ } from "./cluster.js";
@@ -72,6 +73,24 @@ test("a seek shows exactly its frame, playing or paused, from the cluster or the
   assert.deepEqual(await viewer.runStarts(), [113, 2024, 1000, 3001, 2999, 517, 516]);
 });
 
+test("a drag along the scrub bar seeks once, where it ends", async (t) => {
+  const viewer = await embed(t, `lecture="${lecture}"`);
+  await viewer.play();
+  const { x, y, width } = (await viewer.page.getByLabel("Position").boundingBox())!;
+  const { mouse } = viewer.page;
+  await mouse.move(x + width / 4, y + 12);
+  await mouse.down();
+  await viewer.watch(10);
+  await mouse.move(x + width / 2, y + 12, { steps: 5 });
+  await mouse.up();
+  await viewer.until(() => painted.at(-1)!.frame > 1900);
+  const starts = await viewer.runStarts();
+  assert.deepEqual(
+    starts.map((frame) => Math.round(frame / 50)),
+    [0, 40],
+  );
+});
+
 test("speed changes keep every frame, the pitch, and the sound in step", async (t) => {
   const viewer = await embed(t, `lecture="${lecture}"`);
   await viewer.play();
@@ -134,6 +153,21 @@ test("sound alone plays", async (t) => {
   await viewer.play();
   await viewer.page.getByText("Radio").waitFor();
   await assertSoundIsRight(t, viewer);
+});
+
+test("a damaged file stalls with a message, and plays on once it is restored", async (t) => {
+  const file = cluster.framesFile(lecture);
+  const whole = await readFile(file);
+  const damaged = Buffer.from(whole);
+  damaged[whole.length - 1]! ^= 1;
+  await writeFile(file, damaged);
+  const viewer = await embed(t, `lecture="${lecture}" start="157"`);
+  await viewer.play();
+  await viewer.page.getByRole("status").getByText("trying").waitFor();
+  assert(await viewer.page.evaluate(() => painted.at(-1)!.frame < 3975));
+  await writeFile(file, whole);
+  await viewer.until(() => painted.at(-1)?.frame === 3999);
+  assert.deepEqual(await viewer.runStarts(), [3925]);
 });
 
 test("a refusal is put in plain words", async (t) => {
