@@ -70,7 +70,7 @@ std::vector<std::string> policy_names() {
 void validate(const PlannerSettings& settings) {
   find_policy(settings.policy);
   require(settings.steering_limit >= 0.001 && settings.steering_limit <= 0.05,
-          "the steering limit must be between 0.001 and 0.05");
+          "the steering limit must be between 0.1% and 5%");
   require(settings.max_lead >= 0ms && settings.max_lead <= 250ms,
           "the lead must be between 0 and 250 ms");
   require(is_unset_or_between(settings.tuning.period, 0.01, 3600),

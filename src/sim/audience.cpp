@@ -48,7 +48,7 @@ void Audience::act(Time now, const TraceRow& row) {
     default:
       return stop(now, id);
   }
-  if (whole(viewer.screen) == kLectureFrames) return stop(now, id);
+  if (!viewer.paused && whole(viewer.screen) == kLectureFrames) return stop(now, id);
   if (!edges_.receiving(id)) edges_.halt(now, id);
   obey(now, id, after_action(buffer_of(id)));
   obey(now, id, after_progress(buffer_of(id)));
@@ -60,7 +60,7 @@ void Audience::run_event(Time now) {
   const Viewer& viewer = viewers_[id];
   if (viewer.meter == nullptr) return;
   catch_up(now, id);
-  if (whole(viewer.screen) == kLectureFrames) return stop(now, id);
+  if (!viewer.paused && whole(viewer.screen) == kLectureFrames) return stop(now, id);
   if (whole(viewer.end) == kLectureFrames) edges_.halt(now, id);
   obey(now, id, after_progress(buffer_of(id)));
   set_alarm(now, id);

@@ -143,7 +143,8 @@ class Simulation {
 
 Report simulate(const Trace& trace, const Options& options) {
   validate(options.planner);
-  const Duration to = options.to.value_or(trace.end());
+  const Duration to =
+      options.to.value_or(std::max(1s, std::chrono::ceil<std::chrono::seconds>(trace.end())));
   if (options.from >= to) {
     throw std::invalid_argument(fmt::format(
         "the span from {} s to {} s is empty; set --to later than --from (by default it is the "

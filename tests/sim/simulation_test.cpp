@@ -79,8 +79,14 @@ TEST(Simulation, ContinuesFromTheSavedPositionAndStopsAtTheEnd) {
   }
 }
 
+TEST(Simulation, APausedViewerMayLookAtTheEndAndComeBack) {
+  const Totals totals = replay(
+      "0,a,play,1,0\n10,a,pause,1,\n11,a,seek,1,3600\n12,a,seek,1,50\n20,a,resume,1,\n", 600s, 30s);
+  EXPECT_NEAR(totals[kPlayingSeconds], 20, 1e-3);
+}
+
 TEST(Simulation, RefusesAnEmptySpan) {
-  EXPECT_THROW(simulate({}, {}), std::invalid_argument);
+  EXPECT_THROW(simulate({}, {.from = 1s}), std::invalid_argument);
   EXPECT_THROW(simulate({}, options_for("convoy", 0s, 5s, 5s)), std::invalid_argument);
 }
 
