@@ -10,8 +10,10 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -160,10 +162,12 @@ def main() -> None:
     if min(arguments.sizes) < 9:
         parser.error("a cluster has at least 9 nodes")
     for size in arguments.sizes:
+        folder = Path(tempfile.mkdtemp(prefix="convoy-control-"))
+        print(f"{size} nodes; if the run fails, their logs stay in {folder}", file=sys.stderr)
         with ExitStack() as cleanup:
-            folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
             cluster = Cluster(arguments.convoy.resolve(), folder, size, cleanup)
             print(json.dumps(measure(cluster)), flush=True)
+        shutil.rmtree(folder)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "director/admin_client.h"
 
+#include <fmt/core.h>
+
 #include <thread>
 
 #include "auth/key_folder.h"
@@ -42,7 +44,7 @@ nlohmann::json AdminClient::call(const std::string& method, const std::string& p
     const Address director = directors_.front();
     const net::HttpResult result =
         net::fetch_blocking({.method = method,
-                             .url = "http://" + director + path,
+                             .url = fmt::format("http://{}{}", director, path),
                              .headers = {{"Authorization", "Bearer " + token}},
                              .timeout = kCallTimeout});
     std::string problem = result.error;
@@ -54,11 +56,7 @@ nlohmann::json AdminClient::call(const std::string& method, const std::string& p
       if (result.response->status != kNotElected) throw std::runtime_error(problem);
     }
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw std::runtime_error(std::string("no elected director answers (")
-                                   .append(director)
-                                   .append(": ")
-                                   .append(problem)
-                                   .append(")"));
+      throw std::runtime_error(fmt::format("no elected director answers ({}: {})", director, problem));
     }
     std::ranges::rotate(directors_, directors_.begin() + 1);
     std::this_thread::sleep_for(kRetryInterval);
