@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "director/leader.h"
+#include "routing/control_link.h"
 
 namespace convoy {
 namespace {
@@ -38,11 +41,17 @@ void Director::tick(Time now) {
     leader_ = std::make_unique<Leader>(network_, now, name_, member_.router().map(),
                                        member_.cluster_clock(now));
     record_.reset();
+    for (const auto& [link, since] : std::exchange(waiting_, {})) leader_->on_open(now, link);
   } else if (!election_.elected() && leader_) {
     spdlog::warn("{} steps down for another director", name_);
     leader_->close_links();
     leader_.reset();
   }
+  std::erase_if(waiting_, [&](const auto& entry) {
+    const bool abandoned = now - entry.second > control::kLongestWait;
+    if (abandoned) network_.close(entry.first);
+    return abandoned;
+  });
   if (!leader_) return;
   record_.poll(now, leader_->roster());
   leader_->tick(now);
@@ -52,7 +61,7 @@ void Director::on_open(Time now, LinkId link) {
   if (leader_) {
     leader_->on_open(now, link);
   } else {
-    network_.close(link);
+    waiting_[link] = now;
   }
 }
 
@@ -61,6 +70,7 @@ void Director::on_message(Time now, LinkId link, Encoding encoding, std::string_
 }
 
 void Director::on_close(Time now, LinkId link) {
+  waiting_.erase(link);
   if (leader_) leader_->on_close(now, link);
 }
 

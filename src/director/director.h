@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "core/network.h"
@@ -37,6 +38,7 @@ class Director : public Actor, public LinkHandler {
   Election election_;
   MemberRecord record_;
   std::unique_ptr<Leader> leader_;
+  std::map<LinkId, Time> waiting_;  // Members who called while it was not elected, and since when.
   Time next_tick_{};
 };
 

@@ -41,7 +41,10 @@ void Leader::close_links() {
   for (const auto& [link, peer] : std::exchange(peers_, {})) network_.close(link);
 }
 
-void Leader::on_open(Time now, LinkId link) { peers_[link].opened = now; }
+void Leader::on_open(Time now, LinkId link) {
+  peers_[link].opened = now;
+  network_.send(link, Encoding::kBinary, serialise({}));
+}
 
 void Leader::on_close(Time now, LinkId link) {
   const auto peer = peers_.extract(link);
@@ -180,7 +183,7 @@ void Leader::tick(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kRoundInterval;
   std::erase_if(peers_, [&](const auto& entry) {
-    const bool mute = entry.second.name.empty() && now - entry.second.opened > control::kSilenceLimit;
+    const bool mute = entry.second.name.empty() && now - entry.second.opened > control::kLongestWait;
     if (mute) network_.close(entry.first);
     return mute;
   });

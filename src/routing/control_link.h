@@ -14,6 +14,8 @@ namespace convoy::control {
 inline constexpr Duration kBeatInterval = 500ms;
 // Three beats in a row are missing, and the third is well overdue.
 inline constexpr Duration kSilenceLimit = 1800ms;
+// A member waits up to this long on a director that has not spoken, and then dials it afresh.
+inline constexpr Duration kLongestWait = 10s;
 
 Node encode(const NodeInfo& node);
 Delta encode(const MapDelta& delta);

@@ -11,8 +11,7 @@
 namespace convoy {
 namespace {
 
-// A director answers at once, so a silent one is passed over sooner than a joined one is given up.
-constexpr Duration kAnswerLimit = 1s;
+constexpr Duration kPauseAfterRejection = 2s;
 constexpr Duration kShortestRedial = 20ms;
 constexpr Duration kLongestRedial = 200ms;
 // A delayed message makes the director's clock look slow, never fast. So a later reading is taken
@@ -42,7 +41,8 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
       config_(std::move(config)),
       source_(std::move(source)),
       random_(config_.seed),
-      clock_offset_(config_.clock_offset) {
+      clock_offset_(config_.clock_offset),
+ calls_(config_.directors.size()) {
   invariant(!config_.directors.empty(), "a member needs a director's address");
 }
 
@@ -79,15 +79,8 @@ std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lectu
 }
 
 Time Member::poll(Time now) {
-  const auto deadline = [this] {
-    return last_heard_ + (joined_ ? control::kSilenceLimit : kAnswerLimit);
-  };
-  if (link_ != 0 && now >= deadline()) {
-    network_.close(link_);
-    give_up_link(now);
-  }
-  if (link_ == 0 && now >= next_dial_) dial(now);
-  if (link_ == 0) return next_dial_;
+  if (link_ != 0 && now >= last_heard_ + control::kSilenceLimit) give_up_link(now);
+  if (link_ == 0) return call_directors(now);
 
   if (now >= next_beat_) {
     next_beat_ = now + control::kBeatInterval;
@@ -95,11 +88,31 @@ Time Member::poll(Time now) {
     if (beats_++ % 2 == 0) *beat.mutable_report() = make_report(now);
     send(beat);
   }
-  return std::min(next_beat_, deadline());
+  return std::min(next_beat_, last_heard_ + control::kSilenceLimit);
 }
 
-void Member::dial(Time now) {
-  link_ = network_.dial_node(config_.directors[next_director_], *this);
+// It calls all of them at once and then waits. Hanging up on a slow director to try the next would
+// bury an overloaded one under calls whose callers have gone.
+Time Member::call_directors(Time now) {
+  Time next = kNever;
+  for (std::size_t index = 0; index < calls_.size(); ++index) {
+    Call& call = calls_[index];
+    if (now >= call.redial) {
+      if (call.link != 0) network_.close(call.link);
+      call = {network_.dial_node(config_.directors[index], *this),
+              now + random_between(random_, control::kLongestWait / 2, control::kLongestWait)};
+    }
+    next = std::min(next, call.redial);
+  }
+  return next;
+}
+
+void Member::choose(Time now, LinkId link) {
+  for (Call& call : calls_) {
+    if (call.link != 0 && call.link != link) network_.close(call.link);
+    call.link = 0;
+  }
+  link_ = link;
   last_heard_ = now;
   next_beat_ = now + control::kBeatInterval;
   beats_ = 0;
@@ -111,17 +124,15 @@ void Member::dial(Time now) {
   send(message);
 }
 
-// A director that was just heard gets a second try, as the fault may have been the link's alone.
-void Member::give_up_link(Time now) {
-  if (joined_) {
+Duration Member::redial_delay() { return random_between(random_, kShortestRedial, kLongestRedial); }
+
+void Member::give_up_link(Time now, Duration pause) {
+  if (std::exchange(joined_, false)) {
     spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
     ++revision_;
-  } else {
-    next_director_ = (next_director_ + 1) % config_.directors.size();
   }
-  joined_ = false;
-  link_ = 0;
-  next_dial_ = now + random_between(random_, kShortestRedial, kLongestRedial);
+  network_.close(std::exchange(link_, 0));
+  for (Call& call : calls_) call.redial = now + pause + redial_delay();
 }
 
 void Member::send(control::ToDirector& message) {
@@ -139,22 +150,22 @@ control::Report Member::make_report(Time now) const {
 }
 
 void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
-  if (link != link_) return;
+  if (link_ == 0) return choose(now, link);
   last_heard_ = now;
   control::ToMember parsed;
   if (parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
       follow(now, parsed)) {
     return;
   }
-  network_.close(link_);
-  give_up_link(now);
-  next_dial_ += kAnswerLimit;
+  give_up_link(now, kPauseAfterRejection);
   spdlog::error("{} cannot join: {}", config_.self.name,
                 parsed.rejection().empty() ? "malformed message" : parsed.rejection());
 }
 
 void Member::on_close(Time now, LinkId link) {
-  if (link == link_) give_up_link(now);
+  if (link == link_) return give_up_link(now);
+  const auto call = std::ranges::find(calls_, link, &Call::link);
+  if (call != calls_.end()) *call = {.redial = now + redial_delay()};
 }
 
 bool Member::follow(Time now, const control::ToMember& message) {

@@ -61,8 +61,16 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void on_close(Time now, LinkId link) override;
 
  private:
-  void dial(Time now);
-  void give_up_link(Time now);
+  // A call to one director, while none has been chosen.
+  struct Call {
+    LinkId link = 0;
+    Time redial{};
+  };
+
+  Time call_directors(Time now);
+  void choose(Time now, LinkId link);
+  void give_up_link(Time now, Duration pause = {});
+  Duration redial_delay();
   void send(control::ToDirector& message);
   control::Report make_report(Time now) const;
   bool follow(Time now, const control::ToMember& message);
@@ -82,11 +90,10 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::optional<bool> drain_ordered_;  // Absent until a director has said.
   bool leaving_ = false;
   bool joined_ = false;
-  LinkId link_ = 0;
-  std::size_t next_director_ = 0;
+  std::vector<Call> calls_;  // One for each of config_.directors.
+  LinkId link_ = 0;  // To the chosen director.
   std::uint64_t beats_ = 0;
   Time last_heard_{};
-  Time next_dial_{};
   Time next_beat_{};
 };
 
