@@ -139,6 +139,10 @@ std::vector<LinkId> Roster::expire(Time now) {
   } else {
     cut_off_since_ = kNever;
   }
+  // Silence during the director's own stall proves nothing.
+  if (now - std::exchange(last_check_, now) > kSuspectAfter) {
+    hold_until_ = std::max(hold_until_, now + control::kSilenceLimit);
+  }
   if (now < hold_until_) return {};
 
   std::vector<LinkId> links;

@@ -57,6 +57,7 @@ class Roster {
   bool is_cut_off(Time now) const;
 
   std::map<NodeName, Entry> entries_;
+  Time last_check_{};
   Time cut_off_since_ = kNever;
   Time hold_until_{};  // Nobody is declared dead before then.
 };

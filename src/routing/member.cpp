@@ -78,9 +78,16 @@ std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lectu
   return target != nullptr ? std::optional(target->address) : std::nullopt;
 }
 
+// A silent director may only be slow, and a new link would cost it more than the old one. So that
+// stays open while the others are called. The beats stop, so that a cut in one direction shows.
 Time Member::poll(Time now) {
-  if (link_ != 0 && now >= last_heard_ + control::kSilenceLimit) give_up_link(now);
+  if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   if (link_ == 0) return call_directors(now);
+  const Time deadline = last_heard_ + control::kSilenceLimit;
+  if (now >= deadline) {
+    lose_director();
+    return std::min(call_directors(now), last_heard_ + control::kLongestWait);
+  }
 
   if (now >= next_beat_) {
     next_beat_ = now + control::kBeatInterval;
@@ -88,7 +95,7 @@ Time Member::poll(Time now) {
     if (beats_++ % 2 == 0) *beat.mutable_report() = make_report(now);
     send(beat);
   }
-  return std::min(next_beat_, last_heard_ + control::kSilenceLimit);
+  return std::min(next_beat_, deadline);
 }
 
 // It calls all of them at once and then waits. Hanging up on a slow director to try the next would
@@ -96,6 +103,7 @@ Time Member::poll(Time now) {
 Time Member::call_directors(Time now) {
   Time next = kNever;
   for (std::size_t index = 0; index < calls_.size(); ++index) {
+    if (link_ != 0 && index == chosen_) continue;
     Call& call = calls_[index];
     if (now >= call.redial) {
       if (call.link != 0) network_.close(call.link);
@@ -107,12 +115,18 @@ Time Member::call_directors(Time now) {
   return next;
 }
 
-void Member::choose(Time now, LinkId link) {
+void Member::hang_up_calls() {
   for (Call& call : calls_) {
-    if (call.link != 0 && call.link != link) network_.close(call.link);
-    call.link = 0;
+    if (call.link != 0) network_.close(call.link);
+    call = {};
   }
-  link_ = link;
+}
+
+void Member::choose(Time now, LinkId link) {
+  if (link_ != 0) network_.close(link_);
+  chosen_ = std::ranges::find(calls_, link, &Call::link) - calls_.begin();
+  link_ = std::exchange(calls_.at(chosen_).link, 0);
+  hang_up_calls();
   last_heard_ = now;
   next_beat_ = now + control::kBeatInterval;
   beats_ = 0;
@@ -126,13 +140,18 @@ void Member::choose(Time now, LinkId link) {
 
 Duration Member::redial_delay() { return random_between(random_, kShortestRedial, kLongestRedial); }
 
+void Member::lose_director() {
+  if (!std::exchange(joined_, false)) return;
+  spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
+  ++revision_;
+}
+
 void Member::give_up_link(Time now, Duration pause) {
-  if (std::exchange(joined_, false)) {
-    spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
-    ++revision_;
-  }
+  lose_director();
   network_.close(std::exchange(link_, 0));
-  for (Call& call : calls_) call.redial = now + pause + redial_delay();
+  for (Call& call : calls_) {
+    if (call.link == 0) call.redial = now + pause + redial_delay();
+  }
 }
 
 void Member::send(control::ToDirector& message) {
@@ -150,7 +169,8 @@ control::Report Member::make_report(Time now) const {
 }
 
 void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
-  if (link_ == 0) return choose(now, link);
+  if (link != link_) return choose(now, link);
+  hang_up_calls();
   last_heard_ = now;
   control::ToMember parsed;
   if (parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
@@ -196,12 +216,13 @@ bool Member::follow(Time now, const control::ToMember& message) {
 
 void Member::take_standing(Time now, const control::Standing& standing) {
   const Duration offset = Duration(standing.clock_us()) - now.time_since_epoch();
-  clock_offset_ = joined_ ? std::max(offset, clock_offset_ - kClockSetback) : offset;
+  const bool welcome = !standing.director().empty();
+  if (welcome) director_ = standing.director();
+  clock_offset_ = welcome ? offset : std::max(offset, clock_offset_ - kClockSetback);
   watched_.assign(standing.watched_lectures().begin(), standing.watched_lectures().end());
   if (!joined_ || drain_ordered_ != standing.drain_ordered()) ++revision_;
   drain_ordered_ = standing.drain_ordered();
   if (!std::exchange(joined_, true)) {
-    director_ = standing.director();
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }
 }

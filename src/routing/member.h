@@ -61,14 +61,16 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void on_close(Time now, LinkId link) override;
 
  private:
-  // A call to one director, while none has been chosen.
+  // A call to one director, while none is heard.
   struct Call {
     LinkId link = 0;
     Time redial{};
   };
 
   Time call_directors(Time now);
+  void hang_up_calls();
   void choose(Time now, LinkId link);
+  void lose_director();
   void give_up_link(Time now, Duration pause = {});
   Duration redial_delay();
   void send(control::ToDirector& message);
@@ -91,7 +93,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool leaving_ = false;
   bool joined_ = false;
   std::vector<Call> calls_;  // One for each of config_.directors.
-  LinkId link_ = 0;  // To the chosen director.
+  LinkId link_ = 0;  // To the chosen director,
+  std::size_t chosen_ = 0;  // who has this index.
   std::uint64_t beats_ = 0;
   Time last_heard_{};
   Time next_beat_{};

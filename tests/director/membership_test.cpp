@@ -266,24 +266,25 @@ TEST_F(Membership, ReportsALecturesStreamsOnlyWhileSomebodyLooks) {
   EXPECT_EQ(plane.admin("GET", "streams/-1").status, 404);
 }
 
-// A starved director: it runs for a moment every 1.5 s.
-TEST(SlowDirector, GainsEveryNodeAndKeepsIt) {
-  ControlPlane plane(1, 4, 20);
+// Each new link would cost it a handshake and, for an edge, the whole map.
+TEST(SlowDirector, IsGivenNoExtraWorkByItsMembers) {
+  ControlPlane plane(1, 10, 20);
   Host& director = plane.world.host("d0");
-  plane.world.run_for(2s);
-  const auto stutter = [&](int times) {
-    for (int round = 0; round < times; ++round) {
+  plane.world.run_for(5s);
+  const auto bytes_sent_stalling = [&](Duration stall) {
+    const auto before = director.bytes_sent();
+    for (int round = 0; round < 5; ++round) {
       director.freeze();
-      plane.world.run_for(1500ms);
+      plane.world.run_for(stall);
       director.wake();
-      plane.world.run_for(100us);
+      plane.world.run_for(6s - stall);
     }
+    return director.bytes_sent() - before;
   };
-  for (int index = 20; index < 40; ++index) plane.start("s" + std::to_string(index));
-  stutter(6);
   const auto version = plane.map("e0").version;
-  stutter(10);
-  EXPECT_EQ(plane.map("e0").nodes.size(), 45);
+  const auto usual = bytes_sent_stalling(0s);
+  EXPECT_LT(bytes_sent_stalling(4s), usual * 11 / 10);
+  EXPECT_TRUE(plane.is_settled());
   EXPECT_EQ(plane.map("e0").version, version);
 }
 
