@@ -85,6 +85,9 @@ Time Member::poll(Time now) {
   if (link_ == 0) return call_directors(now);
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
+    // If this process was the one that stalled, the director has nothing to answer yet.
+    control::ToDirector last_beat;
+    if (joined_) send(last_beat);
     lose_director();
     return std::min(call_directors(now), last_heard_ + control::kLongestWait);
   }
