@@ -59,15 +59,15 @@ and makes up most of a part's file.
 ## Traces
 
 Reading 10.3 million rows (297 MB) takes 7.1 to 8.4 s and 430 MB. Over half of a first profile lay in
-the row handler, which looks up the student. Keeping the student's last lecture in the same table
-entry brought the time down from 8.2 to 9.6 s. It happens once, before the run starts.
+the row handler, which looks up the student. Before the student's last lecture moved into the same table
+entry, it took 8.2 to 9.6 s. It happens once, before the run starts.
 
 A test that different seeds give different traces failed: the random generator drops a seed's low
 bits, so seeds 1 and 2 were the same. Seeds are now mixed first.
 
 ## Fuzzing
 
-Twelve libFuzzer targets ran for 4 to 8 minutes each, under the address and undefined-behaviour
+Twelve libFuzzer targets ran for 2 to 8 minutes each, under the address and undefined-behaviour
 sanitizers. They found an abort inside Boost.URL on `http5:\x13`, and a lecture file whose `format` of
 1e47 was converted to `int`. The `cluster` target edits a whole cluster's own messages in flight, so it
 needs no seeds to reach deep states. But it managed only about 2,600 runs, against 37,000 for the edge
