@@ -134,7 +134,7 @@ std::string ClusterTest::token_for(const Grant& grant) {
 }
 
 std::uint64_t ClusterTest::stat(const std::string& node, const char* name) {
-  return cluster_.probe().stats(node).value().at(name);
+  return cluster_.probe().stats(node).value_or(nlohmann::json::object()).at(name);
 }
 
 void ClusterTest::save(const Positions& positions) {

@@ -16,7 +16,7 @@ class Http : public ClusterTest {
     return net::fetch_blocking({.url = "http://" + address + path,
                                 .headers = {{"authorization", "Bearer " + token}},
                                 .timeout = 30s})
-        .response.value();
+        .response.value_or(net::text_response(0, "no answer"));
   }
 
   const Address& edge() { return cluster_.config().cluster.edges.front(); }
