@@ -13,20 +13,28 @@ constexpr double kLeastViewersTimesGap = 40;
 // A slow stream pays all the time, k - 1 steps of speed to save viewers × (1 - 1/k) writes, so the
 // best k grows as the root of the viewers. These many make it 1.
 constexpr double kViewersPerStep = 40;
-// A chase over a long gap is often cut short by a pause or seek, so its speed matters less.
-constexpr double kLongGapSeconds = 10;
+// A chase over a longer gap is often cut short by a pause or seek, so its speed matters less. It
+// also lasts minutes, so even a lone viewer's writes add up.
+constexpr double kLongGapSeconds = 8;
+
+int frames_when_slow(double viewers, double gap) {
+  const double length = gap / kLongGapSeconds;
+  const double for_crowd = std::round(std::sqrt(viewers / kViewersPerStep) * (1 + length));
+  const double for_length = 1 + std::floor(std::sqrt(std::max(length, 0.0)));
+  return static_cast<int>(std::min<double>(std::max(for_crowd, for_length), kAsManyAsAllowed));
+}
 
 }  // namespace
 
 int frames_per_write(const Lineup& lineup, const Stream& stream) {
   const double viewers = stream.viewers;
   if (stream.heading == Heading::kFast && stream.ahead != nullptr) {
-    return viewers * lineup.gap_ahead(stream) >= kLeastViewersTimesGap ? kAsManyAsAllowed : 1;
+    const double gap = lineup.gap_ahead(stream);
+    return gap >= kLongGapSeconds || viewers * gap >= kLeastViewersTimesGap ? kAsManyAsAllowed : 1;
   }
   if (stream.heading == Heading::kSlow) {
-    const double gap = stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0;
-    const double best = std::sqrt(viewers / kViewersPerStep) * (1 + gap / kLongGapSeconds);
-    return static_cast<int>(std::clamp<double>(std::round(best), 1, kAsManyAsAllowed));
+    return frames_when_slow(viewers,
+                            stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0);
   }
   return kAsManyAsAllowed;
 }

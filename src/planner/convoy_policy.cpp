@@ -9,6 +9,9 @@ namespace {
 
 // A stream's choice depends on this many gaps on each side.
 constexpr int kSight = 4;
+// In seconds. Running slow drains buffers and is then heard, while running fast fills them, so a
+// chaser from further back does the work alone.
+constexpr double kFarthestToWaitFor = 60;
 constexpr double kOutOfReach = std::numeric_limits<double>::infinity();
 
 // The distance to cover to join the neighbour across `gaps[0]`, with further gaps at multiples of
@@ -25,7 +28,8 @@ Heading choose(const double* gap_ahead) {
   const double ahead = distance_to_join(gap_ahead, 1);
   const double behind = distance_to_join(gap_ahead - 1, -1);
   if (std::isinf(ahead) && std::isinf(behind)) return Heading::kNominal;
-  return ahead <= behind ? Heading::kFast : Heading::kSlow;
+  if (ahead <= behind) return Heading::kFast;
+  return gap_ahead[-1] <= kFarthestToWaitFor ? Heading::kSlow : Heading::kNominal;
 }
 
 }  // namespace

@@ -85,6 +85,14 @@ TEST_F(MergeGroupTest, StreamsThatCannotMeetBeforeTheEndStayAtNominal) {
   EXPECT_TRUE(steers_.empty());
 }
 
+TEST_F(MergeGroupTest, NobodyRunsSlowForADistantChaser) {
+  group_->add(kStart, 1, 2000, 1);
+  group_->add(kStart, 2, 0, 1);
+  EXPECT_EQ(advance(0s), kStart + 2000s);
+  EXPECT_EQ(steers_[1].drift, 0);
+  EXPECT_EQ(steers_[2].drift, 0.04);
+}
+
 TEST_F(MergeGroupTest, AStreamRemovedJustAfterAnUnreportedMeetingIsNotMerged) {
   group_->add(kStart, 1, 150, 9);
   group_->add(kStart, 2, 100, 1);

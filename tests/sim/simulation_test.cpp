@@ -91,7 +91,8 @@ TEST(Simulation, RefusesAnEmptySpan) {
 }
 
 TEST(Simulation, OurPolicyLiesBetweenTheFloorAndEveryRival) {
-  const Trace trace = make_workload({"steady-brief", 0.1, 5, 1500s});
+  const Trace trace =
+      make_workload({.name = "steady-brief", .scale = 0.1, .seed = 5, .until = 1500s});
   const Figures ours = simulate(trace, options_for("convoy", 0s, 900s, 1500s)).top;
   EXPECT_GT(ours.totals[kStreamSeconds], ours.floor_stream_seconds);
   EXPECT_LT(ours.totals[kStreamSeconds], 1.35 * ours.floor_stream_seconds);
@@ -110,7 +111,7 @@ TEST(Simulation, TheDefaultsKeepTheFractionPromiseInEveryMinute) {
   };
   for (const Case& c : {Case{"steady-brief", 0s, 16}, Case{"steady-study", 0s, 27},
                         Case{"steady-study", kDefaultTimeshift, 13}}) {
-    const Report report = simulate(make_workload({c.workload, 0.1, 6}),
+    const Report report = simulate(make_workload({.name = c.workload, .scale = 0.1, .seed = 6}),
                                    {.buffer = c.buffer, .from = 3600s, .to = 5400s});
     ASSERT_EQ(report.top_minutes.size(), 30);
     for (const Minute& minute : report.top_minutes) {
@@ -120,7 +121,8 @@ TEST(Simulation, TheDefaultsKeepTheFractionPromiseInEveryMinute) {
 }
 
 TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
-  const Trace trace = make_workload({"steady-study", 0.5, 7, 900s});
+  const Trace trace =
+      make_workload({.name = "steady-study", .scale = 0.5, .seed = 7, .until = 900s});
   Options options = options_for("convoy", kDefaultTimeshift, 500s, 900s);
   const Report one = simulate(trace, options);
   options.edges = 10;
@@ -131,7 +133,7 @@ TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
 }
 
 TEST(Simulation, RoughTrafficGivesTheSameReportTwice) {
-  const Trace trace = make_workload({"rough", 0.1, 8, 600s});
+  const Trace trace = make_workload({.name = "rough", .scale = 0.1, .seed = 8, .until = 600s});
   const Options options{.edges = 3};
   const auto json = to_json(simulate(trace, options), options);
   EXPECT_EQ(json, to_json(simulate(trace, options), options));
