@@ -66,10 +66,11 @@ TEST(BadClient, ThatFloodsSeeksIsRefusedAndThenClosed) {
   Simulation simulation(kSeed, {.stream_servers = 1, .slots = 10});
   const std::size_t companions = add_cohort(simulation, "c", 10, 20s);
   RawClient raw(simulation);
+  // A hundred a second for five seconds, and then the rest at once.
   for (wire::RequestId request = 1; request < 3000; ++request) {
-    simulation.at(
-        2s + request * (request < 500 ? 10ms : 0ms) + (request < 500 ? 0s : 5s),
-        [&raw, request] { raw.send(wire::Play{.request = request, .frame = request * 25}); });
+    simulation.at(2s + std::min(request, 500U) * 10ms, [&raw, request] {
+      raw.send(wire::Play{.request = request, .frame = request * 25});
+    });
   }
   finish_with_no_harm_to(simulation, {companions});
   EXPECT_THAT(raw.text, ::testing::HasSubstr("too_many_requests"));

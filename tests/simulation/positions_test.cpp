@@ -57,7 +57,7 @@ TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
 INSTANTIATE_TEST_SUITE_P(Table, Replicas, ::testing::ValuesIn(kReplicaFaults));
 
 // Students stop at all moments round the cut, with slow disks, so some writes are only half done.
-std::uint64_t positions_lost_in_a_power_cut() {
+TEST(Positions, SurvivePowerLossOnEveryMachine) {
   constexpr int kStudents = 300;
   Simulation simulation(kSeed, {.shards = 2});
   Cluster& cluster = simulation.cluster();
@@ -79,10 +79,8 @@ std::uint64_t positions_lost_in_a_power_cut() {
   EXPECT_TRUE(cluster.serving());
   finish_with_no_harm_to(simulation, {});
   EXPECT_EQ(simulation.findings(audience).continues, kStudents);
-  return simulation.findings(audience).violations.total();
+  EXPECT_EQ(simulation.findings(audience).violations.total(), 0);
 }
-
-TEST(Positions, SurvivePowerLossOnEveryMachine) { EXPECT_EQ(positions_lost_in_a_power_cut(), 0); }
 
 TEST(Positions, WithNoQuorumPlaybackGoesOnAndNothingIsAcknowledgedOrGuessed) {
   Simulation simulation(kSeed, {});
@@ -166,7 +164,10 @@ TEST_P(PlantedBug, IsCaughtByASeedThatPassesWithoutIt) {
     });
   };
   std::uint32_t seed = 0;
-  while (seed < kMostSeeds && !reads_a_lost_position(seed)) ++seed;
+  while (seed < kMostSeeds &&
+         (weather_of(seed) != Weather::kStoreStorm || !reads_a_lost_position(seed))) {
+    ++seed;
+  }
   ASSERT_LT(seed, kMostSeeds);
   std::cout << "caught by seed " << seed << "\n";
   store::planted_bug = store::Bug::kNone;

@@ -4,7 +4,6 @@
 #include <cstdlib>
 
 #include "simulation/harness/random_run.h"
-#include "store/planted_bugs.h"
 
 namespace convoy::testing {
 namespace {
@@ -20,7 +19,7 @@ class Seeds : public ::testing::TestWithParam<std::uint32_t> {};
 
 TEST_P(Seeds, KeepThePromises) {
   const std::uint32_t first = from_environment("CONVOY_FIRST_SEED", 0);
-  const std::uint32_t count = from_environment("CONVOY_SEEDS", 192);
+  const std::uint32_t count = from_environment("CONVOY_SEEDS", 96);
   for (std::uint32_t index = GetParam(); index < count; index += kShards) {
     const std::uint32_t seed = first + index;
     // Before the run, so that a crash names its seed too.

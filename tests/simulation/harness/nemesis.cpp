@@ -26,7 +26,7 @@ Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Du
       old_disks_[replica.name()] = replica.disk().contents;
     old_etcd_ = cluster_.etcd().data();
   });
-  const Duration longest_gap = random_between(random_, 2s, 10s);
+  const Duration longest_gap = random_between(random_, 2s, 10s) / (weather == Weather::kStoreStorm ? 4 : 1);
   for (Duration time = from; time < to; time += random_between(random_, 0s, longest_gap)) {
     simulation.at(time, [this] { strike(); });
   }
@@ -38,7 +38,7 @@ void Nemesis::note(const std::string& what) {
 
 void Nemesis::later(std::function<void()> undo) {
   // Short faults end near the failure detectors' deadlines, where the races are.
-  const Duration longest = random_below(random_, 3) == 0 ? 1200ms : 10s;
+  const Duration longest = random_below(random_, 3) == 0 || weather_ == Weather::kStoreStorm ? 1200ms : 10s;
   simulation_.at(std::min(cluster_.elapsed() + random_between(random_, 0s, longest), to_),
                  std::move(undo));
 }
@@ -68,7 +68,7 @@ Node* Nemesis::spare(std::deque<Role>& role) {
   };
   Node& node = any(role);
   if (busy(node)) return nullptr;
-  if (weather_ == Weather::kDisaster || node.role() == NodeRole::kDirector) return &node;
+  if (weather_ != Weather::kRough || node.role() == NodeRole::kDirector) return &node;
   const std::size_t unsound = std::ranges::count_if(
       role, [&](const Node& other) { return &other == &node || !sound(other); });
   return unsound <= std::min<std::size_t>(role.size() / 2, 2) ? &node : nullptr;
@@ -80,10 +80,13 @@ StoreNode* Nemesis::spare_replica() {
   const bool all_sound = std::ranges::all_of(cluster_.replicas, [this](const StoreNode& other) {
     return !cluster_.troubled(other) && other.ready();
   });
-  return all_sound || weather_ == Weather::kDisaster ? &replica : nullptr;
+  return all_sound || weather_ != Weather::kRough ? &replica : nullptr;
 }
 
 void Nemesis::strike() {
+  if (weather_ == Weather::kStoreStorm) {
+    return random_below(random_, 6) == 0 ? cut_from_store() : strike_replica();
+  }
   const std::uint64_t choice = random_below(random_, weather_ == Weather::kDisaster ? 16 : 12);
   if (choice < 7) {
     Node* node = choice < 3   ? spare(cluster_.edges)

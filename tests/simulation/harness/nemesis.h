@@ -11,6 +11,8 @@ enum class Weather : std::uint8_t {
   kRough,
   // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
   kDisaster,
+  // As harsh, for the store alone, and several times as often.
+  kStoreStorm,
 };
 
 // Does random faults to a cluster during [from, to), and has repaired them all by `to`.

@@ -93,6 +93,7 @@ std::vector<std::string> wrong_answers(const check::Findings& findings) {
 
 Weather weather_of(std::uint32_t seed) {
   if (seed % 10 == 0) return Weather::kCalm;
+  if (seed % 10 == 9) return Weather::kStoreStorm;
   return seed % 10 < 7 ? Weather::kRough : Weather::kDisaster;
 }
 
@@ -102,9 +103,14 @@ RunResult run_seed(std::uint32_t seed) {
   const int viewers = any_of(random, {12, 24, 48});
   const Shape shape = draw_shape(random, weather, viewers + 8);
   Simulation simulation(random(), shape);
-  const std::size_t audiences[] = {
+  std::vector audiences = {
       simulation.add(restless(random, shape, "a", viewers / 2, 0s, kAudienceLeaves)),
       simulation.add(restless(random, shape, "b", viewers / 2, 0s, kAudienceLeaves))};
+  if (weather == Weather::kStoreStorm) {
+    TraceBuilder visitors(random(), "visitor");
+    visitors.add_visitors(100, 0s, kAudienceLeaves);
+    audiences.push_back(simulation.add({visitors.build(), kAudienceLeaves}));
+  }
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
   const std::array<std::size_t, 2> unruly = add_unruly(simulation, random);
@@ -121,7 +127,7 @@ RunResult run_seed(std::uint32_t seed) {
   append(result.story, nemesis.diary());
   for (const std::size_t audience : audiences) {
     const check::Findings& findings = simulation.findings(audience);
-    append(result.problems, weather == Weather::kDisaster ? wrong_answers(findings)
+    append(result.problems, weather >= Weather::kDisaster ? wrong_answers(findings)
                                                           : simulation.broken_promises(audience));
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;

@@ -39,6 +39,17 @@ void TraceBuilder::add_restless(int viewers, Duration from, Duration to, int lec
   }
 }
 
+void TraceBuilder::add_visitors(int viewers, Duration from, Duration to) {
+  for (int viewer = 0; viewer < viewers; ++viewer) {
+    const std::uint32_t student = add_student();
+    for (Duration time = from; (time += random_between(random_, 0s, 8s)) < to - 1s;) {
+      add(time, student, Action::kPlay, 0);
+      time += random_between(random_, 100ms, 500ms);
+      add(time, student, Action::kStop, 0);
+    }
+  }
+}
+
 std::int32_t TraceBuilder::draw_frame(Duration time, Frame lecture_frames) {
   const auto in_phase = static_cast<Frame>(time * kFramesPerSecond / 1s);
   if (chance(70)) return (in_phase + random_below(random_, 20)) % lecture_frames;

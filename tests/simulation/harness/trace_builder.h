@@ -24,6 +24,9 @@ class TraceBuilder {
   // In [from, to] they pause, seek, skip, change speed, scrub, leave and continue all the time, in
   // the first `lectures` lectures. Many keep near one phase, so their streams merge.
   void add_restless(int viewers, Duration from, Duration to, int lectures, Frame lecture_frames);
+  // They watch lecture 0 for a moment, leave for some seconds and continue, over and over. So no
+  // later save hides one that the store has lost.
+  void add_visitors(int viewers, Duration from, Duration to);
 
   Trace build();
 
