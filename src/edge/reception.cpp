@@ -149,13 +149,13 @@ void Edge::Reception::serve(Time now, Viewer& viewer) {
   if (play.feed && !past_end && play.reason != PlayReason::kRecover) {
     return seating_.place(now, viewer);
   }
-  admit(now, viewer);
+  admit(now, viewer, {});
   if (play.feed && past_end) outbox_.tell(now, viewer, wire::Ended{});
   if (play.feed && !past_end) recovery_.meet_again(now, viewer, play);
   if (play.save) handle(now, viewer, *play.save);
 }
 
-void Edge::Reception::admit(Time now, Viewer& viewer) {
+void Edge::Reception::admit(Time now, Viewer& viewer, Duration due_in) {
   const Viewer::Request request = *std::exchange(viewer.request, std::nullopt);
   const wire::Play& play = request.play;
   seating_.release(viewer);
@@ -167,9 +167,9 @@ void Edge::Reception::admit(Time now, Viewer& viewer) {
   }
   ++stats_.admitted;
   if (now - request.arrived > kSlowAdmission) ++stats_.slow_admissions;
-  outbox_.tell(
-      now, viewer,
-      wire::Admitted{play.request, *play.frame, viewer.lecture.frames, viewer.viewing->id()});
+  outbox_.tell(now, viewer,
+               wire::Admitted{play.request, *play.frame, viewer.lecture.frames,
+                              viewer.viewing->id(), due_in});
   send_route_if_changed(now, viewer);
 }
 

@@ -30,7 +30,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   void on_source_lost(Time now, SharedStream& stream) override;
   void on_deserted(Time now, SharedStream& stream) override;
   bool stalled(Time now) const override;
-  void admit(Time now, Viewer& viewer) override;
+  void admit(Time now, Viewer& viewer, Duration due_in) override;
   void refuse(Time now, Viewer& viewer, wire::RefusalReason reason) override;
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);

@@ -113,6 +113,11 @@ bool Recovery::is_complete(Time now, const Gathering& gathering, const SharedStr
 }
 
 void Recovery::restart(Time now, const Gathering& gathering, SharedStream& stream) {
+  // No frame may reach a viewer whose place is not saved, and the others cannot wait for them.
+  for (Viewer* viewer : stream.audience()) {
+    if (viewer->standing != Standing::kAsked) continue;
+    seating_.detach(now, *viewer, wire::DetachReason::kSlowReader, {});
+  }
   rewind_unsaved(now, stream);
   if (stream.audience_size() == 0) return;
   for (Viewer* viewer : stream.audience()) viewer->standing = Standing::kSettled;

@@ -27,7 +27,7 @@ void Seating::place(Time now, Viewer& viewer) {
   // Going back to a stream that would close without this viewer saves nothing.
   const bool alone = viewer.stream != nullptr && viewer.stream->members().size() <= 1;
   const StreamId except = alone ? viewer.stream->id() : 0;
-  answers_.admit(now, viewer);
+  answers_.admit(now, viewer, {});
   viewer.patient_until = now + play.patience;
   wait_for(now, viewer, *play.frame, except);
 }
@@ -58,7 +58,8 @@ void Seating::apply(Time now, Viewer& viewer, Priority priority) {
 
 void Seating::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
   const Frame frame = *viewer.request->play.frame;
-  answers_.admit(now, viewer);
+  const bool handover = viewer.request->play.reason == wire::PlayReason::kHandover;
+  answers_.admit(now, viewer, handover ? stream.schedule().due(frame) - now : 0s);
   table_.seat(now, viewer, stream, frame);
 }
 

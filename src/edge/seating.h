@@ -12,7 +12,8 @@ class Seating {
   class Answers {
    public:
     virtual ~Answers() = default;
-    virtual void admit(Time now, Viewer& viewer) = 0;
+    // `due_in` is the time to the first frame of a handover.
+    virtual void admit(Time now, Viewer& viewer, Duration due_in) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason) = 0;
   };
 

@@ -15,7 +15,7 @@ struct Context {
   ViewerEvents& events;
   PlayerSettings settings;
   Random random;
-  // The quickest handshake with an edge so far: the time in which a new link can get an answer.
+  // The quickest recent handshake with an edge: the time in which a new link can get an answer.
   std::optional<Duration> handshake;
   wire::RequestId last_request = 0;
   std::uint64_t last_sequence = 0;

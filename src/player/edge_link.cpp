@@ -18,7 +18,8 @@ EdgeLink::EdgeLink(Context& context, Time now, Address address, const wire::Play
       sent_(now) {}
 
 void EdgeLink::on_open(Time now) {
-  context_.handshake = std::min(now - dialled_, context_.handshake.value_or(Duration::max()));
+  handshake_ = now - dialled_;
+  context_.handshake = std::min(handshake_, context_.handshake.value_or(Duration::max()));
 }
 
 void EdgeLink::send(Time now, const wire::PlayerMessage& message) {

@@ -15,6 +15,7 @@ class EdgeLink {
   LinkId id() const { return id_; }
   const Address& address() const { return address_; }
   Time heard() const { return heard_; }
+  Duration handshake() const { return handshake_; }
 
   void on_open(Time now);
   // Silence counts from `now`.
@@ -30,6 +31,7 @@ class EdgeLink {
   Address address_;
   LinkId id_;
   Time dialled_;
+  Duration handshake_{};
   Time heard_;
   Time sent_;
 };

@@ -16,6 +16,8 @@ constexpr Duration kLatestRefusal = 470ms;
 constexpr Duration kLatestCalmRefusal = 1s;
 constexpr Duration kIdleSilenceLimit = 11s;
 constexpr Duration kUnreachableRetry = 200ms;
+// Between the two edges' schedules. It comes out of the rate promise's margin.
+constexpr Duration kLargestHandoverStep = 80ms;
 constexpr std::size_t kMostEarlyMessages = 100;
 
 Duration hedge_after(Duration handshake, bool urgent) {
@@ -152,7 +154,7 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   std::unique_ptr<EdgeLink> dialled = request_->release(link);
   request_.reset();
   if (play.reason == wire::PlayReason::kHandover) {
-    return accept_handover(now, play, std::move(dialled));
+    return accept_handover(now, play, admitted.due_in, std::move(dialled));
   }
   end_frames(now);
   if (dialled) {
@@ -200,13 +202,6 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
 }
 
 void Feed::hold_back(Time now, Early message) {
-  if (std::holds_alternative<std::string>(message)) {
-    // An interruption that was mended before the boundary never reached this viewer.
-    std::erase_if(predecessor_->early, [](const Early& earlier) {
-      const auto* news = std::get_if<wire::EdgeMessage>(&earlier);
-      return news != nullptr && std::holds_alternative<wire::Interrupted>(*news);
-    });
-  }
   predecessor_->early.push_back(std::move(message));
   if (predecessor_->early.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
 }
@@ -257,6 +252,7 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   play.feed = flowing_;
   play.frame = offer.frame;
   play.stream = offer.stream;
+  handover_due_ = now + offer.due_in;
   play.due_in = offer.due_in - context_.handshake_time();
   edge_full_.reset();
   request_.emplace(context_, play, std::vector{offer.edge}, kCalmHedge);
@@ -264,9 +260,15 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   request_->advance(now, nullptr);
 }
 
-void Feed::accept_handover(Time now, const wire::Play& play, std::unique_ptr<EdgeLink> link) {
+void Feed::accept_handover(Time now, const wire::Play& play, Duration due_in,
+                           std::unique_ptr<EdgeLink> link) {
   const Frame boundary = play.frame.value_or(0);
   if (play.feed != flowing_ || (flowing_ && next_ > boundary)) return;
+  if (flowing_ && abs(now + due_in - handover_due_) > kLargestHandoverStep) {
+    // The guess at the handshake was wrong. The old edge will offer again.
+    context_.handshake = link->handshake();
+    return;
+  }
   std::swap(link_, link);
   save_sent_ = kNever;
   stray_ = false;

@@ -87,7 +87,8 @@ class Feed {
   void lose_link(Time now, std::string_view cause);
 
   void begin_handover(Time now, const wire::Handover& offer);
-  void accept_handover(Time now, const wire::Play& play, std::unique_ptr<EdgeLink> link);
+  void accept_handover(Time now, const wire::Play& play, Duration due_in,
+                       std::unique_ptr<EdgeLink> link);
   void hold_back(Time now, Early message);
   void finish_handover(Time now);
   void leave_predecessor(Time now);
@@ -101,6 +102,7 @@ class Feed {
   std::optional<wire::Refused> edge_full_;  // The request's answer if no other edge admits it,
   Time refuse_at_ = kNever;                 // or none has by then.
   std::optional<Predecessor> predecessor_;
+  Time handover_due_;  // When the old edge would deliver the offer's frame.
   // A little under what edges allow, as the network may bunch requests together.
   RateLimit limit_{16, 110ms};
   Frame lecture_frames_;

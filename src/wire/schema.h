@@ -78,6 +78,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.required("frame", admitted.frame);
   io.required("frames", admitted.frames);
   io.required("viewing", admitted.viewing);
+  io.optional("due_in_ms", admitted.due_in);
 }
 
 void fields(auto& io, Is<Refused> auto& refused) {

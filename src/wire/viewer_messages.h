@@ -57,6 +57,7 @@ struct Admitted {
   Frame frame = 0;
   Frame frames = 0;
   std::uint64_t viewing = 0;
+  Duration due_in{};
 };
 
 enum class RefusalReason : std::uint8_t {

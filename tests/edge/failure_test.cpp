@@ -44,7 +44,11 @@ TEST_F(Failure, AFrozenServerCostsUnderASecondEvenWithASilentCompanion) {
   world.run_for(5s);
   frozen.wake();
   world.run_for(5s);
+  const Client& silent = clients.back();
+  EXPECT_EQ(silent.next(), silent.told<wire::Interrupted>().at(0).frame);
+  EXPECT_EQ(silent.told<wire::Detached>().at(0).reason, wire::DetachReason::kSlowReader);
   for (const Client& client : clients) {
+    if (&client == &silent) continue;
     EXPECT_TRUE(client.in_order());
     EXPECT_LT(client.longest_gap(), 1s);
     EXPECT_GT(client.frames.back().at, world.now() - 300ms);

@@ -191,6 +191,17 @@ TEST_F(Failures, AnOldEdgeThatGoesBackDuringAHandoverIsLeft) {
   EXPECT_EQ(b.plays.back().frame, 10);
 }
 
+TEST_F(Failures, AHandoverOntoAnotherScheduleIsDropped) {
+  watch(0, 10);
+  a.say(wire::Handover{"b", 5, 35, 1s});
+  wait();
+  b.plays.back().due_in -= 200ms;
+  b.admit();
+  stream(a, 30);
+  EXPECT_THAT(a.halts, IsEmpty());
+  EXPECT_EQ(received, range(0, 40));
+}
+
 TEST_F(Failures, AHandoverAdmittedTooLateIsDropped) {
   watch(0, 10);
   a.say(wire::Handover{"b", 5, 11, 40ms});

@@ -23,7 +23,7 @@ class ScriptedEdge : public ViewerLinkHandler {
   }
   void admit() {
     next = plays.back().frame.value_or(saved_position);
-    say(wire::Admitted{plays.back().request, next, kLectureFrames, 77});
+    say(wire::Admitted{plays.back().request, next, kLectureFrames, 77, plays.back().due_in});
   }
   void refuse(wire::RefusalReason reason, Duration retry = 1s) {
     say(wire::Refused{plays.back().request, reason, retry});
