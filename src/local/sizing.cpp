@@ -9,7 +9,10 @@
 namespace convoy::local {
 namespace {
 
-constexpr std::size_t kViewersPerEdge = 3000;
+// An edge is one thread, and viewers whose buffers are still empty need the most writes. Where
+// cores are short, more edges would only share them.
+constexpr std::size_t kViewersPerEdge = 1500;
+constexpr std::size_t kViewersPerCrowdedEdge = 3000;
 constexpr std::size_t kViewersPerServer = 1000;
 constexpr std::size_t kViewersPerShard = 30'000;
 constexpr std::size_t kLeastSlots = 300;
@@ -60,7 +63,9 @@ PlannedFault parse_fault(const std::string& text) {
 
 Sizing size_cluster(const Demand& demand, std::size_t cores) {
   ClusterShape shape;
-  const std::size_t edges = std::max(shape.edges, divide_up(demand.viewers, kViewersPerEdge));
+  const std::size_t edges =
+      std::max({shape.edges, divide_up(demand.viewers, kViewersPerCrowdedEdge),
+                std::min(divide_up(demand.viewers, kViewersPerEdge), cores / 2)});
   shape.edges = demand.edges.value_or(edges + count_faults(demand, "edge"));
   const std::size_t servers = std::max(
       shape.stream_servers, std::min(divide_up(demand.viewers, kViewersPerServer), cores / 2));

@@ -80,6 +80,7 @@ int run_up(const UpOptions& options) {
   cluster.use_tls(options.tls);
   cluster.grow_to(sizing.shape);
   if (options.demand.viewers > 0) {
+    cluster.config().edge.capacity = sizing.edge_capacity;
     cluster.config().stream.slots = std::max(cluster.config().stream.slots, sizing.slots.front());
   }
   cluster.start_all();

@@ -30,6 +30,13 @@ TEST(SizeCluster, AGivenNumberOfEdgesIsAllNeeded) {
   EXPECT_LT(2 * sizing.edge_capacity * 0.8, 5000);
 }
 
+TEST(SizeCluster, MoreCoresMeanMoreEdgesWithLessOnEach) {
+  EXPECT_EQ(size_cluster({.viewers = 9000}, 2).shape.edges, 3);
+  const Sizing roomy = size_cluster({.viewers = 9000}, 32);
+  EXPECT_EQ(roomy.shape.edges, 6);
+  EXPECT_LT(5 * roomy.edge_capacity * 0.8, 9000);
+}
+
 TEST(ParseFault, TakesOnlyTheDocumentedForm) {
   EXPECT_EQ(parse_fault("7.5:freeze:etcd").at, 7500ms);
   for (const char* bad :
