@@ -49,10 +49,10 @@ catch_up() {
   start_store 1
   load fill --positions "$positions" --threads 2
   local run
-  for ((run = 0; run < runs; run++)); do under_load 50 absence; done
+  for ((run = 0; run < runs; run++)); do under_load 55 absence; done
   kill_node 0
   rm -r "$folder/data-0"
-  under_load 60 timed "catch-up with an empty disk" restart 0
+  under_load 100 timed "catch-up with an empty disk" restart 0
   kill_node 0 && kill_node 1 && kill_node 2
   start_node 1 && start_node 2
   timed "all three start together" restart 0

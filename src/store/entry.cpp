@@ -93,8 +93,8 @@ std::optional<std::vector<Entry>> unpack_entries(std::string_view packed) {
     const std::size_t key_bytes = endian::load_big_u16(data_of(packed));
     packed.remove_prefix(kLengthBytes);
     if (packed.size() < key_bytes + kValueBytes) return std::nullopt;
-    const Entry& entry =
-        entries.emplace_back(Entry{packed.substr(0, key_bytes), value_at(packed.substr(key_bytes))});
+    const Entry& entry = entries.emplace_back(
+        Entry{packed.substr(0, key_bytes), value_at(packed.substr(key_bytes))});
     if (!is_key(entry.key)) return std::nullopt;
     if (entry.value[0] != kPresent && entry.value != kAbsent) return std::nullopt;
     packed.remove_prefix(key_bytes + kValueBytes);
@@ -105,7 +105,7 @@ std::optional<std::vector<Entry>> unpack_entries(std::string_view packed) {
 std::vector<Entry> unpack_trusted(std::string_view packed) {
   auto entries = unpack_entries(packed);
   invariant(entries.has_value(), "checked entries unpack");
-  return std::move(*entries);
+  return std::move(entries).value_or(std::vector<Entry>());
 }
 
 }  // namespace convoy::store

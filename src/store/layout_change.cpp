@@ -51,7 +51,8 @@ void LayoutChange::take(Time now, const Step& step) {
     case Step::Kind::kPropose:
       return prepare(now, step.next);
     case Step::Kind::kCopy:
-      reader_.emplace(session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
+      reader_ = std::make_unique<BulkReader>(
+          session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
       return copy(now);
     case Step::Kind::kDone:
     case Step::Kind::kRefuse:

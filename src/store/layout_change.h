@@ -39,7 +39,7 @@ class LayoutChange {
   std::uint32_t seed_;
   std::uint64_t highest_ballot_ = 0;
   std::set<std::string> steps_seen_;
-  std::optional<BulkReader> reader_;
+  std::unique_ptr<BulkReader> reader_;
   BulkWriter writer_;
   bool copied_ = false;
 };

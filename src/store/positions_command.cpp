@@ -38,8 +38,9 @@ class Console final : public Actor {
   // Returns the session's message, or throws it if the session failed.
   std::string run() {
     loop_.run();
-    if (!session_.outcome()->success) throw std::runtime_error(session_.outcome()->message);
-    return session_.outcome()->message;
+    const auto [success, message] = session_.outcome().value_or(Session::Outcome());
+    if (!success) throw std::runtime_error(message);
+    return message;
   }
 
   // For calls inside the loop: an exception ends the session.

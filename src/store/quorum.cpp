@@ -14,15 +14,15 @@ std::optional<Vote> vote_in(const pb::Reply& reply) {
 
 std::optional<std::array<const Vote*, 2>> find_quorum(const Votes& votes) {
   for (std::size_t a = 0; a < kReplicas; ++a) {
-    if (!votes[a]) continue;
-    if (planted(Bug::kAcknowledgeAfterOne)) return std::array{&*votes[a], &*votes[a]};
+    const std::optional<Vote>& first = votes[a];
+    if (!first) continue;
+    if (planted(Bug::kAcknowledgeAfterOne)) return std::array{&*first, &*first};
     for (std::size_t b = a + 1; b < kReplicas; ++b) {
-      if (!votes[b]) continue;
-      const CrashVector& first = votes[a]->crash_vector;
-      const CrashVector& second = votes[b]->crash_vector;
-      if ((first[a] == second[a] && first[b] == second[b]) || planted(Bug::kIgnoreCrashVectors)) {
-        return std::array{&*votes[a], &*votes[b]};
-      }
+      const std::optional<Vote>& second = votes[b];
+      if (!second) continue;
+      const bool acquainted = first->crash_vector[a] == second->crash_vector[a] &&
+                              first->crash_vector[b] == second->crash_vector[b];
+      if (acquainted || planted(Bug::kIgnoreCrashVectors)) return std::array{&*first, &*second};
     }
   }
   return std::nullopt;

@@ -51,7 +51,7 @@ Phase Replica::phase() const {
 Time Replica::poll(Time now) {
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
-  if (seat_) advance_pulls(now);
+  if (seat_) advance_pulls(now, *seat_);
   const bool pulling =
       std::ranges::any_of(peers_, [](const auto& peer) { return peer && peer->pulling(); });
   return std::min({caller_.poll(now), next_contact_, pulling ? now + kPullPeriod : kNever});
@@ -98,19 +98,19 @@ void Replica::take_seat(Time now) {
     if (index == seat->index || (peers_[index] && peers_[index]->member() == member)) continue;
     peers_[index] = std::make_shared<Peer>(
         surroundings_, keeper_, Peer::Self{seat->index, incarnation_}, index, member, random_());
-    if (!caught_up_) start_pull(index);
+    if (!caught_up_) start_pull(*seat, index);
   }
 }
 
-void Replica::start_pull(std::size_t index) {
-  std::vector<KeyRange> ranges = layout().ranges_held(seat_->shard, kSlotsPerPiece);
+void Replica::start_pull(Seat own, std::size_t index) {
+  std::vector<KeyRange> ranges = layout().ranges_held(own.shard, kSlotsPerPiece);
   if (planted(Bug::kSkipCatchUp)) ranges = {{slot_boundary(kSlots - 1), slot_boundary(kSlots)}};
   // The two pulls start from opposite ends, so that what one fetches the other finds in place.
-  if (index == (seat_->index + 1) % kReplicas) std::ranges::reverse(ranges);
+  if (index == (own.index + 1) % kReplicas) std::ranges::reverse(ranges);
   peers_[index]->start_pull(ranges);
 }
 
-void Replica::advance_pulls(Time now) {
+void Replica::advance_pulls(Time now, Seat own) {
   const bool repair = caught_up_ && now >= next_repair_;
   if (repair) next_repair_ = now + settings_.repair_period;
   const bool complain = !caught_up_ && now >= next_complaint_;
@@ -119,7 +119,7 @@ void Replica::advance_pulls(Time now) {
   for (std::size_t index = 0; index < kReplicas; ++index) {
     if (!peers_[index]) continue;
     Peer& peer = *peers_[index];
-    if (repair && !peer.pulling()) start_pull(index);
+    if (repair && !peer.pulling()) start_pull(own, index);
     peer.advance(now);
     pulling = pulling || peer.pulling();
     if (complain && peer.pulling()) {

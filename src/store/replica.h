@@ -62,10 +62,10 @@ class Replica final : public LinkHandler, public Actor {
   void on_saved(Time now, bool saved);
   void on_disk_error(Time now);
   void take_seat(Time now);
-  void start_pull(std::size_t index);
+  void start_pull(Seat own, std::size_t index);
   void keep_in_touch(Time now);
   void seek_layout(Time now);
-  void advance_pulls(Time now);
+  void advance_pulls(Time now, Seat own);
 
   Network& network_;
   Disk& disk_;

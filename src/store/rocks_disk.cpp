@@ -1,5 +1,6 @@
 #include "store/rocks_disk.h"
 
+#include <fcntl.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -7,6 +8,8 @@
 
 #include <boost/asio/post.hpp>
 #include <thread>
+
+#include "core/file.h"
 
 namespace convoy::store {
 namespace {
@@ -69,7 +72,10 @@ rocksdb::Status write_synced(rocksdb::DB& database, rocksdb::WriteBatch& batch) 
 
 RocksDisk::RocksDisk(std::filesystem::path folder, net::EventLoop& loop)
     : folder_(std::move(folder)), loop_(loop), recent_(kRecentKeys) {
-  std::filesystem::create_directories(folder_);
+  if (std::filesystem::create_directories(folder_)) {
+    std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
+    File(folder_ / "..", O_RDONLY).sync();
+  }
   const auto require = [this](const rocksdb::Status& status) {
     if (status.ok()) return;
     throw std::runtime_error(

@@ -26,7 +26,7 @@ class Operations : public ::testing::Test {
   static Session::Outcome run(StoreCluster& on, Arguments&&... arguments) {
     const Operator<Job> job(on.world.host("operator"), on.seeds(), arguments...);
     on.run_until([&] { return job.session().outcome().has_value(); }, 120s);
-    return job.session().outcome().value();
+    return job.session().outcome().value_or(Session::Outcome{false, "it never ended"});
   }
   Session::Outcome replace(const Replacement& replacement) {
     return run<LayoutChange>(cluster, replacement, 1);

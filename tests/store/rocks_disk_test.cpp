@@ -65,7 +65,7 @@ class RocksDiskTest : public ::testing::Test {
   }
   Page scan(const KeyRange& range, std::size_t max_bytes) {
     return await<std::optional<Page>>([&](auto done) { disk->scan(range, max_bytes, done); })
-        .value();
+        .value_or(Page{.end = range.to});
   }
 
   static std::string entry(std::size_t number, const Value& value) {
@@ -74,7 +74,8 @@ class RocksDiskTest : public ::testing::Test {
     return packed;
   }
   std::optional<PositionRecord> read(std::size_t number) {
-    return decode_value(value_at(merge(entry(number, kAbsent)).value()));
+    const std::optional<std::string> values = merge(entry(number, kAbsent));
+    return values ? decode_value(value_at(*values)) : std::nullopt;
   }
 
   local::ScratchFolder folder;

@@ -201,7 +201,7 @@ class Storm {
   void drive(Change& change) {
     if (change.done || world().now() < change.start) return;
     if (change.run && change.run->session().outcome()) {
-      change.done = change.run->session().outcome()->success;
+      change.done = change.run->session().outcome().value_or(store::Session::Outcome()).success;
       change.run.reset();
       change.start = world().now() + 100ms;
       return;

@@ -1,0 +1,35 @@
+# What a write to the store costs
+
+The aim was 200,000 writes a second over three shards, with p99 under 50 ms, at 20 million positions.
+
+I expected the sync to be the limit. It was the processor. With 3 million positions the first version
+just passed (p99 32 and 49 ms on 12 shared cores). With 20 million it did not (111, 151 and 365 ms),
+and each replica's committing thread was 93% busy. Every write reads its key first, to tell a
+superseded viewing, and the profile was RocksDB's lookups and its memtable's skip list. Convoy's own
+code was 3%. Debian's RocksDB has assertions and test hooks compiled in, which does not help.
+
+| Option | Verdict |
+|---|---|
+| A merge operator, and no read | The answer must still say whether a newer record is there |
+| Updates in place in the memtable | RocksDB then gives up consistent iteration, which catch-up needs |
+| Our own log, applied to RocksDB later in sorted runs | Not built. It would take the skip list off the path, for a second recovery procedure |
+| **A hash table of recent values before RocksDB** | A viewer writes the same key every 5 s, so most reads vanish. It replaced the 256 MB block cache |
+
+Before (commit `ded0336`) and after, on an idle 32-core machine, three runs of 20 s each. "After" also
+has the gathering described below.
+
+| | p99, ms | p99.9, ms | Cores, nine replicas |
+|---|---|---|---|
+| Before | 129, 41, 42 | 169, 62, 71 | 12.9, 11.0, 12.0 |
+| After | 19, 17, 18 | 33, 25, 25 | 9.8, 8.0, 9.5 |
+
+On the shared machine the change at first looked like a loss (p99 320–400 ms), while the machine's
+load had doubled and filling the store took 64 s instead of 26. The thread was down to 58% busy in
+that same run. The skip list's inserts are now the largest item.
+
+## A trickle is dear too
+
+On small virtual machines a replica used a quarter of a core for 1,000 saves a second: each save was a
+message, three wake-ups and a sync. Now a client sends a trickle at most every 10 ms, and a replica
+syncs at most every 5 ms. A read, a burst, or the first write after a pause does not wait at the
+client.
