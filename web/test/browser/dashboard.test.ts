@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import type { ClusterNode } from "../../dashboard/api.js";
+import { Cluster } from "./cluster.js";
+import { launchBrowser } from "./viewer.js";
+
+let cluster: Cluster;
+let browser: Browser;
+let dashboard: string;
+
+before(async () => {
+  cluster = await Cluster.start(["--viewers", "200"]);
+  browser = await launchBrowser();
+  const { nodes } = JSON.parse(await cluster.convoy("status", "--json")) as {
+    nodes: (ClusterNode & { admin_address: string })[];
+  };
+  dashboard = `http://${nodes.find((node) => node.role === "director")?.admin_address}/`;
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+test("a student's token opens nothing", async () => {
+  const page = await browser.newPage();
+  await page.goto(`${dashboard}#token=${await cluster.convoy("token", "student")}`);
+  await page.getByText("That token is wrong or has expired.").waitFor();
+  assert(await page.locator("main").isHidden());
+});
+
+test("a phone shows the lecture's streams, and then a dead node", async () => {
+  const page = await browser.newPage({ viewport: { width: 360, height: 700 } });
+  page.setDefaultTimeout(120_000);
+  await page.goto(dashboard);
+  await page.getByLabel("Admin token").fill(await cluster.convoy("token", "--admin", "operator"));
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await page.locator("#lectures button").first().waitFor();
+  // The slider learns the lecture's length from its streams.
+  await page.locator('#place[max="3600"]').waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+
+  await cluster.kill("stream-1");
+  await page.locator(".tile.down", { hasText: "stream-1" }).waitFor();
+});
