@@ -136,9 +136,12 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
       chooser_.suspect(now, link_->address());
     lose_frames(now, wire::name_of(detached->reason), detached->retry);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
+    drop_handover_request();
     next_ = rewound->frame;
     listener_.on_notice(now, message);
   } else if (std::holds_alternative<wire::Interrupted>(message)) {
+    // The stream will go on later than the schedule that the offer was made for.
+    drop_handover_request();
     listener_.on_notice(now, message);
   }
 }
@@ -230,7 +233,7 @@ void Feed::deliver(Time now, std::string_view message) {
 
 void Feed::lose_frames(Time now, std::string_view cause, Duration retry) {
   leave_predecessor(now);
-  if (!asking()) request_.reset();
+  drop_handover_request();
   if (std::exchange(flowing_, false)) listener_.on_lost(now, cause, retry);
 }
 
@@ -258,6 +261,10 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   request_.emplace(context_, play, std::vector{offer.edge}, kCalmHedge);
   // Not held back by the rate limit: a late handover is no use.
   request_->advance(now, nullptr);
+}
+
+void Feed::drop_handover_request() {
+  if (!asking()) request_.reset();
 }
 
 void Feed::accept_handover(Time now, const wire::Play& play, Duration due_in,
@@ -299,6 +306,8 @@ void Feed::finish_handover(Time now) {
 }
 
 Time Feed::silence_deadline() const {
+  // The old edge is still sending, so there is nothing to gain by giving up on the new one yet.
+  if (predecessor_) return kNever;
   const Time silent = flowing_ || asked_present_edge() ? link_->silence_deadline()
                                                        : link_->heard() + kIdleSilenceLimit;
   return save_sent_ == kNever ? silent : std::min(silent, save_sent_ + kSaveAnswerLimit);

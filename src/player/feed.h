@@ -87,6 +87,7 @@ class Feed {
   void lose_link(Time now, std::string_view cause);
 
   void begin_handover(Time now, const wire::Handover& offer);
+  void drop_handover_request();
   void accept_handover(Time now, const wire::Play& play, Duration due_in,
                        std::unique_ptr<EdgeLink> link);
   void hold_back(Time now, Early message);
