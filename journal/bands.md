@@ -7,8 +7,8 @@ seeds 1, 2 and 3 unless one figure is given.
 
 ## Boundaries are cheap and moves are not
 
-In `convoy sim`, 20,000 viewers on 12 edges need 0.10–0.14% more streams than on one (`brief`) and
-1.4–1.7% more (`study`), against a target of 5%. So placement does not look for the fewest bands, or
+In `convoy sim`, 20,000 viewers on 12 edges need 0.06–0.13% more streams than on one (`brief`) and
+1.2–2.3% more (`study`), against a target of 5%. So placement does not look for the fewest bands, or
 for even edges. It leaves an edge alone below 80%, and then moves the piece with the fewest viewers.
 
 ## Cut ahead of the rush
@@ -20,12 +20,10 @@ the ordinary search for the cheapest piece cuts there, and the rush needs no rul
 | 20,000 join 70,000, on 40 edges | Viewers handed over in the rush | Fullest edge |
 |---|---|---|
 | Present load alone (`kLargestGain = 0` in `forecast.cpp`) | 18,433, 19,717, 20,023 | 85% |
-| With the forecast | 1,335, 748, 857 | 83–84% |
+| With the forecast | 1,557, 1,776, 991 | 83–84% |
 
-It does nothing for growth that is spread over the whole lecture: about 11,000 of the catalogue's
-70,000 move either way. When 20,000 arrive anywhere within 20 s, about half are handed over, and the
-peak of streams is 44–51% higher on 12 edges than on one. Letting the forecast reach ten times the
-audience instead of three changed nothing there. That cost remains.
+It does nothing for slow growth that is spread over the whole lecture: about 11,000 of the catalogue's
+70,000 move either way.
 
 ## Slices
 
@@ -56,6 +54,17 @@ had a trend. Printing it by the second showed a slow climb from second 47 to 72.
 past its band, so that it does not bounce between edges. But these bands were little more than a second
 wide: the director moved a boundary, counted the viewers as gone, and none left. With the margin held to
 an eighth of the slice, the same seed peaks at 90%.
+
+**The cure for handovers switched the forecast off in a burst.** When 20,000 arrived anywhere within
+20 s, half were handed over. Letting the forecast reach ten times the audience instead of three changed
+no digit of the result, and that gave it away: the first move came before there was a trend, and moves
+then kept the trend at zero. Now a group's first estimate is always believed.
+
+| `convoy sim`, first minute of `steady-brief`, 12 edges, worst seed | Handed over | Peak streams (7,089 on one edge) |
+|---|---|---|
+| Trend held at zero | 10,226 | 10,674 |
+| First estimate believed, up to three times the audience | 4,437 | 8,737 |
+| Up to ten times | 2,894 | 8,016 |
 
 ## Left alone
 

@@ -28,7 +28,7 @@ thought that patience while joining would cure it. The cluster then formed, and 
 director was killed: members that had joined gave up on the new one, and their handshakes slowed it more.
 
 A new link always costs a slow director more than the old one. In the simulated network, a director that
-stalls for 4 s in every 6 sent 6.7 times its usual bytes under the first design, and sends under 1.1
+stalls for 4 s in every 6 sent 7.4 times its usual bytes under the first design, and sends under 1.1
 times now. The test `SlowDirector` holds it to that.
 
 Keeping the link brought three faults to light, all through the simulated tests:

@@ -9,7 +9,7 @@ constexpr int kHorizonSeconds = 30;
 // Those within this many seconds of the start count as having just arrived.
 constexpr int kArrivalSeconds = 5;
 // A burst is not expected to multiply the audience more than this.
-constexpr double kLargestGain = 3;
+constexpr double kLargestGain = 10;
 constexpr double kArrivalsPerStep = 8;
 constexpr std::size_t kRememberedAudiences = 5;
 
@@ -40,12 +40,13 @@ std::vector<Demand> Forecast::update(Duration clock, SpeedPercent speed, Frame f
   audiences_.emplace_back(clock, audience);
   if (audiences_.size() > kRememberedAudiences) audiences_.pop_front();
   const double measured = viewers_gained_per_second();
-  growth_ = clock < distrusted_until_ ? std::min(growth_, measured) : measured;
+  // A burst can force a move before there is any estimate to fall back on.
+  const bool distrusted = clock < distrusted_until_ && audiences_.size() == kRememberedAudiences;
+  growth_ = distrusted ? std::min(growth_, measured) : measured;
 
   // Newcomers at the start fill the phases just behind it. Other growth is taken to be spread like
   // the present audience.
-  const double gain =
-      std::min(growth_ * kHorizonSeconds, kLargestGain * audience);
+  const double gain = std::min(growth_ * kHorizonSeconds, kLargestGain * audience);
   const double at_start = std::min(gain, just_arrived * kHorizonSeconds / kArrivalSeconds);
   const double scale = audience > 0 ? 1 + (gain - at_start) / audience : 1;
 

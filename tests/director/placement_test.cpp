@@ -49,6 +49,7 @@ TEST(Placement, KeepsUpWithAThousandArrivalsASecond) {
   model.run(10);
   EXPECT_LE(model.totals.peak_fill, 1.0);
   EXPECT_LT(model.fullest_edge(), 0.81);
+  EXPECT_LT(model.totals.handed_over, 5000);
 }
 
 TEST(Placement, HoldsStillUnderASteadyAudience) {
