@@ -49,3 +49,26 @@ costs 0.6% on the steady runs.
 - **Crowds holding still at nominal**, where batching is free, cost 13% or more in streams.
 
 The rule uses only a stream's heading, viewers and gap, so it applies under every policy.
+
+## Long chases
+
+On real machines the edges' cost peaked in release night's first ten minutes, which the averages
+above leave out. Most writes then went to lone streams in long chases. We tried more batching there,
+and gentler drift, which would also leave more margin for stalls. These runs used switches that were
+not committed; each row changes one condition in `batching.cpp` or the heading's drift.
+
+| Change | Writes, 300–600 s | Streams, 900–3,300 s | Screen time off nominal |
+|---|---|---|---|
+| None | 13.6 | 38.12 | 3.7% |
+| Slow streams send 2 frames from a gap of 3 s | 11.0 | 38.25 | 3.7% |
+| 2, 3 and 5 frames from 3, 10 and 40 s; fast ones from viewers × gap of 10 s | 8.1 | 38.38 | 3.4% |
+| Drift of 3% beyond 10 s | 13.6 | 38.66 | 3.7% |
+| Drift of 3% beyond 30 s | 13.6 | 38.33 | 3.7% |
+| No leader runs slow beyond 30 s | 13.6 | 38.36 | 1.9% |
+| No leader runs slow beyond 60 s | 13.6 | 38.15 | 2.6% |
+| **That, with all fast chases from 8 s batched, and slow ones 1 + √(gap / 8 s) frames** | 10.4 | 38.25 | 2.5% |
+
+The cluster's figure hides who pays. Over 30 seeds of `steady-study` at 100, 300 and 1,000 viewers, the
+tuned `s2` needs 38.86, 26.11 and 15.48. We needed 38.83, 26.15 and 15.53 before this change, and
+39.19, 26.63 and 15.70 after it, for 7.9 writes where there were 11.0. With send-ahead off it is
+39.03, 26.19 and 15.50. We kept the change because the edges' peak is what breaks the rate promise.

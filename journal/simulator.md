@@ -1,0 +1,40 @@
+# A simulator without frames
+
+## The problem
+
+Tuning needs hundreds of runs of traces that last an hour and a half. Release night has six billion
+frames, so running the real edge and player in virtual time would take hours for each.
+
+## The choice
+
+`convoy sim` keeps the three things that decide the number of streams, and shares their code with the
+cluster: the merge group, the time-shift rules and the director's placement. Everything else is a
+position that moves linearly between events. A viewer is brought up to date when it acts or its
+stream changes rate. Its alarm is set for the earliest moment at which its buffer could fill or the
+lecture end under any steering, so no rate change has to reset it. Release night takes 7 s on a quiet
+core and 25 s on a busy one. We did not build the version with frames: the seeded cluster simulation
+is that, for small audiences.
+
+The price is a second, small model of how an edge seats waiters and hands streams over, which could
+drift from the real one. So we compared them.
+
+| Trace and span | `convoy bench` | `convoy sim` | Note |
+|---|---|---|---|
+| `steady-brief`, 2,000 viewers, no buffer, 80–160 s | 34.55% | 34.66% | |
+| `steady-study`, 2,000 viewers, 80–160 s | 29.46% | 29.55% | |
+| `rough` at a tenth, 80–160 s | 80.99% | 80.70% | |
+| `steady-study`, 5,000 viewers, 3 edges, 90–150 s | 17.39% | 17.23% | 337 rate violations |
+| `steady-study`, 2,000 viewers, 500–900 s | 14.29% | 14.54% | 76,253 rate and 24 start violations, 3 refusals |
+| `release-night` at 0.02, 500–900 s, cluster | 76.4% | 75.6% | 9,543 rate and 11 start violations, 5 refusals |
+| The same, new lecture | 28.7% | 28.0% | |
+
+The last four ran while the 32-core machine had a load of about 70, the last three on the same cores
+as builds. They confirm stream counts and nothing else. In the first three, the worst rate at any
+socket was 4.35% from nominal, so send-ahead does stay out of the margin.
+
+## Bands cost less than we guessed
+
+We expected band boundaries and handovers to use up much of the 5% that ten edges may cost. They cost
+0.1% with no buffer and 1.4% with it, where there are fewer streams and waiters at a boundary miss the
+stream behind it. A stream near a boundary steers towards its only neighbour, which is inwards, so
+few are handed over: 0.1 to 0.3 a second for 20,000 viewers.
