@@ -40,7 +40,8 @@ usually is there at the accept. It stays for the other case, which `TlsHandshake
 sets up: without the queue, all 100 handshakes run before a message that arrived behind them.
 
 An earlier form of this trial showed rate violations with and without the queue. It gave 5,000
-viewers and the rest of the cluster three cores, and they went away with fifteen.
+viewers and the rest of the cluster three cores. They went away with fifteen, and with the fix for
+[the table of open files](wake-ups.md); we did not separate the two.
 
 ## What is left
 
