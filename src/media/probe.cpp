@@ -82,10 +82,14 @@ std::optional<int> choose_stream(const json& streams, std::string_view type) {
 Colours colours_of(const json& stream) {
   const std::string transfer = stream.value("color_transfer", "");
   if (transfer == "arib-std-b67" || transfer == "smpte2084") return Colours::kHighDynamicRange;
-  const bool untagged = stream.value("color_space", "unknown") == "unknown";
-  return untagged && stream.value("height", 0) > kTallestStandardDefinition
-             ? Colours::kUntaggedHighDefinition
-             : Colours::kAsTagged;
+  const std::string matrix = stream.value("color_space", "unknown");
+  if (matrix == "unknown") {
+    // As players assume. FFmpeg would take every size for BT.601.
+    return stream.value("height", 0) > kTallestStandardDefinition ? Colours::kBt709
+                                                                  : Colours::kBt601;
+  }
+  if (matrix == "smpte170m" || matrix == "bt470bg") return Colours::kBt601;
+  return matrix == "bt709" ? Colours::kBt709 : Colours::kOther;
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ namespace convoy::media {
 
 inline constexpr Frame kMaxLectureFrames = 24 * 3600 * kFramesPerSecond;
 
-enum class Colours : std::uint8_t { kAsTagged, kUntaggedHighDefinition, kHighDynamicRange };
+enum class Colours : std::uint8_t { kBt601, kBt709, kOther, kHighDynamicRange };
 
 // The streams of a recording that ingest uses, by their indexes in it.
 struct Recording {
@@ -24,7 +24,7 @@ struct Recording {
   bool interlaced = false;
   // A WAV file that was written to a pipe. FFmpeg takes its last, short packet for damage.
   bool open_ended = false;
-  Colours colours = Colours::kAsTagged;
+  Colours colours = Colours::kOther;
   Frame frames = 0;  // To the end of the longer one.
 };
 

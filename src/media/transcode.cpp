@@ -20,16 +20,18 @@ void append(Arguments& arguments, const Arguments& more) {
   arguments.insert(arguments.end(), more.begin(), more.end());
 }
 
-// The end of a scale filter's options, and any filters that must follow it to give BT.709.
+// The end of a scale filter's options, and any filters that must follow it. Both usual matrices
+// are kept, as converting one to the other takes longer than the encoding.
 std::string_view colour_conversion(Colours colours) {
   switch (colours) {
     case Colours::kHighDynamicRange:
       return ",zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,tonemap=mobius,"
              "zscale=t=bt709:m=bt709:r=tv";
-    case Colours::kUntaggedHighDefinition:
-      // Players assume BT.709 here, and FFmpeg would assume BT.601.
+    case Colours::kBt601:
+      return ":in_color_matrix=bt601:out_color_matrix=bt601:out_range=tv";
+    case Colours::kBt709:
       return ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv";
-    case Colours::kAsTagged:
+    case Colours::kOther:
       break;
   }
   return ":out_color_matrix=bt709:out_range=tv";
@@ -42,15 +44,15 @@ Arguments picture_arguments(const Recording& recording, int stream, Frame key_in
   const std::string filters = fmt::format(
       "fps={0}:start_time=0:eof_action=pass,{4}"
       "scale=w='max(16,2*round(iw*sar*{1}/2))':h='max(16,2*round(ih*{1}/2))':"
-      "flags=bicubic+accurate_rnd+full_chroma_int{3},setsar=1,format=yuv420p,"
+      "flags=bicubic{3},setsar=1,format=yuv420p,"
       "tpad=stop=-1:stop_mode=clone,trim=end_frame={2}",
       kFramesPerSecond, shrink, recording.frames, colour_conversion(recording.colours),
       recording.interlaced ? "yadif," : "");
   // Constant quality under a ceiling: slides take little, and with the sound no 10 s pass a slot.
   const std::string x264 = fmt::format(
       "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:"
-      "vbv-maxrate=1280:vbv-bufsize=1280:colorprim=bt709:transfer=bt709:colormatrix=bt709",
-      key_interval);
+      "vbv-maxrate=1280:vbv-bufsize=1280:colorprim=bt709:transfer=bt709:colormatrix={1}",
+      key_interval, recording.colours == Colours::kBt601 ? "smpte170m" : "bt709");
   Arguments arguments{"-map", fmt::format("0:{}", stream), "-vf", filters};
   append(arguments, {"-c:v", "libx264", "-preset", "veryfast", "-x264-params", x264});
   append(arguments, {"-f", "h264", "file:" + output.string()});

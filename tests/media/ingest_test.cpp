@@ -153,6 +153,22 @@ TEST_F(IngestTest, RotatedFootageStandsUpright) {
   EXPECT_NE(bright(0), bright(2));
 }
 
+TEST_F(IngestTest, ColoursSurviveEitherMatrix) {
+  for (const std::string name : {"bt709", "smpte170m", "bt2020"}) {
+    const std::string matrix = name == "bt2020" ? "bt2020nc" : name;
+    decode_pictures(add(make(
+        name + ".mp4", fmt::format("-f lavfi -i color=0x30C040:s=64x64:d=0.2,format=rgb24 "
+                                   "-vf scale=out_color_matrix={} -pix_fmt yuv420p -colorspace {}",
+                                   name, matrix))));
+    const std::string pixels =
+        read_file(make(name + ".rgb", "-pix_fmt rgb24 -f rawvideo", scratch / "stored.h264"));
+    const std::array<int, 3> expected{0x30, 0xC0, 0x40};
+    for (int channel = 0; channel < 3; ++channel) {
+      EXPECT_NEAR(static_cast<unsigned char>(pixels[channel]), expected[channel], 6) << matrix;
+    }
+  }
+}
+
 TEST_F(IngestTest, HighDynamicRangeFootageIsToneMapped) {
   // In hybrid log-gamma, white paper is at 75% of the signal. Copied as it is, it would look grey.
   const Lecture lecture = add(make("hdr.mp4",

@@ -5,9 +5,6 @@ import type { EdgeMessage, Frames, Message, Play, RefusalReason, Save } from "./
 import { Request } from "./request.js";
 import type { Routes } from "./routes.js";
 
-const URGENT_HEDGE_MS = 150;
-// Asking two edges parts companions, so a request that no viewer's action waits for holds on.
-const CALM_HEDGE_MS = 700;
 // An edge answers a save even with no quorum. One that does not may have gone deaf.
 const SAVE_ANSWER_MS = 2500;
 const SILENCE_MS = 700;
@@ -77,7 +74,7 @@ export class Feed implements LinkEvents {
   /** Replaces any request. What is flowing goes on until it is admitted. */
   ask(play: Play, near: number, urgent: boolean): void {
     const edges = this.routes.choose(near, play.speed, this.edge);
-    this.begin(play, edges, urgent ? URGENT_HEDGE_MS : CALM_HEDGE_MS);
+    this.begin(play, edges, urgent);
   }
 
   /** Ends the request. If the present edge may have admitted it, that ends the frames as well. */
@@ -168,9 +165,9 @@ export class Feed implements LinkEvents {
     return this.flowing || this.askedPresentEdge;
   }
 
-  private begin(play: Play, edges: string[], hedgeAfter: number): void {
+  private begin(play: Play, edges: string[], urgent: boolean): void {
     this.endRequest();
-    this.request = new Request(this.environment, ++this.lastRequest, play, edges, hedgeAfter);
+    this.request = new Request(this.environment, ++this.lastRequest, play, edges, urgent);
   }
 
   private endRequest(winner?: Link): void {
@@ -293,7 +290,7 @@ export class Feed implements LinkEvents {
     if (this.flowing !== (frame !== undefined)) return;
     const left = Math.max(Math.round(due_in_ms - this.routes.handshake), 0);
     const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
-    this.begin({ ...play, reason: "handover", due_in_ms: left }, [edge], CALM_HEDGE_MS);
+    this.begin({ ...play, reason: "handover", due_in_ms: left }, [edge], false);
     // Not held back by the rate limit: a late handover is no use.
     this.request!.advance(undefined, this, this.routes.handshake);
   }

@@ -6,6 +6,9 @@ import type { Message, Play } from "./protocol.js";
 // A successor that is greeting thousands of victims is slow, not dead, and so is a phone's
 // handshake. Hedging covers an edge that is dead.
 const ANSWER_LIMIT_MS = 4000;
+const URGENT_HEDGE_MS = 150;
+// Asking two edges parts companions, so a request that no viewer's action waits for holds on.
+const CALM_HEDGE_MS = 700;
 
 interface Attempt {
   link: Link;
@@ -27,7 +30,7 @@ export class Request {
     readonly id: number,
     readonly play: Play,
     private readonly edges: string[],
-    private readonly hedgeAfter: number,
+    private readonly urgent: boolean,
   ) {}
 
   get exhausted(): boolean {
@@ -45,7 +48,7 @@ export class Request {
     }
     const now = this.environment.now();
     // Beats are no answer: an edge that cannot hear still sends them.
-    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + this.hedgeAfter + handshake) return;
+    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + this.hedgeAfter(handshake)) return;
     const edge = this.edges.shift();
     if (edge === undefined) return;
     const message = { type: "play", request: this.id, ...this.play } as const;
@@ -65,5 +68,11 @@ export class Request {
     for (const { link } of this.attempts) {
       if (link !== winner) this.giveUpOn(link);
     }
+  }
+
+  private hedgeAfter(handshake: number): number {
+    if (!this.urgent) return CALM_HEDGE_MS + handshake;
+    // A distant viewer must ask sooner, for the second edge to answer in time.
+    return URGENT_HEDGE_MS + Math.max(Math.min(handshake, URGENT_HEDGE_MS - handshake), 0);
   }
 }

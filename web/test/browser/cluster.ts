@@ -23,10 +23,22 @@ export class Cluster {
     private readonly up: ChildProcess,
   ) {}
 
-  static async start(options: string[] = [], settings: NodeJS.ProcessEnv = {}): Promise<Cluster> {
-    const folder = await mkdtemp(join(tmpdir(), "convoy-browser-"));
+  static async start(...options: string[]): Promise<Cluster> {
+    return Cluster.startIn(await mkdtemp(join(tmpdir(), "convoy-browser-")), options);
+  }
+
+  /** As an operator would do it: let `convoy up` write its settings, edit them, and start again. */
+  static async startWithSlots(slots: number): Promise<Cluster> {
+    const first = await Cluster.start();
+    await first.interrupt();
+    const file = join(first.folder, "convoy.toml");
+    const settings = await readFile(file, "utf8");
+    await writeFile(file, settings.replace(/^slots = \d+$/m, `slots = ${slots}`));
+    return Cluster.startIn(first.folder, []);
+  }
+
+  private static async startIn(folder: string, options: string[]): Promise<Cluster> {
     const up = spawn(CONVOY, ["up", "--folder", folder, "--edges", "2", ...options], {
-      env: { ...process.env, ...settings },
       stdio: ["ignore", "pipe", "inherit"],
     });
     const cluster = new Cluster(folder, up);
@@ -40,9 +52,12 @@ export class Cluster {
   }
 
   async stop(): Promise<void> {
-    this.up.kill("SIGINT");
-    await once(this.up, "exit");
+    await this.interrupt();
     await rm(this.folder, { recursive: true });
+  }
+
+  private async interrupt(): Promise<void> {
+    if (this.up.kill("SIGINT")) await once(this.up, "exit");
   }
 
   async convoy(...words: string[]): Promise<string> {

@@ -4,7 +4,7 @@ import { Cluster } from "./cluster.js";
 import { launchBrowser, Viewer } from "./viewer.js";
 
 test("a student who is refused is told so, and starts when a slot is free", async (t) => {
-  const cluster = await Cluster.start([], { CONVOY_STREAM_SLOTS: "2" });
+  const cluster = await Cluster.startWithSlots(2);
   t.after(() => cluster.stop());
   const browser = await launchBrowser();
   t.after(() => browser.close());

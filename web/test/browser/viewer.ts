@@ -91,9 +91,10 @@ export class Viewer {
     });
     await new Promise<void>((resolve) => site.listen(0, "127.0.0.1", resolve));
     const { port } = site.address() as AddressInfo;
-    return Viewer.open(browser, `http://localhost:${port}/`).finally(() =>
-      site.close().closeAllConnections(),
-    );
+    return Viewer.open(browser, `http://localhost:${port}/`).finally(() => {
+      site.close();
+      site.closeAllConnections();
+    });
   }
 
   async close(): Promise<void> {
