@@ -6,8 +6,6 @@
 
 #include <fstream>
 
-#include "net/event_loop.h"
-
 namespace convoy::local {
 namespace {
 
@@ -32,9 +30,8 @@ Audience::Audience(const Config& config, const Trace& trace, std::size_t viewers
                    load::LoadOptions options, std::filesystem::path folder)
     : folder_(std::move(folder)) {
   const auto count = static_cast<std::uint32_t>(parts_for(viewers));
-  const Duration preparation = 1s + trace.rows.size() * 1us;
-  start_ = net::EventLoop::now() + preparation;
-  options.start = std::chrono::system_clock::now() + preparation;
+  // A lone part starts when it is ready. Several need one instant, with time to prepare before it.
+  if (count > 1) options.start = std::chrono::system_clock::now() + 5s + trace.rows.size() * 1us;
   const std::filesystem::path record = options.record;
   for (std::uint32_t part = 0; part < count; ++part) {
     options.part = {part, count};
@@ -48,6 +45,7 @@ int Audience::run_part(const Config& config, const Trace& trace, load::LoadOptio
   Mailbox& mailbox = *mailboxes_[options.part.index];
   std::stop_source stop;
   options.stop = stop.get_token();
+  options.on_start = [&](Time start) { mailbox.start = start; };
   options.on_progress = [&](const load::Progress& latest) {
     mailbox.progress = latest;
     if (mailbox.wind_down) stop.request_stop();

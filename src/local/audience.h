@@ -16,8 +16,8 @@ class Audience {
   Audience(const Config& config, const Trace& trace, std::size_t viewers, load::LoadOptions options,
            std::filesystem::path folder);
 
-  // When the trace's time is 0.
-  Time start() const { return start_; }
+  // When the trace's time is 0, or kNever until that is settled.
+  Time start() const { return mailboxes_.front()->start; }
   // Summed over the parts, as of the last second that the first one has finished.
   load::Progress progress() const;
   // Asks every viewer to stop, ahead of the trace's end.
@@ -32,6 +32,7 @@ class Audience {
   // In memory that a part shares with this process.
   struct Mailbox {
     load::Progress progress;  // For display alone, so nothing guards it.
+    std::atomic<Time> start = kNever;
     std::atomic<bool> wind_down = false;
   };
 
@@ -39,7 +40,6 @@ class Audience {
   std::filesystem::path result_of(std::size_t part) const;
 
   std::filesystem::path folder_;
-  Time start_;
   std::vector<std::shared_ptr<Mailbox>> mailboxes_;
   std::vector<std::unique_ptr<Process>> parts_;
 };

@@ -70,8 +70,8 @@ std::vector<check::Fault> supervise(LocalCluster& cluster, Audience& audience,
       spdlog::info("{}", load::format_progress(progress));
       next_line += kProgressPeriod;
     }
-    const Time due =
-        faults.size() < plans.size() ? audience.start() + plans[faults.size()].at : kNever;
+    const bool pending = faults.size() < plans.size() && audience.start() != kNever;
+    const Time due = pending ? audience.start() + plans[faults.size()].at : kNever;
     std::this_thread::sleep_until(std::min(due, net::EventLoop::now() + kWatchPeriod));
     if (net::EventLoop::now() >= due) {
       faults.push_back(inject(cluster, plans[faults.size()], audience.start()));

@@ -50,6 +50,14 @@ TEST_F(Bench, TooFewSlotsMeanRefusalsAndNoBrokenPromise) {
   EXPECT_LE(report.at("peak_streams"), 20);
 }
 
+TEST_F(Bench, ALowLimitOnOpenFilesSplitsTheLoad) {
+  launcher_ = {"prlimit", "--nofile=400"};
+  trace_ = write("crowd.csv", make_class_trace(240, 6));
+  const json report = clean_run({});
+  EXPECT_EQ(report.at("cluster").at("roles").at("load").at("processes"), 2);
+  EXPECT_GT(report.at("frames_checked"), 240 * kFramesPerSecond * 4);
+}
+
 TEST_F(Bench, LosingTheOnlyEdgeFailsTheRun) {
   const Outcome outcome = bench({"--edges", "1", "--fault", "4:kill:edge", "--until", "10"});
   EXPECT_EQ(outcome.exit_code, 1) << outcome.errors;

@@ -107,6 +107,7 @@ Outcome ProcessTest::convoy(std::vector<std::string> arguments) {
   const auto output = folder_.path() / fmt::format("command-{}.out", ++commands_);
   const auto errors = folder_.path() / fmt::format("command-{}.err", commands_);
   arguments.insert(arguments.begin(), CONVOY_PROGRAM);
+  arguments.insert(arguments.begin(), launcher_.begin(), launcher_.end());
   const int exit_code = local::Process(std::move(arguments), errors, output).wait();
   return {exit_code, read_file(output), read_file(errors)};
 }

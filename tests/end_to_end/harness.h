@@ -33,6 +33,7 @@ class ProcessTest : public testing::Test {
   std::filesystem::path write(const std::string& name, const std::string& content);
 
   local::ScratchFolder folder_;
+  std::vector<std::string> launcher_;  // A command that `convoy` is run through.
 
  private:
   int commands_ = 0;
