@@ -47,5 +47,5 @@ wall clock, on its first stream, and still saving.
 
 The fake edge sent the lead-in together with `admitted`, and 41 tests passed. The real edge sends it
 with the first frame. Made to do the same, the fake showed that an edge dying between the two left the
-player without a key frame, because a `recover` that names a stream brings no lead-in. A `rewound` to before the buffer did
-the same. The player now asks afresh whenever the screen's key frame is missing.
+player without a key frame, because a `recover` that names a stream brings no lead-in. A `rewound` to before the buffer could
+do the same. The player now asks afresh whenever the screen's key frame is missing.

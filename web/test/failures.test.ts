@@ -182,6 +182,21 @@ test("declines a handover that comes too late", () => {
   assertUnbroken(rig, 45);
 });
 
+test("declines a handover that would shift the schedule", () => {
+  const [rig, connection] = playing();
+  rig.b.lateness = 200;
+  connection.say({
+    type: "handover",
+    edge: "b",
+    stream: 5,
+    frame: connection.next! + 25,
+    due_in_ms: 1000,
+  });
+  rig.run(3000);
+  assert.equal(rig.viewing.feed.edge, "a");
+  assertUnbroken(rig, 45);
+});
+
 test("never shows a frame that comes out of order or malformed", () => {
   const faults = [
     (connection: Connection) => connection.flow(connection.next! + 1),

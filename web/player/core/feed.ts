@@ -10,6 +10,7 @@ const SAVE_ANSWER_MS = 2500;
 const SILENCE_MS = 700;
 const IDLE_SILENCE_MS = 11_000;
 const UNREACHABLE_RETRY_MS = 200;
+const LARGEST_HANDOVER_STEP_MS = 80;
 const MOST_EARLY_MESSAGES = 100;
 
 type StreamNews = Frames | Message<"interrupted" | "rewound" | "detached">;
@@ -46,6 +47,8 @@ export class Feed implements LinkEvents {
   private readonly limit = new RateLimit(16, 110);
   private lastRequest = 0;
   private next = 0;
+  /** When the old edge would deliver the first frame of the handover that it offered. */
+  private handoverDue = 0;
   /** Since the oldest save after the edge last answered one. */
   private saveWait?: Wait;
   /** The present edge sends frames that nobody wants. */
@@ -208,7 +211,7 @@ export class Feed implements LinkEvents {
     }
     const { play } = this.request;
     this.endRequest(link);
-    if (play.reason === "handover") return this.acceptHandover(play, link);
+    if (play.reason === "handover") return this.acceptHandover(play, link, admitted.due_in_ms ?? 0);
     this.endFrames();
     const old = this.replaceLink(link);
     if (old !== link) {
@@ -232,10 +235,6 @@ export class Feed implements LinkEvents {
     const { predecessor } = this;
     if (link === this.link) {
       if (!predecessor) return this.onNews(news);
-      if (news.type === "frames") {
-        // An interruption that was mended before the boundary never reached this viewer.
-        predecessor.early = predecessor.early.filter(({ type }) => type !== "interrupted");
-      }
       if (predecessor.early.push(news) > MOST_EARLY_MESSAGES) this.onClose(predecessor.link);
     } else if (link === predecessor?.link) {
       if (news.type !== "frames") return this.onClose(link);
@@ -288,6 +287,7 @@ export class Feed implements LinkEvents {
   private beginHandover({ edge, stream, frame, due_in_ms = 0 }: Message<"handover">): void {
     if (this.request || this.predecessor || edge === this.edge) return;
     if (this.flowing !== (frame !== undefined)) return;
+    this.handoverDue = this.environment.now() + due_in_ms;
     const left = Math.max(Math.round(due_in_ms - this.routes.handshake), 0);
     const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
     this.begin({ ...play, reason: "handover", due_in_ms: left }, [edge], false);
@@ -295,8 +295,14 @@ export class Feed implements LinkEvents {
     this.request!.advance(undefined, this, this.routes.handshake);
   }
 
-  private acceptHandover({ feed, frame: boundary = 0 }: Play, link: Link): void {
+  private acceptHandover({ feed, frame: boundary = 0 }: Play, link: Link, dueIn: number): void {
     if (feed !== this.flowing || (feed && this.next > boundary)) return link.close();
+    const step = this.environment.now() + dueIn - this.handoverDue;
+    if (feed && Math.abs(step) > LARGEST_HANDOVER_STEP_MS) {
+      // The guess at the handshake was wrong. The old edge will offer again.
+      this.routes.handshake = link.handshake;
+      return link.close();
+    }
     const old = this.replaceLink(link);
     this.listener.onLinkChanged();
     if (!feed || !old) return old?.close();

@@ -13,6 +13,8 @@ export interface LinkEvents {
 /** One connection to an edge. */
 export class Link {
   silence: Wait;
+  /** How long it took to open. */
+  handshake = Infinity;
   private readonly socket: Socket;
   private sent: number;
 
@@ -25,7 +27,7 @@ export class Link {
     const dialled = (this.sent = environment.now());
     this.silence = new Wait(environment);
     this.socket = environment.dial(edge, first, {
-      opened: () => events.onOpen(environment.now() - dialled),
+      opened: () => events.onOpen((this.handshake = environment.now() - dialled)),
       received: (data) => {
         this.startWaiting();
         let message;

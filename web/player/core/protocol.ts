@@ -46,7 +46,14 @@ export type RefusalReason =
   "edge_full" | "no_slot" | "no_quorum" | "too_many_requests" | "not_found" | "forbidden";
 
 export type EdgeMessage =
-  | { type: "admitted"; request: number; frame: number; frames: number; viewing: number }
+  | {
+      type: "admitted";
+      request: number;
+      frame: number;
+      frames: number;
+      viewing: number;
+      due_in_ms?: number;
+    }
   | { type: "refused"; request: number; reason: RefusalReason; retry_ms: number }
   | { type: "saved"; sequence: number; position: number; epoch: number }
   | { type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" }

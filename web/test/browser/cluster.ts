@@ -23,7 +23,7 @@ export class Cluster {
     private readonly up: ChildProcess,
   ) {}
 
-  static async start(...options: string[]): Promise<Cluster> {
+  static async start(options: string[] = []): Promise<Cluster> {
     return Cluster.startIn(await mkdtemp(join(tmpdir(), "convoy-browser-")), options);
   }
 

@@ -4,7 +4,7 @@ import { Cluster } from "./cluster.js";
 import { launchBrowser, Viewer } from "./viewer.js";
 
 test("a lecture that was added to a running cluster plays over TLS", async (t) => {
-  const cluster = await Cluster.start("--tls");
+  const cluster = await Cluster.start(["--tls"]);
   t.after(() => cluster.stop());
   const browser = await launchBrowser();
   t.after(() => browser.close());

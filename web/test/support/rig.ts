@@ -46,6 +46,8 @@ export class Edge {
   shared = true;
   /** The stream's rate as a share of nominal. */
   steering = 1;
+  /** By how much it misses the time that a handover asks for. */
+  lateness = 0;
 
   constructor(readonly name: string) {}
 }
@@ -125,13 +127,14 @@ export class Connection implements Socket {
     const { request, frame = this.rig.stored ?? 0 } = play;
     const reason = this.edge.refusal;
     if (reason) return this.say({ type: "refused", request, reason, retry_ms: 400 });
-    this.say({ type: "admitted", request, frame, frames: LECTURE.frames, viewing: 42 });
+    const due_in_ms = play.due_in_ms && play.due_in_ms + this.edge.lateness;
+    this.say({ type: "admitted", request, frame, frames: LECTURE.frames, viewing: 42, due_in_ms });
     if (play.save) this.answer({ type: "save", ...play.save });
     if (play.feed === false) return;
     this.speed = play.speed;
     const jump = (play.reason === "start" || play.reason === "seek") && !play.patience_ms;
     // The worst that a patient request can get: nobody's stream passes.
-    this.flow(frame, play.due_in_ms ?? play.patience_ms ?? OPENING_MS);
+    this.flow(frame, due_in_ms ?? play.patience_ms ?? OPENING_MS);
     this.leadIn = jump;
   }
 }
