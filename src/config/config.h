@@ -54,7 +54,7 @@ struct Config {
     std::uint32_t slots = 300;
   } stream;
   struct Edge {
-    std::uint32_t capacity = 4000;
+    std::uint32_t capacity = 2500;
     std::string policy;                      // Empty for the planner's default.
     std::optional<double> steering_percent;  // Absent for the planner's default.
   } edge;

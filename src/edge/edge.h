@@ -14,7 +14,7 @@ namespace convoy {
 struct EdgeSettings {
   // New plays are admitted up to this many viewers. Viewers who move here from another edge may
   // take it a tenth higher, and victims of a failure half as high again.
-  std::size_t capacity = 4000;
+  std::size_t capacity = 2500;
   PlannerSettings planner;
 };
 
