@@ -22,12 +22,13 @@ void run_phase(testing::AudienceModel& model, const char* name, int seconds,
     times.push_back(model.decision_time());
   }
   std::ranges::sort(times);
-  const auto route = model.router().route({}, {kNewLecture}, kSyntheticFrames).value_or(wire::Route{});
+  const auto route =
+      model.router().route({}, {kNewLecture}, kSyntheticFrames).value_or(wire::Route{});
   fmt::print("{:<10}{:>8}{:>12}{:>10.0f}%{:>9}{:>11}{:>7}{:>9}{:>11.1f}{:>8.1f}\n", name, seconds,
              model.totals.handed_over, model.totals.peak_fill * 100, model.totals.changes,
              model.totals.delta_bytes / seconds, model.bands(kNewLecture),
-             wire::encode(wire::EdgeMessage(route)).size(), to_seconds(times[times.size() / 2]) * 1000,
-             to_seconds(times.back()) * 1000);
+             wire::encode(wire::EdgeMessage(route)).size(),
+             to_seconds(times[times.size() / 2]) * 1000, to_seconds(times.back()) * 1000);
   std::fflush(stdout);
 }
 
@@ -52,7 +53,9 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
 
   convoy::testing::AudienceModel model(edges, capacity, party, seed);
-  fmt::print("phase      seconds handed over  peak fill  changes  delta B/s  bands  route B  median ms  max ms\n");
+  fmt::print(
+      "phase      seconds handed over  peak fill  changes  delta B/s  bands  route B  median ms  "
+      "max ms\n");
   convoy::run_phase(model, "arrival", 300, [&] { model.add_catalogue(catalogue / 300); });
   convoy::run_phase(model, "rush", 600, [&] { model.add(convoy::kNewLecture, rush / 600, true); });
   convoy::run_phase(model, "steady", 600, [] {});

@@ -97,7 +97,7 @@ struct Findings {
   std::vector<Suspicion> suspicions;
   std::vector<Outage> outages;
   Usage usage;
-std::int64_t screens_playing = 0; // Now. For showing progress.
+  std::int64_t screens_playing = 0;  // Now. For showing progress.
 
   void add(Violation violation);
   void add(Suspicion suspicion);

@@ -199,12 +199,12 @@ void ViewerChecker::finish(Time now) {
 void ViewerChecker::break_screen(Duration time) {
   starts_.withdraw(time);
   screen_rate_.end_run(time);
-if (std::exchange(showing_, false)) --witness_.findings.screens_playing;
+  if (std::exchange(showing_, false)) --witness_.findings.screens_playing;
 }
 
 void ViewerChecker::start_screen(Duration time) {
   showing_ = true;
-++witness_.findings.screens_playing;
+  ++witness_.findings.screens_playing;
   frame_time_ = from_seconds(1 / nominal_frames_per_second(speed_));
   screen_rate_.start_run(time, speed_);
   screen_rate_.expect_frames(time);

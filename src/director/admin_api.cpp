@@ -72,7 +72,8 @@ json describe_busiest_groups(const Leader& leader) {
     }
   }
   std::vector<std::pair<GroupKey, Totals>> ranked(totals.begin(), totals.end());
-  std::ranges::stable_sort(ranked, std::greater{}, [](auto& entry) { return entry.second.receiving; });
+  std::ranges::stable_sort(ranked, std::greater{},
+                           [](auto& entry) { return entry.second.receiving; });
   ranked.resize(std::min(ranked.size(), kListedGroups));
   json groups = json::array();
   for (const auto& [group, sum] : ranked) {
@@ -124,7 +125,8 @@ json describe_streams(const Monitor& monitor, LectureId lecture) {
 AdminResponse serve_drain(Roster& roster, Time now, std::string_view method, const NodeName& name) {
   if (!roster.entries().contains(name)) return fail(404, "no node has that name");
   if (method == "PUT" || method == "DELETE") {
-    if (const auto problem = roster.order_drain(now, name, method == "PUT")) return fail(409, *problem);
+    if (const auto problem = roster.order_drain(now, name, method == "PUT"))
+      return fail(409, *problem);
   } else if (method != "GET") {
     return fail(405, "use GET, PUT or DELETE");
   }

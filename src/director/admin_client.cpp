@@ -56,7 +56,8 @@ nlohmann::json AdminClient::call(const std::string& method, const std::string& p
       if (result.response->status != kNotElected) throw std::runtime_error(problem);
     }
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw std::runtime_error(fmt::format("no elected director answers ({}: {})", director, problem));
+      throw std::runtime_error(
+          fmt::format("no elected director answers ({}: {})", director, problem));
     }
     std::ranges::rotate(directors_, directors_.begin() + 1);
     std::this_thread::sleep_for(kRetryInterval);

@@ -23,7 +23,9 @@ Director::Director(Network& network, Etcd& etcd, const MemberConfig& config)
 
 Director::~Director() = default;
 
-Leader* Director::leader() { return leader_ && leader_->has_taken_over() ? leader_.get() : nullptr; }
+Leader* Director::leader() {
+  return leader_ && leader_->has_taken_over() ? leader_.get() : nullptr;
+}
 
 Time Director::poll(Time now) {
   if (now >= next_tick_) {

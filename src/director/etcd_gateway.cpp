@@ -102,7 +102,8 @@ void EtcdGateway::claim(const std::string& key, const std::string& value, Lease 
   call<Stored>("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, read_range,
                [=, this, reply = std::move(reply)](const std::optional<Stored>& seen) {
                  if (!seen) return reply(std::nullopt);
-                 const bool free = seen->value.empty() || (seen->value == value && seen->lease != lease);
+                 const bool free =
+                     seen->value.empty() || (seen->value == value && seen->lease != lease);
                  if (!free) return reply(seen->value);
                  call<std::string>("/v3/kv/txn", replacement(key, *seen, value, lease),
                                    read_replacement, reply);

@@ -23,7 +23,7 @@ class Forecast {
   double viewers_gained_per_second() const;
 
   std::deque<std::pair<Duration, double>> audiences_;  // Oldest first.
-  double growth_ = 0;  // Viewers a second.
+  double growth_ = 0;                                  // Viewers a second.
   Duration distrusted_until_{};
 };
 

@@ -12,7 +12,9 @@ namespace {
 constexpr Duration kListeningTime = 1s;
 constexpr Duration kRoundInterval = 1s;
 
-Bytes serialise(const control::ToMember& message) { return make_bytes(message.SerializeAsString()); }
+Bytes serialise(const control::ToMember& message) {
+  return make_bytes(message.SerializeAsString());
+}
 
 Monitor::Sighting decode_sighting(const control::Report& report) {
   Monitor::Sighting sighting{.clock = Duration(report.watched_at_us())};
@@ -91,7 +93,8 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
   }
   peer.name = node->name;
   peer.role = node->role;
-  const auto ordered = hello.has_drain_ordered() ? std::optional(hello.drain_ordered()) : std::nullopt;
+  const auto ordered =
+      hello.has_drain_ordered() ? std::optional(hello.drain_ordered()) : std::nullopt;
   if (const LinkId replaced = roster_.join(now, *node, link, ordered); replaced != 0) {
     network_.close(replaced);
     peers_.erase(replaced);
@@ -122,7 +125,8 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     standing.set_clock_us(clock(now).count());
     standing.set_drain_ordered(roster_.entries().at(peer.name).drain_ordered);
     if (peer.role == NodeRole::kEdge) {
-      for (const auto& [lecture, asked] : monitor_.watched()) standing.add_watched_lectures(lecture);
+      for (const auto& [lecture, asked] : monitor_.watched())
+        standing.add_watched_lectures(lecture);
     }
     if (!std::exchange(peer.welcomed, true)) {
       standing.set_director(name_);
@@ -183,7 +187,8 @@ void Leader::tick(Time now) {
   if (now < next_round_) return;
   next_round_ = now + kRoundInterval;
   std::erase_if(peers_, [&](const auto& entry) {
-    const bool mute = entry.second.name.empty() && now - entry.second.opened > control::kLongestWait;
+    const bool mute =
+        entry.second.name.empty() && now - entry.second.opened > control::kLongestWait;
     if (mute) network_.close(entry.first);
     return mute;
   });

@@ -15,8 +15,8 @@ class Report;
 class ToDirector;
 }  // namespace control
 
-// The elected director's work for one term: it serves the members' links and keeps the map. It first
-// listens for a moment, and takes over the newest map that any node holds, with its clock.
+// The elected director's work for one term: it serves the members' links and keeps the map. It
+// first listens for a moment, and takes over the newest map that any node holds, with its clock.
 class Leader : public LinkHandler {
  public:
   // `map` and `clock` are what this director knew as a member.

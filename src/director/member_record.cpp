@@ -40,7 +40,8 @@ void MemberRecord::poll(Time now, Roster& roster) {
     });
     return;
   }
-  const std::string wanted = control::encode(ClusterMap{.nodes = roster.record()}).SerializeAsString();
+  const std::string wanted =
+      control::encode(ClusterMap{.nodes = roster.record()}).SerializeAsString();
   if (wanted == *stored_) return;
   busy_ = true;
   etcd_.put(kKey, wanted, [this, wanted](std::optional<bool> written) {

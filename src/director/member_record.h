@@ -9,7 +9,8 @@
 namespace convoy {
 
 // Keeps the roster's copy in etcd, for the next director: which nodes exist, and which an operator
-// has drained. Live nodes say the same themselves, so a lost or old copy matters only for dead ones.
+// has drained. Live nodes say the same themselves, so a lost or old copy matters only for dead
+// ones.
 class MemberRecord {
  public:
   static constexpr const char* kKey = "/convoy/v1/members";

@@ -38,7 +38,8 @@ void Monitor::record_moment(Duration clock, const std::map<NodeName, LoadReport>
 
 void Monitor::watch(Duration clock, LectureId lecture) {
   if (watched_.size() == kMaxWatchedLectures && !watched_.contains(lecture)) {
-    watched_.erase(std::ranges::min_element(watched_, {}, [](auto& entry) { return entry.second; }));
+    watched_.erase(
+        std::ranges::min_element(watched_, {}, [](auto& entry) { return entry.second; }));
   }
   watched_[lecture] = clock;
 }

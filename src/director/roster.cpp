@@ -42,7 +42,8 @@ void Roster::expect(Time now, const NodeInfo& node) {
 }
 
 void Roster::recall(Time now, const NodeInfo& node) {
-  Entry& entry = entries_.try_emplace(node.name, Entry{.info = node, .last_heard = now}).first->second;
+  Entry& entry =
+      entries_.try_emplace(node.name, Entry{.info = node, .last_heard = now}).first->second;
   if (entry.drain_settled) return;
   entry.drain_ordered = node.draining;
   if (entry.link != 0) update_draining(now, entry);
@@ -67,7 +68,8 @@ bool Roster::is_name_taken(const NodeInfo& node) const {
 LinkId Roster::join(Time now, const NodeInfo& node, LinkId link,
                     std::optional<bool> drain_ordered) {
   Entry& entry = entries_[node.name];
-  if (!entry.alive) spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
+  if (!entry.alive)
+    spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
   entry.info = node;
   entry.alive = true;
   if (drain_ordered && !std::exchange(entry.drain_settled, true)) {

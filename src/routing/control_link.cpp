@@ -124,8 +124,8 @@ Report encode(const LoadReport& report) {
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
   for (const IndicatorField& field : kIndicatorFields) {
- message.add_indicators(report.load.indicators.*field.member);
-}
+    message.add_indicators(report.load.indicators.*field.member);
+  }
   for (const GroupLoad& load : report.groups) {
     Group& group = *message.add_groups();
     group.set_lecture(load.group.lecture);
@@ -142,8 +142,11 @@ Report encode(const LoadReport& report) {
 }
 
 std::optional<LoadReport> decode(const Report& message) {
-  LoadReport report{.load = {.used = message.used()}, .streams = message.streams(), .receiving = message.receiving()};
-  for (int index = 0; index < std::min<int>(message.indicators_size(), kIndicatorFields.size()); ++index) {
+  LoadReport report{.load = {.used = message.used()},
+                    .streams = message.streams(),
+                    .receiving = message.receiving()};
+  for (int index = 0; index < std::min<int>(message.indicators_size(), kIndicatorFields.size());
+       ++index) {
     report.load.indicators.*kIndicatorFields[index].member = message.indicators(index);
   }
   for (const Group& group : message.groups()) {

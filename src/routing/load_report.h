@@ -38,13 +38,13 @@ struct IndicatorField {
 
 // In the order in which they are sent. New ones go at the end.
 inline constexpr std::array<IndicatorField, 7> kIndicatorFields{{
-{"admitted", &Indicators::admitted},
-{"refused", &Indicators::refused},
-{"slow_starts", &Indicators::slow_starts},
-{"late_frames", &Indicators::late_frames},
-{"interrupted", &Indicators::interrupted},
-{"saved", &Indicators::saved},
-{"unsaved", &Indicators::unsaved},
+    {"admitted", &Indicators::admitted},
+    {"refused", &Indicators::refused},
+    {"slow_starts", &Indicators::slow_starts},
+    {"late_frames", &Indicators::late_frames},
+    {"interrupted", &Indicators::interrupted},
+    {"saved", &Indicators::saved},
+    {"unsaved", &Indicators::unsaved},
 }};
 
 struct NodeLoad {

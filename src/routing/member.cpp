@@ -42,7 +42,7 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
       source_(std::move(source)),
       random_(config_.seed),
       clock_offset_(config_.clock_offset),
- calls_(config_.directors.size()) {
+      calls_(config_.directors.size()) {
   invariant(!config_.directors.empty(), "a member needs a director's address");
 }
 

@@ -93,8 +93,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool leaving_ = false;
   bool joined_ = false;
   std::vector<Call> calls_;  // One for each of config_.directors.
-  LinkId link_ = 0;  // To the chosen director,
-  std::size_t chosen_ = 0;  // who has this index.
+  LinkId link_ = 0;          // To the chosen director,
+  std::size_t chosen_ = 0;   // who has this index.
   std::uint64_t beats_ = 0;
   Time last_heard_{};
   Time next_beat_{};

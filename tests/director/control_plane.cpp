@@ -7,7 +7,8 @@
 
 namespace convoy::testing {
 
-ControlPlane::ControlPlane(int directors, int edges, int servers, std::uint32_t seed) : world(seed) {
+ControlPlane::ControlPlane(int directors, int edges, int servers, std::uint32_t seed)
+    : world(seed) {
   spdlog::set_level(spdlog::level::off);
   for (int index = 0; index < directors; ++index) directors_.push_back("d" + std::to_string(index));
   for (const Address& director : directors_) start(director);
@@ -19,10 +20,11 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   Host& host = world.host(address.empty() ? name : address);
   Node& node = nodes_[host.address()];
   // Every process starts with a wall clock of its own, hours from the others.
-  MemberConfig config{.self = {.name = name, .address = host.address(), .admin_address = name + ":admin"},
-                      .directors = directors_,
-                      .clock_offset = random_between(world.random(), 1000h, 1010h),
-                      .seed = ++next_seed_};
+  MemberConfig config{
+      .self = {.name = name, .address = host.address(), .admin_address = name + ":admin"},
+      .directors = directors_,
+      .clock_offset = random_between(world.random(), 1000h, 1010h),
+      .seed = ++next_seed_};
   if (name.starts_with('d')) {
     config.self.role = NodeRole::kDirector;
     node.etcd = std::make_unique<SimulatedEtcd::Client>(etcd, host);
@@ -37,8 +39,9 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   const auto streams = [&node](Time now) {
     std::vector<StreamSample> moved = node.streams;
     for (StreamSample& stream : moved) {
-      stream.position = position_of(static_cast<Frame>(stream.position),
-                                    node.member->cluster_clock(now), kNormalSpeed, kSyntheticFrames);
+      stream.position =
+          position_of(static_cast<Frame>(stream.position), node.member->cluster_clock(now),
+                      kNormalSpeed, kSyntheticFrames);
     }
     return moved;
   };
@@ -56,11 +59,12 @@ void ControlPlane::give_audience(const NodeName& edge, std::uint32_t viewers) {
   node.used = viewers;
   node.streams.clear();
   for (std::uint32_t index = 0; index < viewers / 10; ++index) {
-    node.streams.push_back({.group = {7},
-                            .lecture_frames = kSyntheticFrames,
-                            .stream = index + 1,
-                            .position = static_cast<double>(random_below(world.random(), kSyntheticFrames)),
-                            .viewers = 10});
+    node.streams.push_back(
+        {.group = {7},
+         .lecture_frames = kSyntheticFrames,
+         .stream = index + 1,
+         .position = static_cast<double>(random_below(world.random(), kSyntheticFrames)),
+         .viewers = 10});
   }
 }
 
@@ -92,7 +96,8 @@ Duration ControlPlane::run_until(const std::function<bool()>& condition, Duratio
 
 AdminResponse ControlPlane::admin(std::string_view method, const std::string& path) {
   const NodeName leader = leaders().at(0);
-  return handle_admin(*node(leader).director, world.host(leader).now(), method, "/v1/admin/" + path);
+  return handle_admin(*node(leader).director, world.host(leader).now(), method,
+                      "/v1/admin/" + path);
 }
 
 }  // namespace convoy::testing

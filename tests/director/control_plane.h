@@ -29,7 +29,9 @@ class ControlPlane {
   Node& node(const NodeName& name) { return nodes_[name]; }
   Member& member(const NodeName& name) { return *nodes_.at(name).member; }
   const ClusterMap& map(const NodeName& edge) { return member(edge).router().map(); }
-  Duration clock(const NodeName& name) { return member(name).cluster_clock(world.host(name).now()); }
+  Duration clock(const NodeName& name) {
+    return member(name).cluster_clock(world.host(name).now());
+  }
   // Reports an even audience of lecture 7 from this edge.
   void give_audience(const NodeName& edge, std::uint32_t viewers);
 
@@ -44,7 +46,9 @@ class ControlPlane {
   }
   // Asks the leader.
   AdminResponse admin(std::string_view method, const std::string& path);
-  nlohmann::json get(const std::string& path) { return nlohmann::json::parse(admin("GET", path).body); }
+  nlohmann::json get(const std::string& path) {
+    return nlohmann::json::parse(admin("GET", path).body);
+  }
 
   World world;
   SimulatedEtcd etcd{world};

@@ -65,11 +65,12 @@ class RealEtcd : public testing::Test {
   int port = ports.take_pair();
   std::string client_url = "http://" + address(port);
   std::string peer_url = "http://" + address(port + 1);
-  local::Process etcd{{"etcd", "--data-dir=" + (folder.path() / "data").string(),
-                       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-                       "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-                       "--initial-cluster=default=" + peer_url},
-                      folder.path() / "etcd.log"};
+  local::Process etcd{
+      {"etcd", "--data-dir=" + (folder.path() / "data").string(),
+       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+       "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+       "--initial-cluster=default=" + peer_url},
+      folder.path() / "etcd.log"};
   net::EventLoop loop;
   EtcdGateway gateway{loop, {address(ports.take_pair()), address(port)}};
 };

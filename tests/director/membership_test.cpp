@@ -27,13 +27,16 @@ class Membership : public ::testing::Test {
     plane.world.run_for(10s);
     EXPECT_TRUE(plane.is_settled());
     EXPECT_EQ(plane.map("e5").placements, placements);
-    EXPECT_LT(std::chrono::abs(plane.clock("e5") - plane.world.now().time_since_epoch() - clock_offset), 10ms);
+    EXPECT_LT(
+        std::chrono::abs(plane.clock("e5") - plane.world.now().time_since_epoch() - clock_offset),
+        10ms);
   }
 
   bool shows(const NodeName& name) { return plane.map("e5").nodes.contains(name); }
   std::string state(const NodeName& name) { return plane.get("drains/" + name).at("state"); }
   std::optional<Address> better_edge(const NodeName& edge, double position) {
-    return plane.member(edge).better_edge(plane.world.host(edge).now(), {7}, kSyntheticFrames, position);
+    return plane.member(edge).better_edge(plane.world.host(edge).now(), {7}, kSyntheticFrames,
+                                          position);
   }
 
   ControlPlane plane{2, 6, 8};
@@ -162,7 +165,8 @@ TEST_F(Membership, TurnsAwayASecondNodeOfOneName) {
 TEST_F(Membership, MovesNoStreamOnAMapThatNobodyKeepsUp) {
   const auto strays = [&] {
     int count = 0;
-    for (Frame frame = 0; frame < kSyntheticFrames; frame += 1000) count += better_edge("e0", frame) ? 1 : 0;
+    for (Frame frame = 0; frame < kSyntheticFrames; frame += 1000)
+      count += better_edge("e0", frame) ? 1 : 0;
     return count;
   };
   EXPECT_GT(strays(), 0);
@@ -337,10 +341,13 @@ TEST(RandomFaults, EndWithOneDirectorAndOneMap) {
 // The bytes that an edge and a stream server send a second, and that the director sends per node.
 std::array<double, 3> steady_traffic(ControlPlane& plane, int nodes) {
   const NodeName leader = plane.leaders().at(0);
-  const auto sent = [&](const NodeName& name) { return static_cast<double>(plane.world.host(name).bytes_sent()); };
+  const auto sent = [&](const NodeName& name) {
+    return static_cast<double>(plane.world.host(name).bytes_sent());
+  };
   const std::array before{sent("e0"), sent("s0"), sent(leader)};
   plane.world.run_for(10s);
-  return {(sent("e0") - before[0]) / 10, (sent("s0") - before[1]) / 10, (sent(leader) - before[2]) / 10 / nodes};
+  return {(sent("e0") - before[0]) / 10, (sent("s0") - before[1]) / 10,
+          (sent(leader) - before[2]) / 10 / nodes};
 }
 
 TEST(ThousandNodes, KeepOneMapAndDetectFailuresWithFlatTraffic) {

@@ -20,7 +20,8 @@ void SimulatedEtcd::revoke_leases() {
 }
 
 void SimulatedEtcd::expire_leases() {
-  std::erase_if(data_.leases, [this](const auto& entry) { return entry.second.expiry <= world_.now(); });
+  std::erase_if(data_.leases,
+                [this](const auto& entry) { return entry.second.expiry <= world_.now(); });
   std::erase_if(data_.keys, [this](const auto& entry) {
     return entry.second.lease != 0 && !data_.leases.contains(entry.second.lease);
   });

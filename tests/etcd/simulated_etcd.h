@@ -49,8 +49,8 @@ class SimulatedEtcd {
   explicit SimulatedEtcd(World& world) : world_(world) {}
 
   void stop() { running_ = false; }
-  // Like the real one, it gives every lease a full lifetime again. Pass an earlier data() for an old
-  // disk, or {} for an empty one.
+  // Like the real one, it gives every lease a full lifetime again. Pass an earlier data() for an
+  // old disk, or {} for an empty one.
   void start(Data data);
   void start() { start(data_); }
   void revoke_leases();

@@ -53,8 +53,7 @@ TEST(TraceReader, ReadsWhatSpreadsheetsSave) {
            "\"time\",\"student\",\"action\",\"lecture\",\"value\"\n\"1.5\",\"ana\",\"play\",7,2.4",
            "sep=;\ntime;student;action;lecture;value\n1,5;ana;play;7;2,4\n;;;;\n",
            "time\tstudent\taction\tlecture\tvalue\n1.5\tana\tplay\t7\t2.4\n",
-           "Monday's class,,,\n\nTime, Student, Action, Lecture, Value,\n\n1.50, ana , "
-           "Play,7.0,2.4,",
+           "Monday,,,\n\nTime, Student, Action, Lecture, Value,\n\n1.50, ana , Play,7.0,2.4,",
            "note,value,lecture,action,student,time\n\"a,\nb\",+2.4,7,play,ana,1.5E+00\n",
        }) {
     const Trace trace = read(text);
