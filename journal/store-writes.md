@@ -32,4 +32,5 @@ that same run. The skip list's inserts are now the largest item.
 On small virtual machines a replica used a quarter of a core for 1,000 saves a second: each save was a
 message, three wake-ups and a sync. Now a client sends a trickle at most every 10 ms, and a replica
 syncs at most every 5 ms. A read, a burst, or the first write after a pause does not wait at the
-client.
+client. On the shared machine, not on those small ones, a replica then used 6–9% of a core at that
+rate (three runs), and a save took 8–9 ms at the median.
