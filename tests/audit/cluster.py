@@ -1,0 +1,196 @@
+"""Real nodes on the loopback interface of the audit's own network namespace, and their faults."""
+
+import base64
+import hmac
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ETCD = "127.0.0.1:2379"
+ADMIN_OFFSET = 1000
+PORTS = {"edge": 7400, "stream": 7500, "store": 7600, "director": 7700}
+
+
+@dataclass(frozen=True)
+class Shape:
+    stream_servers: int
+    slots: int
+    edge_capacity: int
+    tls: bool
+
+
+def port_of(node: str) -> int:
+    role, number = node.split("-")
+    return PORTS[role] + int(number)
+
+
+def address_of(node: str) -> str:
+    return f"127.0.0.1:{port_of(node)}"
+
+
+class Cluster:
+    def __init__(self, program: Path, folder: Path, shape: Shape) -> None:
+        self.program, self.folder, self.shape = program, folder, shape
+        self.config = folder / "convoy.toml"
+        counts = {"store": 3, "director": 1, "stream": shape.stream_servers, "edge": 4}
+        self.roles = {r: [f"{r}-{n + 1}" for n in range(count)] for r, count in counts.items()}
+        self.nodes = ["etcd", *(node for nodes in self.roles.values() for node in nodes)]
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.down: set[str] = set()
+        self.config.write_text(self.settings())
+        (folder / "library").mkdir()
+        create: list[str | Path] = [program, "keys", "create", "--config", self.config]
+        subprocess.run(create, check=True, capture_output=True)
+        self.keys = (folder / "keys/token.keys").read_text().splitlines()
+        self.tls = ssl.create_default_context(cafile=folder / "keys/tls.crt") if shape.tls else None
+        self.opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
+        )
+
+    def settings(self) -> str:
+        listed = {r: json.dumps([address_of(n) for n in nodes]) for r, nodes in self.roles.items()}
+        lines = [
+            "version = 1",
+            f'cluster = {{etcd = ["{ETCD}"], directors = {listed["director"]}, '
+            f'edges = {listed["edge"]}}}',
+            'keys.folder = "keys"',
+            'library.folder = "library"',
+            f"stream.slots = {self.shape.slots}",
+            f"edge.capacity = {self.shape.edge_capacity}",
+            f"store.shards = [{listed['store']}]",
+        ]
+        if self.shape.tls:
+            lines += ['tls.certificate = "keys/tls.crt"', 'tls.authority = "keys/tls.crt"']
+            lines += ['tls.private_key = "keys/tls.key"']
+        for role, nodes in self.roles.items():
+            for node in nodes:
+                lines += [f"[nodes.{node}]", f'role = "{role}"', f'listen = "{address_of(node)}"']
+                lines += [f'data = "{node}"'] if role == "store" else []
+        return "\n".join(lines) + "\n"
+
+    def token(self, name: str, admin: bool = False) -> str:
+        def encode(data: bytes) -> str:
+            return base64.urlsafe_b64encode(data).decode().rstrip("=")
+
+        keys = [line.split() for line in self.keys if line and not line.startswith("#")]
+        key_id, secret = [key for key in keys if key[0].startswith("admin-") == admin][-1]
+        audience = "convoy-admin" if admin else "convoy"
+        claims = {"aud": audience, "sub": name, "exp": int(time.time()) + 3600}
+        parts = ({"alg": "HS256", "kid": key_id}, claims)
+        signed = ".".join(encode(json.dumps(part).encode()) for part in parts)
+        return f"{signed}.{encode(hmac.digest(secret.encode(), signed.encode(), 'sha256'))}"
+
+    def get(self, url: str, token: str) -> dict[str, Any]:
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        with self.opener.open(request, timeout=1) as response:
+            return dict(json.load(response))
+
+    def stats(self, node: str) -> dict[str, Any]:
+        """Empty if the node does not answer."""
+        url = f"http://127.0.0.1:{port_of(node) + ADMIN_OFFSET}/v1/stats"
+        try:
+            return self.get(url, self.token("audit", admin=True))
+        except OSError:
+            return {}
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            command: list[str | Path]
+            if node == "etcd":
+                command = ["etcd", "--data-dir", self.folder / node]
+                command += [
+                    f"--{kind}-client-urls=http://{ETCD}" for kind in ("listen", "advertise")
+                ]
+            else:
+                command = [
+                    self.program,
+                    node.split("-")[0],
+                    "--config",
+                    self.config,
+                    "--name",
+                    node,
+                ]
+            # A group for each node lets the packet filter tell whose a socket is.
+            group = None if node == "etcd" else port_of(node)
+            with (self.folder / f"{node}.log").open("a") as log:
+                self.processes[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, group=group
+                )
+            self.down.discard(node)
+
+    def await_ready(self, *nodes: str) -> None:
+        deadline = time.monotonic() + 30
+        for node in set(nodes) - {"etcd"}:
+            while not self.stats(node).get("ready"):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{node} is not ready: see {self.folder / node}.log")
+                time.sleep(0.05)
+
+    def kill(self, *nodes: str) -> None:
+        self.down.update(nodes)
+        for node in nodes:
+            self.processes[node].kill()
+
+    def reap(self, *nodes: str) -> None:
+        for node in nodes:
+            self.processes[node].wait()
+
+    def freeze(self, node: str) -> None:
+        self.down.add(node)
+        self.processes[node].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED)
+
+    def wake(self, node: str) -> None:
+        self.processes[node].send_signal(signal.SIGCONT)
+        self.down.discard(node)
+
+    def swap_disk(self, node: str, old_copy: Path | None) -> None:
+        self.reap(node)
+        shutil.rmtree(self.folder / node)
+        if old_copy:
+            old_copy.rename(self.folder / node)
+
+    def crashed(self) -> list[str]:
+        return [n for n, p in self.processes.items() if n not in self.down and p.poll() is not None]
+
+    def resident_mib(self, node: str) -> int:
+        pages = Path(f"/proc/{self.processes[node].pid}/statm").read_text().split()[1]
+        return int(pages) * os.sysconf("SC_PAGESIZE") >> 20
+
+    def prepare_cut(self, node: str) -> None:
+        """Starts to learn the node's connections, which a cut needs to drop what it is sent."""
+        nft(
+            f"""table ip cut {{
+            set flows {{ type inet_service . inet_service; flags dynamic; size 262144; }}
+            chain output {{
+              type filter hook output priority 0;
+              meta skgid {port_of(node)} add @flows {{ tcp sport . tcp dport }}
+            }}
+            chain input {{ type filter hook input priority 0; }}
+        }}"""
+        )
+
+    def cut(self, node: str, sending: bool, receiving: bool) -> None:
+        self.down.add(node)
+        rules = []
+        if sending:
+            rules += [f"tcp sport {port_of(node)}", "tcp sport . tcp dport @flows"]
+        if receiving:
+            rules += [f"tcp dport {port_of(node)}", "tcp dport . tcp sport @flows"]
+        nft("\n".join(f"add rule ip cut input {rule} drop" for rule in rules))
+
+    def heal(self, node: str) -> None:
+        nft("delete table ip cut")
+        self.down.discard(node)
+
+
+def nft(script: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
