@@ -1,4 +1,6 @@
 #include "net/http.h"
+#include <sstream>
+
 #include "end_to_end/harness.h"
 
 namespace convoy::end_to_end {
@@ -54,12 +56,16 @@ TEST_F(Http, ALecturesStartGivesItsRouteAndTheStudentsOwnPosition) {
 
 TEST_F(Http, TokenKeysRotateWithoutARestart) {
   const std::string old_token = token_for({"ada"});
-  const std::string listed = operate({"keys", "list"});
+  std::istringstream listed(operate({"keys", "list"}));
+  std::string old_key;
+  for (std::string line; std::getline(listed, line);) {
+    if (!line.starts_with("admin-")) old_key = line;
+  }
   operate({"keys", "rotate"});
   wait_until("the new key works",
              [&] { return get(edge(), "/v1/map", token_for({"ada"})).status == 200; });
   EXPECT_EQ(get(edge(), "/v1/map", old_token).status, 200);
-  operate({"keys", "retire", listed.substr(0, listed.find(' '))});
+  operate({"keys", "retire", old_key.substr(0, old_key.find(' '))});
   wait_until("the old key is gone",
              [&] { return get(edge(), "/v1/map", old_token).status == 401; });
 }
