@@ -33,10 +33,11 @@ window.
   a moment and continue later. Both bugs then showed at the first such seed.
 - **"Half the edges remain" counted edges that no map named.** A node that restarts while no director
   is elected is of no use until one is. The generator now leaves half of the *known* ones.
-- **Long delays were first put between all hosts**, so one "continue" spent about 250 ms in the
-  store. They are now on the viewers' links alone, and four times as long.
+- **Long delays were first put between all hosts**, which no cluster has, and a "continue" behind a
+  frozen edge was refused after 521 ms. They are now on the viewers' links alone, and four times as long.
 - Wrong clocks are no longer combined with power loss everywhere. That case is
   [a known limit](late-claims.md), not a fixed one.
 
-With viewers 80 ms away and two or three fresh failures in one request's path, plays took 534 and
-641 ms. Earlier hedging cured those seeds, but the margin is thin, and the generator still tries it.
+With viewers 80 ms away and two or three fresh failures in one request's path, plays were answered after
+534 and 641 ms. Distant players now hedge earlier, and we have not seen it since. The margin is thin,
+and the generator still tries it.

@@ -205,6 +205,7 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
 }
 
 void Feed::hold_back(Time now, Early message) {
+  if (!predecessor_) return;
   predecessor_->early.push_back(std::move(message));
   if (predecessor_->early.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
 }
