@@ -149,10 +149,10 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
     witness_.violation(Promise::kOrder, time, fmt::format("frame {} shown while paused", frame));
   }
   screen_order_.on_frame(time, frame, payload);
+  has_shown_ = true;
   if (!showing_) {
     starts_.on_first_frame(time);
     start_screen(time);
-    has_shown_ = true;
     resume_.on_screen_moving();
     if (std::exchange(seek_unsaved_, false)) resume_.owe_save(time, std::nullopt);
   }
