@@ -34,7 +34,8 @@ Edge::Reception::Reception(Network& network, PositionStore& store, const EdgeDir
       table_(network, directory, settings.planner, outbox_, random_, *this),
       seating_(table_, outbox_, random_, *this),
       recovery_(table_, seating_, outbox_),
-      handovers_(table_, seating_, outbox_, directory) {}
+      handovers_(table_, seating_, outbox_, directory),
+      routes_(directory, outbox_) {}
 
 EdgeStats Edge::Reception::stats() const {
   EdgeStats stats = stats_;
@@ -170,7 +171,7 @@ void Edge::Reception::admit(Time now, Viewer& viewer, Duration due_in) {
   outbox_.tell(now, viewer,
                wire::Admitted{play.request, *play.frame, viewer.lecture.frames,
                               viewer.viewing->id(), due_in});
-  send_route_if_changed(now, viewer);
+  routes_.send_if_owed(now, viewer);
 }
 
 void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
@@ -226,12 +227,6 @@ void Edge::Reception::on_save_answered(Time now, LinkId link, std::uint64_t view
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(*viewer, answer);
   outbox_.tell(now, *viewer, answer);
-}
-
-void Edge::Reception::send_route_if_changed(Time now, Viewer& viewer) {
-  const std::pair route(viewer.group->speed, directory_.route_revision(*viewer.group));
-  if (std::exchange(viewer.route_sent, route) == route) return;
-  outbox_.tell(now, viewer, directory_.route(now, *viewer.group, viewer.lecture.frames));
 }
 
 void Edge::Reception::on_running(Time now, SharedStream& stream) {

@@ -5,6 +5,7 @@
 #include "edge/edge.h"
 #include "edge/handovers.h"
 #include "edge/recovery.h"
+#include "edge/route_notices.h"
 
 namespace convoy {
 
@@ -45,7 +46,6 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   void begin_viewing(Time now, Viewer& viewer, const wire::Play& play);
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,
                         const wire::EdgeMessage& answer);
-  void send_route_if_changed(Time now, Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
   Viewer* find(LinkId link);
 
@@ -67,6 +67,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   Seating seating_;
   Recovery recovery_;
   Handovers handovers_;
+  RouteNotices routes_;
   std::map<LinkId, Viewer> viewers_;
   std::unordered_map<StudentId, int> connections_by_student_;
   std::size_t places_taken_ = 0;

@@ -51,7 +51,7 @@ void Edge::Reception::notice_stall(Time now) {
 void Edge::Reception::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
-  ++round_;
+  if (++round_ % kRoundsPerSecond == 0) routes_.forget_unused(now);
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
   const bool cut_off = table_.servers_answering() == 0;
@@ -82,7 +82,7 @@ bool Edge::Reception::check_connection(Time now, Viewer& viewer) {
   if (viewer.seconds_backlogged >= kSecondsOfBacklog && viewer.fed()) {
     seating_.detach(now, viewer, wire::DetachReason::kSlowReader, 1s);
   }
-  send_route_if_changed(now, viewer);
+  routes_.send_if_owed(now, viewer);
   if (directory_.draining()) handovers_.move_on(now, viewer);
   return true;
 }

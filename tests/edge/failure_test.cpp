@@ -180,6 +180,18 @@ TEST_F(Failure, AShortFreezeIsFollowedByNoBurst) {
   EXPECT_TRUE(client.in_order());
 }
 
+TEST_F(Failure, ARouteThatKeepsChangingIsSentEveryTenSeconds) {
+  start();
+  const Client& client = play(0);
+  for (int second = 0; second < 15; ++second) {
+    world.run_for(1s);
+    ++directory.changes;
+  }
+  EXPECT_EQ(client.told<wire::Route>().size(), 3U);
+  world.run_for(30s);
+  EXPECT_EQ(client.told<wire::Route>().size(), 4U);
+}
+
 TEST_F(Failure, ADrainingServerEmptiesUnnoticed) {
   start();
   for (Frame i = 0; i < 80; ++i) play(i * 1000);
