@@ -92,7 +92,9 @@ void ViewerChecker::on_feed_started(Time now, std::optional<Frame> asked, SpeedP
     return note_outage(time, "recovery");
   }
   if (recovery && fed_at_ && asked == rewound_to_) return;
-  if (starts_.waiting() && asked == screen_order_.next()) settled_ = Settled{asked, speed};
+  // A "continue" may name a frame that the screen does not know of yet.
+  const bool for_screen = !screen_order_.next() || asked == screen_order_.next();
+  if (starts_.waiting() && for_screen) settled_ = Settled{asked, speed};
   recovery_.waive_place();
   socket_order_.expect(asked);
   socket_rate_.start_run(time, speed);
