@@ -22,7 +22,7 @@ seeds failed. Counts below are seeds of those 500, or of later sweeps of 1,000 t
 
 Most needed two faults, or a fault during a handover. Several showed in one seed of thousands.
 
-It also found four false alarms in the checkers, two of them with a second failure inside one rate
+It also found five false alarms in the checkers, two of them with a second failure inside one rate
 window.
 
 ## Faults in the simulation
