@@ -292,6 +292,27 @@ TEST(SlowDirector, IsGivenNoExtraWorkByItsMembers) {
   EXPECT_EQ(plane.map("e0").version, version);
 }
 
+// A starved director: it runs for a moment every 1.5 s.
+TEST(SlowDirector, GainsEveryNodeAndKeepsIt) {
+  ControlPlane plane(1, 4, 20);
+  Host& director = plane.world.host("d0");
+  plane.world.run_for(2s);
+  const auto stutter = [&](int times) {
+    for (int round = 0; round < times; ++round) {
+      director.freeze();
+      plane.world.run_for(1500ms);
+      director.wake();
+      plane.world.run_for(100us);
+    }
+  };
+  for (int index = 20; index < 40; ++index) plane.start("s" + std::to_string(index));
+  stutter(6);
+  const auto version = plane.map("e0").version;
+  stutter(10);
+  EXPECT_EQ(plane.map("e0").nodes.size(), 45);
+  EXPECT_EQ(plane.map("e0").version, version);
+}
+
 void inject_fault(ControlPlane& plane) {
   Random& random = plane.world.random();
   const auto pick = [&random](const char* role, int count) {
