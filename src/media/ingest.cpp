@@ -107,7 +107,8 @@ void write_frames(const Recording& recording, const Transcoded& files, const fs:
 }  // namespace
 
 Lecture ingest(const MediaFolder& folder, const IngestRequest& request, const Progress& progress) {
-  if (!fs::is_regular_file(request.file)) throw std::runtime_error("there is no such file");
+  if (!fs::exists(request.file)) throw std::runtime_error("there is no such file");
+  if (!fs::is_regular_file(request.file)) throw std::runtime_error("it is not an ordinary file");
   Lecture lecture{.title = choose_title(request), .salt = std::random_device()()};
   const std::string captions = request.captions.empty() ? "" : read_captions(request);
   const Recording recording = probe_recording(request.file);

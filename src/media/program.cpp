@@ -2,12 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <system_error>
@@ -16,6 +17,7 @@ namespace convoy::media {
 namespace {
 
 constexpr std::size_t kMaxMessageBytes = 16 << 10;
+constexpr int kCannotExecute = 127;
 
 using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
@@ -29,19 +31,17 @@ pid_t spawn(std::string name, std::vector<std::string> arguments, int output, in
   std::vector<char*> words{name.data()};
   for (std::string& argument : arguments) words.push_back(argument.data());
   words.push_back(nullptr);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, errors, STDERR_FILENO);
-  pid_t child = 0;
-  const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, words.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    throw std::system_error(error, std::generic_category(),
-                            fmt::format("cannot run {} (is FFmpeg installed?)", name));
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "cannot start a program");
+  if (child > 0) return child;
+  // FFmpeg ignores a closed pipe, and would convert for an hour after this process was killed.
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() == parent && ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 &&
+      ::dup2(output, STDOUT_FILENO) >= 0 && ::dup2(errors, STDERR_FILENO) >= 0) {
+    ::execvp(words[0], words.data());
   }
-  return child;
+  ::_exit(kCannotExecute);
 }
 
 }  // namespace
@@ -67,6 +67,9 @@ ProgramResult run_program(const std::string& name, const std::vector<std::string
   }
   int status = 0;
   const bool succeeded = ::waitpid(child, &status, 0) == child && status == 0;
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExecute) {
+    throw std::runtime_error(fmt::format("cannot run {} (is FFmpeg installed?)", name));
+  }
 
   std::string messages(kMaxMessageBytes, '\0');
   std::rewind(errors.get());

@@ -259,7 +259,7 @@ TEST_F(IngestTest, RefusesWhatIsNoRecording) {
     expect_refusal({.file = scratch / name}, "not a whole video or sound file");
   }
   expect_refusal({.file = scratch / "missing.mp4"}, "no such file");
-  expect_refusal({.file = scratch}, "no such file");
+  expect_refusal({.file = scratch}, "not an ordinary file");
 }
 
 TEST_F(IngestTest, ChecksTitleAndCaptions) {
