@@ -14,6 +14,7 @@ import { parseTime } from "./ui/time.js";
 
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
+const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
 
 export interface Diagnostics {
@@ -214,15 +215,19 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     queueMicrotask(() => this.dispatchEvent(new Event(state)));
   }
 
-  private watchForStall({ paused, playhead }: Viewing): void {
+  private watchForStall({ paused, playhead, feed }: Viewing): void {
     const { notice } = this.controls;
     const now = performance.now();
     if (playhead.moving) notice.onPlaying();
     this.stalledSince = paused || playhead.moving ? Infinity : Math.min(this.stalledSince, now);
-    if (now > this.stalledSince + STALL_WORTH_A_WORD_MS && notice.isShowing("")) {
-      notice.show(MESSAGES.stalled, { until: "playing" });
-      this.stalledSince = now;
-    }
+    if (now <= this.stalledSince + STALL_WORTH_A_WORD_MS) return;
+    this.stalledSince = now;
+    this.session?.explainStall();
+    if (!notice.isShowing("")) return;
+    if (!feed.flowing) return notice.show(MESSAGES.stalled, { until: "playing" });
+    // The edge is alive and owes frames, so it is the stream server that cannot read them.
+    const run = (): void => void (this.currentTime += SKIP_UNREADABLE_SECONDS);
+    notice.show(MESSAGES.unreadable, { until: "playing", action: { label: "Skip ahead", run } });
   }
 
   private onRefresh(): void {

@@ -99,6 +99,11 @@ export class Session implements Environment {
     this.act((viewing) => viewing.savePlace());
   }
 
+  /** A socket only falls silent when its lecture is removed. HTTP says so. */
+  explainStall(): void {
+    if (!this.fetchingRoute) void this.fetchRoute();
+  }
+
   /** A new viewing also takes the saved position back from another device. */
   beginViewing(): void {
     const { lecture, position, options } = this;
@@ -191,9 +196,7 @@ export class Session implements Environment {
     if (this.closed) return;
     this.options.onTrouble(trouble);
     // The route may be stale. Or the token is refused, which a socket does not say and HTTP does.
-    if (trouble.kind === "refused" && trouble.reason === "unreachable" && !this.fetchingRoute) {
-      void this.fetchRoute();
-    }
+    if (trouble.kind === "refused" && trouble.reason === "unreachable") this.explainStall();
   }
 
   private async fetchRoute(): Promise<void> {
@@ -203,8 +206,9 @@ export class Session implements Environment {
       this.api.otherEdges = this.routes.all();
       this.routes.learn((await this.api.json<Start>(path)).route);
     } catch (error) {
-      const expired = error instanceof HttpError && error.status === 401;
-      if (expired && !this.closed) this.options.onTrouble({ kind: "expired" });
+      const status = error instanceof HttpError && !this.closed ? error.status : undefined;
+      if (status === 401) this.options.onTrouble({ kind: "expired" });
+      if (status === 404) this.act((viewing) => viewing.onRefused("not_found", 0));
     } finally {
       this.fetchingRoute = false;
     }

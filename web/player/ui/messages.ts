@@ -6,6 +6,7 @@ export const MESSAGES = {
   notNow: "That isn’t possible right now, so the lecture carries on. Try again in a moment.",
   unreachable: "Can’t reach the video service. Trying again…",
   stalled: "The lecture isn’t coming through. Still trying…",
+  unreadable: "This part of the lecture can’t be played right now. Still trying…",
   noPosition: "Can’t look up where you left off. Trying again…",
   notFound: "This lecture isn’t available.",
   forbidden: "You don’t have access to this lecture.",

@@ -25,11 +25,7 @@ before(async () => {
   cluster = await Cluster.start();
   browser = await launchBrowser();
   lecture = await cluster.ingest(TITLE, 160, "-c:a aac", CAPTIONS);
-  soundOnly = await cluster.ingest("Radio", 20, "-vn");
-  const headers = { Authorization: `Bearer ${await newToken()}` };
-  while (!(await fetch(`${cluster.origin}/v1/lectures/${soundOnly}`, { headers })).ok) {
-    await new Promise((resolve) => setTimeout(resolve, 100));
-  }
+  soundOnly = await ingestAndWait("Radio", 20, "-vn");
 });
 
 after(async () => {
@@ -39,6 +35,15 @@ after(async () => {
 
 function newToken(...options: string[]): Promise<string> {
   return cluster.convoy("token", `student-${++students}`, ...options);
+}
+
+async function ingestAndWait(title: string, seconds: number, streams: string): Promise<number> {
+  const id = await cluster.ingest(title, seconds, streams);
+  const headers = { Authorization: `Bearer ${await newToken()}` };
+  while (!(await fetch(`${cluster.origin}/v1/lectures/${id}`, { headers })).ok) {
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+  return id;
 }
 
 async function embed(context: TestContext, attributes: string, token?: string): Promise<Viewer> {
@@ -163,11 +168,26 @@ test("a damaged file stalls with a message, and plays on once it is restored", a
   await writeFile(file, damaged);
   const viewer = await embed(t, `lecture="${lecture}" start="157"`);
   await viewer.play();
-  await viewer.page.getByRole("status").getByText("trying").waitFor();
+  await viewer.page.getByRole("status").getByText("can’t be played").waitFor();
   assert(await viewer.page.evaluate(() => painted.at(-1)!.frame < 3975));
   await writeFile(file, whole);
   await viewer.until(() => painted.at(-1)?.frame === 3999);
   assert.deepEqual(await viewer.runStarts(), [3925]);
+});
+
+test("a student can skip a damaged part, and is told when the lecture is removed", async (t) => {
+  const doomed = await ingestAndWait("Doomed", 60, "-an");
+  const frames = await readFile(cluster.framesFile(doomed));
+  frames[Math.floor(frames.length / 10)]! ^= 1;
+  await writeFile(cluster.framesFile(doomed), frames);
+  const viewer = await embed(t, `lecture="${doomed}"`);
+  await viewer.play();
+  await viewer.page.getByRole("button", { name: "Skip ahead" }).click();
+  await viewer.watch(10);
+  assert.equal((await viewer.runStarts()).length, 2);
+  await cluster.convoy("lectures", "remove", String(doomed));
+  await viewer.page.getByRole("status").getByText("isn’t available").waitFor();
+  assert(await viewer.page.evaluate(() => player.paused));
 });
 
 test("a refusal is put in plain words", async (t) => {
