@@ -76,7 +76,7 @@ def compound(stage: Stage) -> None:
     # Edges turn to the least loaded server first. A frozen one takes their requests and fails them.
     first = stage.carrier("stream")
     others = (node for node in stage.cluster.roles["stream"] if node != first)
-    second = min(others, key=lambda node: stage.cluster.stats(node)["used_slots"])
+    second = min(others, key=lambda node: float(stage.cluster.stats(node)["used_slots"]))
     since = stage.now()
     stage.cluster.freeze(second)
     stage.cluster.kill(first)
