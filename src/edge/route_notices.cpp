@@ -1,5 +1,7 @@
 #include "edge/route_notices.h"
 
+#include "edge/shared_stream.h"
+
 namespace convoy {
 namespace {
 
@@ -7,21 +9,22 @@ constexpr Duration kAnnounceEvery = 10s;
 // Bands move with the clock. Within this time they move by a frame or two.
 constexpr Duration kTextLife = 40ms;
 
+bool has_turn(Time now, const Viewer& viewer) {
+  const std::uint64_t turn = viewer.stream != nullptr ? viewer.stream->id() : viewer.round;
+  return (now.time_since_epoch() / 1s + turn) % (kAnnounceEvery / 1s) == 0;
+}
+
 }  // namespace
 
 void RouteNotices::send_if_owed(Time now, Viewer& viewer) {
   const GroupKey group = *viewer.group;
   const std::uint64_t revision = directory_.route_revision(group);
-  Notice& notice = notices_.try_emplace(group, Notice{revision, now}).first->second;
-  notice.used = now;
-  if (revision != notice.announced && now >= notice.next_announcement) {
-    notice.announced = revision;
-    notice.next_announcement = now + kAnnounceEvery;
-  }
   if (viewer.route_sent && viewer.route_sent->first == group.speed &&
-      viewer.route_sent->second >= notice.announced) {
+      (viewer.route_sent->second == revision || !has_turn(now, viewer))) {
     return;
   }
+  Notice& notice = notices_[group];
+  notice.used = now;
   if (!notice.text || notice.text_revision != revision || now >= notice.text_expires) {
     notice.text = make_bytes(
         wire::encode(wire::EdgeMessage(directory_.route(now, group, viewer.lecture.frames))));
