@@ -1,5 +1,6 @@
 #include "planner/batching.h"
 
+#include "planner/knob.h"
 #include <algorithm>
 #include <cmath>
 
@@ -28,6 +29,21 @@ int frames_when_slow(double viewers, double gap) {
 
 int frames_per_write(const Lineup& lineup, const Stream& stream) {
   const double viewers = stream.viewers;
+  if (KNOB(PB, 1)) {
+    if (stream.heading == Heading::kSlow && KNOB(RAW, 1)) {
+      if (!stream.behind) return 1;
+      const double mean = lineup.length() / lineup.size();
+      double b = lineup.gap_ahead(*stream.behind);
+      if (stream.behind->viewers <= 1) b *= 1 + KNOB(LB, 0.5);
+      if (viewers <= 1) b *= 1 + KNOB(LO, 1);
+      return std::clamp<double>(std::round(std::sqrt(KNOB(KAP, 0.03) * viewers) * std::pow(1 + b / KNOB(G, 20), KNOB(GP, 1))), 1, 16);
+    }
+    if (stream.heading == Heading::kSlow) return std::clamp<double>(std::round(std::sqrt(KNOB(KAP, 0.005) * viewers / stream.pull)), 1, 16);
+    if (stream.heading == Heading::kFast && stream.ahead != nullptr) {
+      const double gap = lineup.gap_ahead(stream);
+      return gap >= KNOB(FG, 6) || viewers * gap >= KNOB(FM, 100) ? 16 : 1;
+    }
+  }
   if (stream.heading == Heading::kFast && stream.ahead != nullptr) {
     const double gap = lineup.gap_ahead(stream);
     return gap >= kLongGapSeconds || viewers * gap >= kLeastViewersTimesGap ? kAsManyAsAllowed : 1;

@@ -13,8 +13,10 @@ class ConvoyPolicy : public Policy {
   void on_added(Stream& stream) override { reconsider_around(stream); }
   void on_removed(Stream* behind, Stream* ahead) override;
   void on_merged(Stream& kept) override { reconsider_around(kept); }
+  void on_company_changed(Stream& stream) override;
 
  private:
+  void soft(Stream& stream);
   void reconsider_around(Stream& stream);
 };
 

@@ -33,6 +33,7 @@ struct Stream {
 
   // A policy's wishes. It changes them through Lineup.
   Heading heading = Heading::kNominal;
+  double pull = 1;
   Time alarm = kNever;
   // When the plan closes the gap to the stream ahead. For the policy's own use.
   Time planned_meeting = kNever;
