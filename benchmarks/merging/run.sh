@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Simulates every figure of docs/merging.md: prints its tables and redraws its plot.
-# Usage: benchmarks/merging/run.sh [CONVOY]. It needs jq and gnuplot, and about 90 core-minutes.
+# Usage: benchmarks/merging/run.sh [CONVOY]. It needs jq and gnuplot, and about 35 core-minutes.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")
@@ -8,8 +8,6 @@ convoy=$(realpath "${1:-$here/../../build/convoy}")
 results=$(mktemp -d)
 trap 'rm -r "$results"' EXIT
 
-# No setting was tuned on these seeds.
-seeds=(101 102 103)
 rivals=(none odd-even simple greedy snapshot s2)
 steady='--from 3600 --to 5400'
 declare -A cases=(
@@ -20,34 +18,55 @@ declare -A cases=(
   [rough]='--workload rough --from 300 --to 1800'
 )
 
-# job TABLE ROW CASE FLAGS...: one line of work for each seed.
+# job SEEDS TABLE ROW CASE FLAGS...: one line of work for each seed. No setting was tuned on these.
 job() {
-  local table=$1 row=$2 name=$3 seed
-  shift 3
-  for seed in "${seeds[@]}"; do echo "$table $row $name ${cases[$name]} $* --seed $seed"; done
+  local seeds=$1 table=$2 row=$3 name=$4 seed
+  shift 4
+  for seed in $(seq 101 $((100 + seeds))); do
+    echo "$table $row $name ${cases[$name]} $* --seed $seed"
+  done
 }
 
 # The rivals run without send-ahead, which is their best.
-list_jobs() {
+list_workload_jobs() {
   local name policy value
   for name in night rough brief study buffered; do
-    for policy in "${rivals[@]}"; do job policies "$policy" "$name" --policy "$policy" --lead 0; done
-    job policies snapshot-10s "$name" --policy snapshot --period 10 --horizon 3600 --lead 0
-    job policies convoy-no-lead "$name" --lead 0
-    job policies convoy "$name" --policy convoy
-    for value in 3 4 4.5 4.8; do job steering "$value" "$name" --steering "$value"; done
+    for policy in none odd-even simple greedy; do
+      job 1 policies "$policy" "$name" --policy "$policy" --lead 0
+    done
+    job 1 policies snapshot-10s "$name" --policy snapshot --period 10 --horizon 3600 --lead 0
+    for policy in snapshot s2; do job 3 policies "$policy" "$name" --policy "$policy" --lead 0; done
+    job 3 policies convoy-no-lead "$name" --lead 0
+    job 3 policies convoy "$name" --policy convoy
+    for value in 3 4 4.5 4.8; do job 1 steering "$value" "$name" --steering "$value"; done
   done
   for name in night buffered; do
-    for value in 0 30 120 300 600 900; do job buffers "$value" "$name" --buffer "$value"; done
+    for value in 0 30 120 300 600 900; do job 1 buffers "$value" "$name" --buffer "$value"; done
   done
   for name in brief study buffered; do
-    for value in 1 10 20; do job edges "$value" "$name" --edges "$value"; done
-    for value in 0.0015 0.005 0.015 0.05 0.15 0.5 1; do
+    for value in 1 10 20; do job 1 edges "$value" "$name" --edges "$value"; done
+  done
+}
+
+# Small lectures are noisy, so they get more seeds. Sizes are written as SCALE:SEEDS.
+list_size_jobs() {
+  local name policy size scale seeds
+  for name in brief study buffered; do
+    for size in 0.0015:3 0.005:3 0.015:3 0.05:3 0.15:1 0.5:1 1:1; do
+      scale=${size%:*} seeds=${size#*:}
       for policy in "${rivals[@]}"; do
-        job "curve-$policy" "$value" "$name" --policy "$policy" --lead 0 --scale "$value"
+        job "$seeds" "curve-$policy" "$scale" "$name" --policy "$policy" --lead 0 --scale "$scale"
       done
-      job curve-convoy "$value" "$name" --scale "$value"
+      job "$seeds" curve-convoy "$scale" "$name" --scale "$scale"
     done
+  done
+  for size in 0.005:100 0.015:100 0.05:40 0.25:12; do
+    scale=${size%:*} seeds=${size#*:}
+    for policy in snapshot s2; do
+      job "$seeds" "paired-$policy" "$scale" buffered --policy "$policy" --lead 0 --scale "$scale"
+    done
+    job "$seeds" paired-convoy-no-lead "$scale" buffered --lead 0 --scale "$scale"
+    job "$seeds" paired-convoy "$scale" buffered --scale "$scale"
   done
 }
 
@@ -61,8 +80,9 @@ simulate() {
 export -f simulate
 export convoy results
 
-echo "Simulating $(list_jobs | wc -l) runs" >&2
-list_jobs | nl -n rz | xargs -L 1 -P "$(nproc)" bash -o pipefail -c 'simulate "$@"' _
+work=$(list_workload_jobs && list_size_jobs)
+echo "Simulating $(wc -l <<<"$work") runs" >&2
+nl -n rz <<<"$work" | xargs -L 1 -P "$(nproc)" bash -o pipefail -c 'simulate "$@"' _
 
 query() { cat "$results"/*.json | jq -rs -L "$here" "include \"tables\"; $1"; }
 query tables

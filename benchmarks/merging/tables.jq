@@ -34,8 +34,25 @@ def summary:
   row("Playing viewers"; mean(.playing_viewers) | round | tostring),
   "";
 
+# Two lists of runs, in the same order of seeds: the mean excess in percent, and its standard error.
+def excess($rival):
+  [., $rival | map(.streams_per_playing_viewer)] | transpose | map(100 * (.[0] / .[1] - 1))
+  | mean(.) as $mean | (mean(pow(. - $mean; 2)) / (length - 1) | sqrt) as $error
+  | "\(if $mean < 0 then "−" else "+" end)\($mean | fabs | fixed(2)) ± \($error | fixed(2))";
+
+def paired:
+  def runs($policy):
+    [(map(select(.table == "policies" and .row == $policy)) | columns),
+     (map(select(.table == "paired-" + $policy)) | group_by(.row | tonumber)[])];
+  [column_names, (100, 300, 1000, 5000 | "study, \(.) viewers")] as $names
+  | runs("s2") as $s2 | [runs("snapshot", "convoy-no-lead", "convoy")] as $others
+  | (["Streams over s2, %", "snapshot", "convoy-no-lead", "convoy"] | line, (map("---") | line)),
+    (range($names | length) as $i | [$names[$i], ($others[][$i] | excess($s2[$i]))] | line),
+    "";
+
 def tables:
   summary,
+  paired,
   table("policies"; ["Streams (last hop)", column_names]; columns | with_hop),
   table("policies"; ["Rate changes per stream-minute", column_names];
     columns | mean(.rate_changes_per_stream_minute) | fixed(1)),

@@ -4,8 +4,10 @@
 
 namespace convoy::planner {
 
-// Each stream heads for the neighbour that it will reach first. A choice stays right until a nearby
-// stream comes or goes, so there is no periodic plan, and each event costs a fixed amount of work.
+// Decides again only for the few streams around each change, so there is no periodic plan, and each
+// event costs a fixed amount of work. Where streams are dense, most last until they meet, and the
+// order of merges matters most. Where they are sparse, a chase takes minutes, and it matters more
+// whether the other stream will still be there.
 class ConvoyPolicy : public Policy {
  public:
   ConvoyPolicy(Lineup& lineup, const PolicyTuning& /*tuning*/) : Policy(lineup) {}
@@ -13,11 +15,11 @@ class ConvoyPolicy : public Policy {
   void on_added(Stream& stream) override { reconsider_around(stream); }
   void on_removed(Stream* behind, Stream* ahead) override;
   void on_merged(Stream& kept) override { reconsider_around(kept); }
-  void on_company_changed(Stream& stream) override;
 
  private:
-  void soft(Stream& stream);
   void reconsider_around(Stream& stream);
+  void follow_local_tree(Stream& stream);
+  void head_for_lasting_neighbours(Stream& stream);
 };
 
 }  // namespace convoy::planner

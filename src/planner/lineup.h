@@ -26,8 +26,9 @@ class Lineup {
   // Whether `rear`, running fast, reaches `front`, running slow, before the lecture ends.
   bool can_catch(const Stream& rear, const Stream& front) const;
 
-  // If the streams were evenly spread over the lecture. It scales the published policies' horizons.
-  double time_to_close_mean_gap() const { return length_ / size() / (2 * limit_); }
+  // If the streams were evenly spread over the lecture. It scales the policies' horizons.
+  double mean_gap() const { return length_ / size(); }
+  double time_to_close_mean_gap() const { return mean_gap() / (2 * limit_); }
 
   void steer(Stream& stream, Heading heading);
   // Asks for Policy::on_alarm at `time`, in place of any earlier request.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
-#include "planner/knob.h"
 
 #include "planner/batching.h"
 #include "planner/lineup.h"
@@ -59,10 +58,6 @@ struct MergeGroup::State {
       const double place = arrival.place + to_seconds(now - arrival.at);
       policy->on_added(lineup.insert(arrival.stream, place, arrival.viewers));
     }
-    for (const StreamId id : recounted) {
-      if (Stream* stream = lineup.find(id)) policy->on_company_changed(*stream);
-    }
-    recounted.clear();
     if (policy->next_plan() <= now) policy->plan();
     settle(orders);
   }
@@ -108,20 +103,14 @@ struct MergeGroup::State {
     update_debt(stream);
     const double limit = lineup.limit();
     const double wanted = static_cast<int>(stream.heading) * limit;
-    Duration lead = lead_for(planner::frames_per_write(lineup, stream), wanted);
-    Time taper = kNever;
-    if (KNOB(TAP, 0) && wanted > 0 && stream.ahead && lead > 0s) {
-      const double gap = lineup.gap_ahead(stream);
-      const bool turns = KNOB(TAP, 0) == 1 || (stream.behind && (!stream.ahead->ahead || lineup.gap_ahead(*stream.behind) < 1.3 * lineup.gap_ahead(*stream.ahead)));
-      if (gap >= 0.2) taper = lineup.now() + from_seconds((gap - 0.16) / (2 * limit));
-      else if (turns) lead = 0s;
-    }
+    const planner::Batching batching = planner::choose_batching(lineup, stream);
+    const Duration lead = lead_for(batching.frames_per_write, wanted);
     const Duration owed = stream.debt.largest_lead();
     const double margin = to_seconds(std::max(lead, owed)) / kWindowSeconds;
     const double drift = std::max(wanted, margin - limit);
-    stream.repaid = taper;
+    stream.review = batching.until;
     if (drift > wanted && owed > lead) {
-      stream.repaid = lineup.now() + from_seconds(stream.debt.left_of_largest() / margin) + 1us;
+      stream.review = lineup.now() + from_seconds(stream.debt.left_of_largest() / margin) + 1us;
     }
     if (drift == stream.drift && lead == stream.lead) return;
     stream.place = lineup.place(stream);
@@ -144,7 +133,7 @@ struct MergeGroup::State {
   }
 
   void schedule(Stream& stream) {
-    lineup.set_due(stream, std::min({meeting_time(stream), stream.alarm, stream.repaid}));
+    lineup.set_due(stream, std::min({meeting_time(stream), stream.alarm, stream.review}));
   }
 
   // When the stream reaches the one ahead, at their present drifts.
@@ -166,7 +155,6 @@ struct MergeGroup::State {
   planner::Lineup lineup;
   std::unique_ptr<planner::Policy> policy;
   std::vector<Arrival> arrivals;
-  std::vector<StreamId> recounted;
   std::size_t admitted = 0;  // Arrivals that the running `advance` has dealt with.
   Time settle_at = kNever;   // When a removal's consequences take effect.
 };
@@ -201,7 +189,6 @@ void MergeGroup::remove(Time now, StreamId stream) {
 
 void MergeGroup::set_viewers(StreamId stream, std::size_t viewers) {
   if (Stream* found = state_->lineup.find(stream)) {
-    if ((found->viewers > 1) != (viewers > 1)) state_->recounted.push_back(stream);
     found->viewers = viewers;
   } else if (const auto arrival = state_->find_arrival(stream); arrival != state_->arrivals.end()) {
     arrival->viewers = viewers;

@@ -19,8 +19,6 @@ class Policy {
   virtual void on_removed(Stream* /*behind*/, Stream* /*ahead*/) {}
   // `kept` now stands for both streams, and has the front one's planned meeting and alarm.
   virtual void on_merged(Stream& /*kept*/) {}
-  // The stream has gained its second viewer, or lost it.
-  virtual void on_company_changed(Stream& /*stream*/) {}
   virtual void on_alarm(Stream& /*stream*/) {}
   // For policies that plan the whole group from time to time.
   virtual Time next_plan() const { return kNever; }

@@ -29,11 +29,11 @@ struct Stream {
   Duration lead{};
   LeadDebt debt;  // At `debt_time`.
   Time debt_time;
-  Time repaid = kNever;  // When the debt stops holding the stream back from its heading.
+  // When the batching may change, or the debt stops holding the stream back from its heading.
+  Time review = kNever;
 
   // A policy's wishes. It changes them through Lineup.
   Heading heading = Heading::kNominal;
-  double pull = 1;
   Time alarm = kNever;
   // When the plan closes the gap to the stream ahead. For the policy's own use.
   Time planned_meeting = kNever;

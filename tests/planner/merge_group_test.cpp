@@ -86,11 +86,41 @@ TEST_F(MergeGroupTest, StreamsThatCannotMeetBeforeTheEndStayAtNominal) {
 }
 
 TEST_F(MergeGroupTest, NobodyRunsSlowForADistantChaser) {
-  group_->add(kStart, 1, 2000, 1);
+  group_->add(kStart, 1, 2500, 1);
   group_->add(kStart, 2, 0, 1);
-  EXPECT_EQ(advance(0s), kStart + 2000s);
+  advance(0s);
   EXPECT_EQ(steers_[1].drift, 0);
   EXPECT_EQ(steers_[2].drift, 0.04);
+  advance(2499s);
+  EXPECT_TRUE(merges_.empty());
+  advance(2501s);
+  EXPECT_EQ(merges_.size(), 1);
+}
+
+TEST_F(MergeGroupTest, AmongSparseStreamsACrowdIsPreferredToANearerLoneViewer) {
+  for (const std::size_t viewers_behind : {1, 2}) {
+    group_ = std::make_unique<MergeGroup>(settings("convoy"), kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 2000, 5);
+    group_->add(kStart, 2, 1000, 5);
+    group_->add(kStart, 3, 500, viewers_behind);
+    advance(0s);
+    EXPECT_EQ(steers_[2].drift, viewers_behind == 1 ? 0.04 : -0.04);
+  }
+}
+
+TEST_F(MergeGroupTest, AChaserStopsBatchingInTimeToTurnAtFullSpeed) {
+  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+  group_->add(kStart, 1, 1150, 2);
+  group_->add(kStart, 2, 1000, 3);
+  group_->add(kStart, 3, 725, 2);
+  advance(72s);
+  EXPECT_GT(steers_[2].lead, 0s);
+  advance(74s);
+  EXPECT_EQ(steers_[2].lead, 0s);
+  EXPECT_TRUE(merges_.empty());
+  advance(75001ms);
+  EXPECT_THAT(merges_, ElementsAre(Pair(2, 1)));
+  EXPECT_EQ(steers_[2].drift, -0.04);
 }
 
 TEST_F(MergeGroupTest, AStreamRemovedJustAfterAnUnreportedMeetingIsNotMerged) {
