@@ -27,3 +27,9 @@ The price is slower tests: the director's took 80 CPU-seconds there against 9 in
 the sanitized run scales its seeds to the cores, and the release run keeps thousands. It also leaves
 out the end-to-end tests that judge promises on the clock. The same decisions run sanitized in the
 simulation, in virtual time.
+
+Measured afterwards on the whole tree, on a shared 32-core machine: clang-tidy took 38 CPU-minutes. The
+release build with the unit tests and 6,400 seeds took 38, and the browser tests 2.4 minutes on the clock.
+The 90 minutes on two cores are worked out from such figures, and have not been timed.
+
+clang-tidy 16's `bugprone-unchecked-optional-access` crashed on two files, so it is off.
