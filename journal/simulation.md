@@ -16,13 +16,15 @@ seeds failed. Counts below are seeds of those 500, or of later sweeps of 1,000 t
 | +5.8% at a socket with nothing failed | A handover was timed from one slow handshake, so the new edge ran 480 ms ahead | `admitted` says when the frame is due, and the player checks it |
 | +5.2% after a handover | The old stream was interrupted after the offer, and fell 370 ms behind it | An interruption drops the handover |
 | +5.5% after a short freeze | The edge made up half a second in one burst | Past 300 ms, the schedule slips |
+| −6% for a viewer whom no failure had touched | They merged onto a stream that had just sent its held frames early, which the planner did not know. Our own first fix caused it | Such a stream stays out of the planner for 5 s |
+| +5.7% after a server was cut off for 0.4 s | The late frames left in a burst, on a stream steered fast | A stream that its server starves for 80 ms slips |
 | Frames before the acknowledgement | A periodic save crossed `interrupted` and passed for its answer. It took viewers 80 ms away to show | The answer names the frame, and a victim who gives none is detached |
 | Over 3 s after two crashes in a row | Back-off grew across recoveries that had succeeded; only one failed edge was remembered; victims were told to wait as long as newcomers | All three changed |
 | Refusals after 519 ms and 2.2 s | Some edges were full, and the player waited for a dead one | It refuses at 470 ms |
 
 Most needed two faults, or a fault during a handover. Several showed in one seed of thousands.
 
-It also found five false alarms in the checkers, two of them with a second failure inside one rate
+It also found seven false alarms in the checkers, three of them with a second failure inside one rate
 window.
 
 ## Faults in the simulation

@@ -6,7 +6,11 @@ namespace convoy::check {
 
 void RecoveryChecker::on_lost(Duration time, Duration last_frame, std::string_view cause,
                               std::optional<Frame> screen) {
-  if (pending_) return;
+  if (pending_) {
+    // Frames came and stopped again before any was shown, so the outage goes on.
+    pending_->awaits_screen = false;
+    return;
+  }
   pending_ = std::make_unique<Pending>();
   pending_->outage.where = witness_.describe(Promise::kResume, last_frame, std::string(cause));
   pending_->outage.noticed = time;

@@ -18,6 +18,8 @@ class StartChecker {
   void on_refused(Duration time, std::string_view reason, Duration retry);
   // Another action, the lecture's end or the run's end: no frame is owed any more.
   void withdraw(Duration time);
+  // For the cluster to admit it, rather than for the buffer to show it.
+  bool unabsorbed() const { return owed_ && !owed_->absorbed; }
   bool waiting() const { return owed_.has_value(); }
 
  private:

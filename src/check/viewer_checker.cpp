@@ -115,8 +115,8 @@ void ViewerChecker::on_rewound(Time now, Frame frame) {
   // The socket goes back too, unless the player still has those frames.
   rewound_to_ = frame;
   if (settled_) settled_->position = std::min(frame, settled_->position.value_or(frame));
-  if (!starts_.waiting())
-    screen_order_.expect(std::min(frame, screen_order_.next().value_or(frame)));
+  if (starts_.unabsorbed()) return;
+  screen_order_.expect(std::min(frame, screen_order_.next().value_or(frame)));
 }
 
 void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::string_view payload) {

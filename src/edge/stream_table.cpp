@@ -12,6 +12,8 @@ constexpr Duration kPaceRefresh = 10s;
 // A burst that made up for more than this would itself break the rate promise. Smaller delays are
 // made up for, as slipping by each of them would add up.
 constexpr Duration kLongestCatchUp = 300ms;
+// A server that is this late is failing, which is too rare for slips to add up.
+constexpr Duration kLongestStarvation = 80ms;
 // Waiters nearer than this keep a stream alive.
 constexpr Duration kDesertedBeyond = 1s;
 
@@ -104,6 +106,8 @@ void StreamTable::on_frames_done(Time now, StreamId id) {
     stream.start(std::max(now, stream.start_time));
     pace(now, stream);
     listener_.on_running(now, stream);
+  } else if (stream.wake == kNever && stream.next_release() < now - kLongestStarvation) {
+    slip(now, stream);
   }
   schedule_release(stream);
 }
@@ -112,7 +116,8 @@ void StreamTable::on_no_slot(Time now, StreamId id) { listener_.on_no_slot(now, 
 
 void StreamTable::on_source_lost(Time now, StreamId id) {
   SharedStream& stream = *find(id);
-  hold_steady(now, stream, now);
+  // The planner knows nothing of the frames that leave early below, so nobody may merge onto them.
+  hold_steady(now, stream, now + kSettlingTime);
   stream.lose_source();
   stream.server.clear();
   if (listener_.stalled(now)) return;

@@ -23,6 +23,11 @@ void Saver::want(Time now, Frame position) {
   awaited_sequence_ = 0;
 }
 
+void Saver::fall_out_of_step() {
+  // The recovery itself gets the first two seconds.
+  wanted_at_ -= random_between(context_.random, 0s, kSaveInterval - 2s);
+}
+
 wire::Save Saver::take(Time now) {
   limit_.count(now);
   send_at_ = now + kAnswerLimit;

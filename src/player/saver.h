@@ -22,6 +22,9 @@ class Saver {
   Time send_due() const;
 
   void want(Time now, Frame position);
+  // Brings the next periodic save forward by a random time. A failure makes all its victims save
+  // at once, and they would otherwise stay in step for good.
+  void fall_out_of_step();
   void abandon() { wanted_.reset(); }
   // The wanted position as a message, which the caller sends. Requires unsettled().
   wire::Save take(Time now);

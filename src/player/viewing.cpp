@@ -5,8 +5,10 @@
 namespace convoy::player {
 namespace {
 
-// With less video than this and no stream, the screen would stall before a request could help.
-constexpr Duration kLeastUsefulVideo = 500ms;
+// An action that leaves less video than this goes to the cluster, which can refuse it outright.
+// Started from the buffer, the screen would stall if no slot were free.
+constexpr Duration kLeastVideoWithNoStream = 3s;
+constexpr Duration kLeastVideoInAnOutage = 500ms;
 constexpr Duration kStandingReach = 1s;
 // Admission alone does not reset the back-off, or an edge that admits and then drops its viewers
 // would start a storm.
@@ -90,9 +92,10 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
   if (patient_) halt(now);
   BufferState state = buffer_state(*target, speed);
   if (speed != speed_ || (jump_ && feed_.asked_present_edge())) state.fed = false;
+  const Duration needed = state.fed ? kLeastVideoInAnOutage : kLeastVideoWithNoStream;
   const bool too_little = (!state.fed || lost_ || interrupted_) &&
                           state.end < state.lecture_frames &&
-                          state.end < *target + frames_in(kLeastUsefulVideo, speed);
+                          state.end < *target + frames_in(needed, speed);
   const FeedOrder order = after_action(state);
   if (!paused_ && (order.kind == FeedOrder::Kind::kRestart || too_little)) {
     return ask_jump(now, jump);
@@ -269,6 +272,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     interrupted_ = true;
     interrupted_at_ = std::get<wire::Interrupted>(message).frame;
     save(now, standing_place());
+    saver_.fall_out_of_step();
   }
 }
 
@@ -337,6 +341,7 @@ void Viewing::recover(Time now) {
   play.stream = feed_.stream();
   play.acknowledged = saver_.acknowledged();
   save(now, standing_place());
+  saver_.fall_out_of_step();
   if (saver_.unsettled()) play.save = saver_.take(now);
   feed_.ask(now, play, buffer_.end(), /*urgent=*/false);
 }

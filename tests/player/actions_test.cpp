@@ -74,6 +74,19 @@ TEST_F(Actions, WithNoBufferAPauseHaltsAndAResumeAsksAgain) {
   EXPECT_LE(player->buffered_frames(), 2);
 }
 
+TEST_F(Actions, ARefusedViewerDoesNotStartOnASecondOfVideo) {
+  watch(0, 50);
+  player->pause(now());
+  player->resume(now());
+  wait();
+  a.refuse(wire::RefusalReason::kNoSlot);
+  wait();
+  player->skip(now(), -25);
+  wait(100ms);
+  EXPECT_THAT(notes, ::testing::Not(::testing::Contains("absorbed")));
+  EXPECT_EQ(shown, range(0, 50));
+}
+
 TEST_F(Actions, ARefusedSeekLeavesTheOldStreamPlaying) {
   watch(0, 50);
   player->seek(now(), 5000);
