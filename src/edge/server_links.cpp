@@ -87,7 +87,8 @@ void ServerLinks::tend(Time now, Server& server) {
     server.link = network_.dial_node(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
-  } else if (now - server.heard > (server.answering ? kServerSilence : kDialDeadline)) {
+  } else if (network_.read_until(now) - server.heard >
+             (server.answering ? kServerSilence : kDialDeadline)) {
     lose(now, server, "it fell silent");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;

@@ -30,6 +30,8 @@ namespace asio = boost::asio;
 constexpr Duration kBatchTime = 1ms;
 constexpr Duration kCatchUpTime = 100ms;
 constexpr Duration kStall = 100ms;
+// A loop that never catches up must still notice dead peers in time for a 3 s recovery.
+constexpr Duration kLongestReadingLag = 1500ms;
 constexpr Duration kCostlyReadTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
@@ -61,6 +63,8 @@ struct EventLoop::State {
     std::erase(actors, nullptr);
     return deadline;
   }
+
+  Time last_drained = now();
 
   struct Batch {
     Time heard_until;
@@ -156,12 +160,17 @@ void EventLoop::add(Actor& actor) { state_->actors.push_back(&actor); }
 
 void EventLoop::remove(Actor& actor) { std::ranges::replace(state_->actors, &actor, nullptr); }
 
+Time EventLoop::read_until(Time now) const {
+  return std::clamp(state_->last_drained, now - kLongestReadingLag, now);
+}
+
 void EventLoop::run() {
   State& state = *state_;
   State::Batch batch{now()};
   while (true) {
     state.connections.do_costly_reads(now() + kCostlyReadTimePerTurn);
     batch = state.handle_ready_events(batch.heard_until);
+    if (batch.drained) state.last_drained = batch.heard_until;
     const Time deadline = state.poll_actors(batch.heard_until);
     state.connections.flush();
     if (state.stopping.exchange(false)) return;

@@ -100,6 +100,7 @@ class EventLoop final : public Network {
                    const std::string& first_message, LinkHandler& handler) override;
   void send(LinkId link, Encoding encoding, Bytes message) override;
   std::size_t backlog_bytes(LinkId link) const override;
+  Time read_until(Time now) const override;
   void close(LinkId link) override;
 
   const LoopCounters& counters() const;

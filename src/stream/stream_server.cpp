@@ -77,7 +77,7 @@ Time StreamServer::poll(Time now) {
   if (now < next_tick_) return next_tick_;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
-    if (now - edge->second.heard > kEdgeSilence) {
+    if (network_.read_until(now) - edge->second.heard > kEdgeSilence) {
       spdlog::warn("an edge fell silent: freeing its {} streams", edge->second.streams.size());
       edge = drop_edge(edge);
       continue;
