@@ -53,6 +53,9 @@ struct Service {
   Duration to = Duration::max();
 };
 
+// How a store that may have lacked its quorum bears on a suspicion.
+enum class NoQuorum : std::uint8_t { kIrrelevant, kExcusesAlone, kNeededToo };
+
 // A violation, unless a node failed between `from` and `to` while it was serving the viewer.
 struct Suspicion {
   Violation violation;
@@ -61,7 +64,7 @@ struct Suspicion {
   std::vector<Service> services;
   // For a row of rate windows: each such stretch, moved later by up to this, must have a failure.
   Duration slide{};
-  bool needs_store = false;  // The loss of the store's quorum excuses it too.
+  NoQuorum no_quorum = NoQuorum::kIrrelevant;
 };
 
 // A viewer's frames stopped without their asking.
@@ -71,6 +74,8 @@ struct Outage {
   Duration ended{};
   bool continued = false;  // Otherwise the viewer stopped wanting frames, or the run ended.
   std::string unsaved;     // If not empty, how they went on from a place never acknowledged.
+  bool told_no_quorum =
+      false;  // The edge's word. If the failures bear it out, `unsaved` is excused.
   std::vector<Service> services;
 };
 

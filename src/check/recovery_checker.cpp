@@ -22,7 +22,7 @@ void RecoveryChecker::waive_place() {
 }
 
 void RecoveryChecker::on_no_quorum() {
-  if (pending_) pending_->no_quorum = true;
+  if (awaits_socket()) pending_->outage.told_no_quorum = true;
 }
 
 void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged) {
@@ -34,15 +34,18 @@ void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame
                                    frame, *acknowledged));
   }
   witness_.suspicion(Promise::kOrder, time, fmt::format("sent back to frame {}", frame),
-                     (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time);
+                     (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time, 0s,
+                     NoQuorum::kNeededToo);
 }
 
 void RecoveryChecker::on_received(Duration time, bool out_of_video,
                                   std::optional<Frame> acknowledged) {
   if (out_of_video) {
     pending_->awaits_screen = true;
+    // With no quorum, a viewer who has stalled must go back.
+    pending_->outage.told_no_quorum = false;
   } else {
-    go_on(time, pending_->no_quorum ? std::nullopt : pending_->place, acknowledged);
+    go_on(time, pending_->place, acknowledged);
   }
 }
 

@@ -33,7 +33,6 @@ class RecoveryChecker {
   struct Pending {
     Outage outage;
     std::optional<Frame> place;
-    bool no_quorum = false;
     bool awaits_screen = false;
   };
 

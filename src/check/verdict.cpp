@@ -42,8 +42,9 @@ bool store_may_lack_quorum(std::span<const Fault> faults, Duration from, Duratio
 }
 
 bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
-  if (suspicion.needs_store && store_may_lack_quorum(faults, suspicion.from, suspicion.to))
-    return true;
+  const bool store_down = store_may_lack_quorum(faults, suspicion.from, suspicion.to);
+  if (suspicion.no_quorum == NoQuorum::kExcusesAlone && store_down) return true;
+  if (suspicion.no_quorum == NoQuorum::kNeededToo && !store_down) return false;
   for (Duration shift{}; shift <= suspicion.slide;) {
     const auto failure =
         latest_failure(faults, suspicion.services, suspicion.from + shift, suspicion.to + shift);
@@ -84,7 +85,8 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
   if (outage.ended - last > kRecoveryLimit) {
     violation.what = fmt::format("no frame for {:.3f} s after the failure at {:.3f} s",
                                  to_seconds(outage.ended - last), to_seconds(last));
-  } else if (!outage.unsaved.empty()) {
+  } else if (!outage.unsaved.empty() &&
+             !(outage.told_no_quorum && store_may_lack_quorum(faults, from, outage.ended))) {
     violation.what = outage.unsaved;
   } else {
     return;

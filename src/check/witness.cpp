@@ -24,9 +24,9 @@ void Witness::violation(Promise promise, Duration time, std::string what) {
 }
 
 void Witness::suspicion(Promise promise, Duration time, std::string what, Duration from,
-                        Duration to, Duration slide, bool needs_store) {
+                        Duration to, Duration slide, NoQuorum no_quorum) {
   findings.add(Suspicion{describe(promise, time, std::move(what)), from, to,
-                         services_since(from - kRecoveryLimit), slide, needs_store});
+                         services_since(from - kRecoveryLimit), slide, no_quorum});
 }
 
 Violation Witness::describe(Promise promise, Duration time, std::string what) const {

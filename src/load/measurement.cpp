@@ -32,8 +32,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, time, student, lecture, edge, stream_server,
                                    what)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Service, edge, stream_server, from, to)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, slide, needs_store)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, where, noticed, ended, continued, unsaved, services)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, slide, no_quorum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, where, noticed, ended, continued, unsaved,
+                                   told_no_quorum, services)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage::Group, playing, starts)
 
 // Streams are most of the file, so each is a bare list.

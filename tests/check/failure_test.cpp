@@ -21,6 +21,8 @@ class Failure : public ScriptedViewer {
 
   Fault server{.kind = "kill", .role = "stream", .node = "stream-1"};
   Fault edge{.kind = "freeze", .role = "edge", .node = "edge-1", .address = "edge:1"};
+  const Fault replica{.kind = "kill", .role = "store", .node = "store-1"};
+  const Fault second_replica{.kind = "kill", .role = "store", .node = "store-2"};
 };
 
 TEST_F(Failure, OfTheServingNodeBreaksTheRun) {
@@ -112,6 +114,16 @@ TEST_F(Failure, ThePlaceMustBeAcknowledgedBeforeTheViewerGoesOn) {
                                 "position 501")));
 }
 
+TEST_F(Failure, AnEdgesWordThatThereIsNoQuorumExcusesNothing) {
+  shows = false;
+  deliver();
+  events.on_feed_lost(now, "interrupted");
+  events.on_unsaved(now, 99, /*superseded=*/false);
+  deliver();
+  EXPECT_THAT(violations({server}), ElementsAre(broke("resume", "went on from frame")));
+  EXPECT_THAT(violations({server, replica, second_replica}), IsEmpty());
+}
+
 TEST_F(Failure, APlayerMayHoldTheScreenUntilItsPlaceIsAcknowledged) {
   shows = false;
   interrupt(300ms, false);
@@ -122,13 +134,17 @@ TEST_F(Failure, APlayerMayHoldTheScreenUntilItsPlaceIsAcknowledged) {
   EXPECT_EQ(verdict({server}).recovery.max, 310ms);
 }
 
-TEST_F(Failure, ARewindNeedsAFailureAndMayNotPassTheAcknowledgedPosition) {
+TEST_F(Failure, ARewindNeedsAFailureAndNoQuorumAndMayNotPassTheAcknowledgedPosition) {
   events.on_feed_lost(now, "interrupted");
   now += 400ms;
   events.on_rewound(now, next = 501);
   flow(1s);
-  EXPECT_EQ(judge(findings, {&server, 1}).violations.total(), 0);
-  EXPECT_EQ(judge(findings, {}).violations[Promise::kOrder], 1);
+  const auto broken = [&](const std::vector<Fault>& faults) {
+    return judge(findings, faults).violations;
+  };
+  EXPECT_EQ(broken({server, replica, second_replica}).total(), 0);
+  EXPECT_EQ(broken({server, replica})[Promise::kOrder], 1);
+  EXPECT_EQ(broken({replica, second_replica})[Promise::kOrder], 1);
   events.on_feed_lost(now, "interrupted");
   events.on_rewound(now, next = 502);
   EXPECT_THAT(violations({server}), Contains(broke("resume", "past the acknowledged position")));
@@ -140,7 +156,7 @@ TEST_F(Failure, ARefusedSeekAfterARewindGoesOnFromTheRewoundFrame) {
   events.on_seek(now, 9000);
   events.on_refused(now, "no_slot", 1s);
   flow(1s);
-  EXPECT_THAT(violations({server}), IsEmpty());
+  EXPECT_THAT(violations({server, replica, second_replica}), IsEmpty());
 }
 
 TEST_F(Failure, ExcusesALateStartOnlyOnANodeThatServedIt) {
