@@ -40,6 +40,10 @@ The worst rate window first left out only windows across an outage that the play
 run then printed "held" beside 5.52%, from one window that a kill excused. It now goes by the
 harness's faults, like everything else.
 
+One error was on the lenient side, and showed only on reading. An edge's `no_quorum` waived the rule
+that the place is acknowledged first, and any failure of a serving node excused a going back. So a
+healthy store that was merely slow would have passed. Both now need two replicas to be down as well.
+
 ## What it found in the cluster
 
 - An edge sent `interrupted` before frames that it still held. Viewers went on from a place that was
