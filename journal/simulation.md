@@ -43,3 +43,14 @@ window.
 With viewers 80 ms away and two or three fresh failures in one request's path, plays were answered after
 534 and 641 ms. Distant players now hedge earlier, and we have not seen it since. The margin is thin,
 and the generator still tries it.
+
+## What it missed
+
+Real processes found two faults that it could not. A busy edge took healthy stream servers for dead,
+because their bytes lay unread behind 3,000 victims who were saving in step; here code takes no time.
+And a refused viewer could start on one second of buffer and then stall; random seeds judge only
+wrong answers when slots run short.
+
+At commit `8e46ef4`, seeds 0 to 6,399 pass. Sweeps just before it failed about one seed in 5,000 to
+10,000, each time for a new reason, so more are likely. One of those, a rate violation, vanished
+with the next change before we had looked at it.

@@ -211,10 +211,6 @@ class LoadRun final : Actor {
 
 }  // namespace
 
-std::uint32_t parts_needed(const Trace& trace) {
-  return parts_for(forecast_audience(trace, trace.end()));
-}
-
 std::string format_progress(const Progress& progress) {
   std::string line = fmt::format("{:>5}/{} s {:>7} viewers {:>7.0f} playing", progress.time / 1s,
                                  progress.end / 1s, progress.viewers, progress.playing);

@@ -48,9 +48,6 @@ struct LoadOptions {
   std::function<void(const Progress&)> on_progress;  // Every second.
 };
 
-// How many processes the limit on open files calls for.
-std::uint32_t parts_needed(const Trace& trace);
-
 // Replays the trace against the running cluster and returns when it is over. Edges are found
 // through cluster.edges, and streams are counted at the admin addresses of the stream servers in
 // `nodes`. Throws std::runtime_error if it cannot start. report.h turns the result into a report.
