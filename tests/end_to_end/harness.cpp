@@ -26,7 +26,7 @@ class Students final : public LinkHandler, public Actor {
     wire::Play play{.request = 1, .lecture = kSavedLecture};
     if (saving_) play.frame = frame;
     const std::string message = wire::encode(wire::PlayerMessage(play));
-    waiting_[loop_.dial_edge(edge, token, message, *this)] = student;
+    waiting_[loop_.dial_edge(edge, token, message, *this)] = {student, message};
   }
 
   std::map<StudentId, Frame> answers() {
@@ -34,7 +34,7 @@ class Students final : public LinkHandler, public Actor {
     return answers_;
   }
 
-  void on_message(Time /*now*/, LinkId link, Encoding encoding, std::string_view text) override {
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view text) override {
     const auto message =
         encoding == Encoding::kText ? wire::decode_edge_message(text) : std::nullopt;
     if (!message) return;
@@ -44,8 +44,11 @@ class Students final : public LinkHandler, public Actor {
       loop_.send(link, Encoding::kText, make_bytes(wire::encode(save)));
     } else if (const auto* saved = std::get_if<wire::Saved>(&*message)) {
       answer(link, saved->position);
-    } else if (std::holds_alternative<wire::Refused>(*message) ||
-               std::holds_alternative<wire::Unsaved>(*message)) {
+    } else if (const auto* refused = std::get_if<wire::Refused>(&*message);
+               refused != nullptr && refused->reason == wire::RefusalReason::kNoSlot) {
+      // On a slow machine a stream may open too late. That says nothing about positions.
+      retries_.emplace(now + refused->retry, link);
+    } else if (refused != nullptr || std::holds_alternative<wire::Unsaved>(*message)) {
       ADD_FAILURE() << text;
       loop_.stop();
     }
@@ -55,12 +58,22 @@ class Students final : public LinkHandler, public Actor {
 
   Time poll(Time now) override {
     if (waiting_.empty() || now >= deadline_) loop_.stop();
-    return deadline_;
+    for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
+      const auto student = waiting_.find(retries_.begin()->second);
+      if (student == waiting_.end()) continue;
+      loop_.send(student->first, Encoding::kText, make_bytes(student->second.play));
+    }
+    return retries_.empty() ? deadline_ : retries_.begin()->first;
   }
 
  private:
+  struct Request {
+    StudentId student;
+    std::string play;
+  };
+
   void answer(LinkId link, Frame position) {
-    answers_[waiting_.at(link)] = position;
+    answers_[waiting_.at(link).student] = position;
     waiting_.erase(link);
     loop_.close(link);
   }
@@ -68,7 +81,8 @@ class Students final : public LinkHandler, public Actor {
   net::EventLoop loop_;
   bool saving_;
   Time deadline_ = net::EventLoop::now() + kPatience;
-  std::map<LinkId, StudentId> waiting_;
+  std::map<LinkId, Request> waiting_;
+  std::multimap<Time, LinkId> retries_;
   std::map<StudentId, Frame> answers_;
 };
 
