@@ -13,7 +13,7 @@ constexpr Duration kAnswerWithin = 300ms;
 // A gathering stays open while companions keep arriving, up to a limit.
 constexpr Duration kQuietSpell = 200ms;
 constexpr Duration kLongestGathering = 900ms;
-// By then a save that has no answer counts as failed. With detection, this stays within 3 s.
+// By then the store has answered, unless this edge is overloaded. Only its answer rewinds anyone.
 constexpr Duration kSaveWithin = PositionStore::kWriteDeadline + 200ms;
 constexpr Duration kTimeToFindSlot = 1s;
 // Viewers further apart than these did not receive, or acknowledge, side by side.
@@ -47,6 +47,10 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   const Companions companions{*viewer.group, play.stream};
   const auto place = meeting_places_.find(companions);
   SharedStream* stream = place == meeting_places_.end() ? nullptr : table_.find(place->second);
+  // A latecomer's save would have no time to be answered before this gathering ends.
+  if (stream != nullptr && now > gatherings_.at(stream->id()).began + kLongestGathering) {
+    stream = nullptr;
+  }
   if (stream == nullptr || std::abs(std::int64_t{stream->next()} - frame) > kCompanionSpread) {
     const bool first_to_come = stream == nullptr;
     stream = &table_.create(now, *viewer.group, viewer.lecture, frame);
@@ -76,13 +80,15 @@ void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
 }
 
 void Recovery::on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer) {
-  if (viewer.standing != Standing::kSaving) return;
+  if (viewer.standing != Standing::kSaving && viewer.standing != Standing::kUnsaved) return;
   if (const auto* saved = std::get_if<wire::Saved>(&answer)) {
-    if (saved->sequence >= viewer.stands_at.sequence) viewer.standing = Standing::kSettled;
-  } else if (const auto& unsaved = std::get<wire::Unsaved>(answer);
-             unsaved.sequence >= viewer.stands_at.sequence) {
-    const bool superseded = unsaved.reason == wire::UnsavedReason::kSuperseded;
-    viewer.standing = superseded ? Standing::kSettled : Standing::kUnsaved;
+    const bool is_place = saved->sequence >= viewer.stands_at.sequence;
+    viewer.standing = is_place ? Standing::kSettled : Standing::kSaving;
+  } else {
+    // Also for an earlier save: the place's own waits behind it, and would fail too late.
+    const auto reason = std::get<wire::Unsaved>(answer).reason;
+    viewer.standing =
+        reason == wire::UnsavedReason::kSuperseded ? Standing::kSettled : Standing::kUnsaved;
   }
 }
 
@@ -104,7 +110,7 @@ Time Recovery::poll(Time now) {
 
 bool Recovery::is_complete(Time now, const Gathering& gathering, const SharedStream& stream) {
   if (now < gathering.open_until) return false;
-  if (now - gathering.began > kSaveWithin) return true;
+  if (now - gathering.last_asked > kSaveWithin) return true;
   const bool asking = now - gathering.last_asked < kAnswerWithin;
   return std::ranges::none_of(stream.audience(), [&](const Viewer* viewer) {
     return viewer->standing == Standing::kSaving ||
@@ -115,7 +121,7 @@ bool Recovery::is_complete(Time now, const Gathering& gathering, const SharedStr
 void Recovery::restart(Time now, const Gathering& gathering, SharedStream& stream) {
   // No frame may reach a viewer whose place is not saved, and the others cannot wait for them.
   for (Viewer* viewer : stream.audience()) {
-    if (viewer->standing != Standing::kAsked) continue;
+    if (viewer->standing != Standing::kAsked && viewer->standing != Standing::kSaving) continue;
     seating_.detach(now, *viewer, wire::DetachReason::kSlowReader, {});
   }
   rewind_unsaved(now, stream);
@@ -131,9 +137,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::vector<Viewer*> stalled = stream.audience();
   std::erase_if(stalled, [&](const Viewer* viewer) {
     const Frame stands_at = viewer->stands_at.position;
-    const bool unsaved =
-        viewer->standing == Standing::kSaving || viewer->standing == Standing::kUnsaved;
-    return !unsaved || stands_at < stream.next_for(*viewer) ||
+    return viewer->standing != Standing::kUnsaved || stands_at < stream.next_for(*viewer) ||
            viewer->acknowledged.value_or(stands_at) >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
