@@ -59,7 +59,8 @@ class Lecture {
     if (seeks) {
       StreamId& stream = first_stream_[random_below(random_, first_stream_.size())];
       left = present_stream(stream);
-      if (left != 0 && (remaining = --viewers_[left]) == 0) viewers_.erase(left);
+      if (left != 0) remaining = --viewers_[left];
+      if (left != 0 && remaining == 0) viewers_.erase(left);
       stream = merged_into_.size();
       merged_into_.push_back(0);
       viewers_[stream] = 1;

@@ -26,7 +26,8 @@ Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Du
       old_disks_[replica.name()] = replica.disk().contents;
     old_etcd_ = cluster_.etcd().data();
   });
-  const Duration longest_gap = random_between(random_, 2s, 10s) / (weather == Weather::kStoreStorm ? 4 : 1);
+  const Duration longest_gap =
+      random_between(random_, 2s, 10s) / (weather == Weather::kStoreStorm ? 4 : 1);
   for (Duration time = from; time < to; time += random_between(random_, 0s, longest_gap)) {
     simulation.at(time, [this] { strike(); });
   }
@@ -38,7 +39,8 @@ void Nemesis::note(const std::string& what) {
 
 void Nemesis::later(std::function<void()> undo) {
   // Short faults end near the failure detectors' deadlines, where the races are.
-  const Duration longest = random_below(random_, 3) == 0 || weather_ == Weather::kStoreStorm ? 1200ms : 10s;
+  const Duration longest =
+      random_below(random_, 3) == 0 || weather_ == Weather::kStoreStorm ? 1200ms : 10s;
   simulation_.at(std::min(cluster_.elapsed() + random_between(random_, 0s, longest), to_),
                  std::move(undo));
 }
