@@ -32,8 +32,9 @@ void check_times(const BenchOptions& options, const Trace& trace) {
   }
   for (const PlannedFault& fault : options.demand.faults) {
     if (fault.at < end) continue;
-    throw std::invalid_argument(fmt::format("the run ends at {} s, before the fault at {} s",
-                                            to_seconds(end), to_seconds(fault.at)));
+    throw std::invalid_argument(
+        fmt::format("the run ends at {} s, before the fault at {} s; --until makes it longer",
+                    to_seconds(end), to_seconds(fault.at)));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,28 +10,21 @@
 #include <csignal>
 #include <ctime>
 #include <fstream>
-#include <system_error>
+
+#include "core/child_process.h"
 
 namespace convoy::local {
 namespace {
-
-constexpr int kCannotExecute = 127;
 
 void redirect(int descriptor, const char* file, int flags) {
   const int opened = open(file, flags, S_IRUSR | S_IWUSR | S_IRGRP);
   if (opened < 0 || dup2(opened, descriptor) < 0) _exit(kCannotExecute);
 }
 
-// Like fork(2), for a child that cannot outlive its parent.
-pid_t fork_dependent() {
-  const pid_t parent = getpid();
-  const pid_t child = fork();
-  if (child < 0) throw std::system_error(errno, std::generic_category(), "cannot start a process");
-  if (child == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != parent) _exit(kCannotExecute);  // It died before the line above.
-    setpgid(0, 0);
-  }
+// A group of its own keeps the terminal's Ctrl-C from the child.
+pid_t fork_into_own_group() {
+  const pid_t child = fork_dependent();
+  if (child == 0) setpgid(0, 0);
   return child;
 }
 
@@ -57,7 +49,7 @@ Process::Process(std::vector<std::string> arguments, const std::filesystem::path
   std::vector<char*> pointers(arguments.size() + 1, nullptr);
   for (std::size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
   const std::string failure = fmt::format("cannot run {}: is it installed?\n", arguments.at(0));
-  pid_ = fork_dependent();
+  pid_ = fork_into_own_group();
   if (pid_ != 0) return;
   // The parent may have threads, so nothing here allocates.
   redirect(STDIN_FILENO, "/dev/null", O_RDONLY);
@@ -69,7 +61,7 @@ Process::Process(std::vector<std::string> arguments, const std::filesystem::path
   _exit(kCannotExecute);
 }
 
-Process::Process(const std::function<int()>& body) : pid_(fork_dependent()) {
+Process::Process(const std::function<int()>& body) : pid_(fork_into_own_group()) {
   if (pid_ != 0) return;
   // Unwinding here would run the parent's clean-up.
   try {

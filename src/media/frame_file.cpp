@@ -4,28 +4,17 @@
 #include <fmt/format.h>
 
 #include <boost/crc.hpp>
-#include <boost/endian/conversion.hpp>
-#include <cstring>
+
+#include "core/little_endian.h"
 
 namespace convoy::media {
 namespace {
 
+using little_endian::put;
+using little_endian::take;
+
 constexpr std::size_t kRecordHeaderBytes = 8;
 constexpr std::size_t kPeakBlocks = 10;
-
-template <typename Number>
-void put(std::string& bytes, Number number) {
-  boost::endian::native_to_little_inplace(number);
-  bytes.append(reinterpret_cast<const char*>(&number), sizeof number);
-}
-
-template <typename Number>
-Number take(std::string_view& bytes) {
-  Number number = 0;
-  std::memcpy(&number, bytes.data(), sizeof number);
-  bytes.remove_prefix(sizeof number);
-  return boost::endian::little_to_native(number);
-}
 
 // Covers the frame's number too, so a sound record that a damaged index points at is refused.
 std::uint32_t checksum(std::uint32_t salt, Frame frame, std::string_view payload) {

@@ -3,21 +3,20 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <system_error>
+
+#include "core/child_process.h"
 
 namespace convoy::media {
 namespace {
 
 constexpr std::size_t kMaxMessageBytes = 16 << 10;
-constexpr int kCannotExecute = 127;
 
 using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
@@ -31,13 +30,10 @@ pid_t spawn(std::string name, std::vector<std::string> arguments, int output, in
   std::vector<char*> words{name.data()};
   for (std::string& argument : arguments) words.push_back(argument.data());
   words.push_back(nullptr);
-  const pid_t parent = ::getpid();
-  const pid_t child = ::fork();
-  if (child < 0) throw std::system_error(errno, std::generic_category(), "cannot start a program");
-  if (child > 0) return child;
-  // FFmpeg ignores a closed pipe, and would convert for an hour after this process was killed.
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() == parent && ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 &&
+  // FFmpeg ignores a closed pipe, and would go on converting after this process was killed.
+  const pid_t child = fork_dependent();
+  if (child != 0) return child;
+  if (::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 &&
       ::dup2(output, STDOUT_FILENO) >= 0 && ::dup2(errors, STDERR_FILENO) >= 0) {
     ::execvp(words[0], words.data());
   }

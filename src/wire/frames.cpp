@@ -1,31 +1,20 @@
-#include <boost/endian/conversion.hpp>
 #include <limits>
 
 #include "core/invariant.h"
+#include "core/little_endian.h"
 #include "wire/viewer_messages.h"
 
 namespace convoy::wire {
 namespace {
+
+using little_endian::put;
+using little_endian::take;
 
 constexpr std::uint8_t kFramesKind = 1;
 constexpr std::uint8_t kLeadInKind = 2;
 constexpr std::uint8_t kSharedFlag = 1;
 constexpr std::size_t kHeaderBytes = 20;
 constexpr std::size_t kLengthBytes = 4;
-
-template <typename Integer>
-void append(std::string& out, Integer value) {
-  boost::endian::native_to_little_inplace(value);
-  out.append(reinterpret_cast<const char*>(&value), sizeof value);
-}
-
-// Requires that `in` is long enough.
-template <typename Integer>
-Integer take(std::string_view& in) {
-  const auto* bytes = reinterpret_cast<const unsigned char*>(in.data());
-  in.remove_prefix(sizeof(Integer));
-  return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::little>(bytes);
-}
 
 }  // namespace
 
@@ -36,14 +25,14 @@ std::string encode(const Frames& frames) {
   for (const std::string_view payload : frames.payloads) size += kLengthBytes + payload.size();
   std::string out;
   out.reserve(size);
-  append<std::uint8_t>(out, frames.lead_in ? kLeadInKind : kFramesKind);
-  append<std::uint8_t>(out, frames.shared ? kSharedFlag : 0);
-  append<std::uint16_t>(out, frames.payloads.size());
-  append<std::uint32_t>(out, frames.first);
-  append<std::uint64_t>(out, frames.stream);
-  append<std::uint32_t>(out, frames.period.count());
+  put<std::uint8_t>(out, frames.lead_in ? kLeadInKind : kFramesKind);
+  put<std::uint8_t>(out, frames.shared ? kSharedFlag : 0);
+  put<std::uint16_t>(out, frames.payloads.size());
+  put<std::uint32_t>(out, frames.first);
+  put<std::uint64_t>(out, frames.stream);
+  put<std::uint32_t>(out, frames.period.count());
   for (const std::string_view payload : frames.payloads) {
-    append<std::uint32_t>(out, payload.size());
+    put<std::uint32_t>(out, payload.size());
     out.append(payload);
   }
   return out;
