@@ -1,5 +1,6 @@
 """Judges one viewer's events. Each promise is a separate pass over them."""
 
+import math
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -15,6 +16,7 @@ RECOVERY_LIMIT = 3.0
 ACKNOWLEDGEMENT_LIMIT = 1.0
 FRAMES_BETWEEN_SAVES = 5 * FRAME_RATE * (1 + TOLERANCE) + 1
 STALL = 0.1  # A screen that holds a frame this long has run out of video.
+IN_FLIGHT = 1.0  # A handover to a node may complete this long after it failed, on what it had sent.
 CATCH_UP = 3.0  # Restarted replicas may take this long to form a quorum again.
 ACTIONS = {"play", "seek", "pause", "resume", "stop", "ended"}
 
@@ -68,15 +70,21 @@ def judge(student: str, events: list[Event], history: History) -> Findings:
 
 def find_hit(events: list[Event], fault: Fault, end: float) -> Hit | None:
     serving: set[str] = set()
-    for event in events[: bisect_right(events, fault.time, key=lambda e: e.time)]:
+    feeding, since = False, fault.time
+    for event in events:
+        if event.time > fault.time and feeding and not serving.isdisjoint(fault.nodes):
+            break
+        if event.time > fault.time + IN_FLIGHT:
+            return None
+        since = max(since, event.time)
         if event.kind == "served_by":
             serving = set(event.values[:2])
-        elif event.kind in ("feed_halted", "stop", "ended"):
-            serving = set()
-    if serving.isdisjoint(fault.nodes):
+        elif event.kind in ("feed_started", "feed_halted", "stop", "ended"):
+            feeding, serving = event.kind == "feed_started", set()
+    if not feeding or serving.isdisjoint(fault.nodes):
         return None
     for event in events:
-        if event.time <= fault.time:
+        if event.time <= since:
             continue
         if event.kind == "served_by":
             serving = set(event.values[:2])
@@ -95,7 +103,8 @@ def is_refused_seek(action: Event, events: list[Event]) -> bool:
 
 def end_of_stall(events: list[Event], failed: float, flowing: float) -> float:
     """When the screen moved again, or the time of the failure if it never stopped."""
-    shown = [e.time for e in events if e.kind == "shown" and failed - STALL < e.time]
+    left = next((e.time for e in events if e.kind in ACTIONS and e.time > flowing), math.inf)
+    shown = [e.time for e in events if e.kind == "shown" and failed - STALL < e.time < left]
     ends = [b for a, b in pairwise(shown) if b - a > STALL and a < flowing]
     return max(ends, default=failed)
 
@@ -109,9 +118,11 @@ def check_recovery(events: list[Event], hit: Hit, history: History, found: Findi
         return
     before = [e for e in events if e.time <= hit.socket]
     edges = {e.values[0] for e in before if e.kind == "served_by" and e.time > failed}
-    stood = [e for e in before if e.kind == "served_by" and e.time <= failed][-1]
+    edges |= {
+        e.values[0] for e in [e for e in before if e.kind == "served_by" and e.time <= failed][-1:]
+    }
     lost = any(e.kind == "feed_lost" and e.time > failed for e in before)
-    if hit.fault.stream_servers_only and lost and edges - {stood.values[0]}:
+    if hit.fault.stream_servers_only and lost and len(edges) > 1:
         found.broke("reconnect", failed, f"{label}: moved to another edge")
     if not lost:
         return  # A merge or a handover took them off the node before its frames ran out.

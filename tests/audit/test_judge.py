@@ -133,6 +133,12 @@ class JudgeTest(unittest.TestCase):
         other = History(31, [replace(FAULT, nodes=("stream-9",))])
         self.expect(honest(outage=0.6), other, "rate", "socket")
 
+    def test_a_handover_in_flight_to_the_failed_node_makes_a_victim(self) -> None:
+        history = History(31, [Fault(14.9, "deafen edge", ("deaf",), False)])
+        for time, victims in ((15.05, 1), (16, 0)):
+            found = judge("ada", added(event(time, "served_by", "deaf", "stream-1")), history)
+            self.assertEqual(len(found.hits), victims)
+
     def test_an_acknowledgement_needs_a_quorum(self) -> None:
         self.expect(honest(), History(31, [FAULT], [(4, 6)]), "resume", "without a quorum")
 
