@@ -33,7 +33,7 @@ class Hit(NamedTuple):
     fault: Fault
     socket: float
     screen: float
-    recovered: bool  # False if the viewer's own action or the run's end came first.
+    recovered: bool  # False if the viewer's own action, a halt or the run's end came first.
 
 
 @dataclass
@@ -89,6 +89,9 @@ def find_hit(events: list[Event], fault: Fault, end: float) -> Hit | None:
         if event.kind == "served_by":
             serving = set(event.values[:2])
         elif event.kind in ACTIONS and not is_refused_seek(event, events):
+            return Hit(fault, event.time, event.time, False)
+        elif event.kind == "feed_halted":
+            # The player chose to live on its buffer, so its screen has no excuse from here on.
             return Hit(fault, event.time, event.time, False)
         elif event.kind == "received" and serving.isdisjoint(fault.nodes):
             return Hit(fault, event.time, end_of_stall(events, fault.time, event.time), True)

@@ -1,0 +1,53 @@
+# Checking the promises a second time
+
+## The problem
+
+`src/check` was written beside the product, so the two can share a misreading. `convoy bench` also has
+no cuts, no lost disks and no way to hold a cluster at 85%. [The audit](../tests/audit/README.md) was
+written from the docs by a model that had not read that checker's code.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Judge the raw events of `convoy load` | Thousands of clients in Python | Not tried: their own lag would be judged. The price is trusting the C++ player's clock |
+| Cut with nftables, by the socket's group id | A proxy | Nodes keep their addresses, and one direction of TCP really vanishes, acknowledgements included |
+| A victim is whoever the failed node was feeding | Whoever reports a lost feed | The cluster's word must excuse nothing |
+
+## Every full-size run
+
+One machine of 32 cores, shared with builds and other clusters. Each run had a newer build. The audit's
+own timer never fired 40 ms late in a scenario that broke a promise, so no violation matches a stall of
+the whole machine. The generator's threads lagged by up to 260 ms.
+
+| Run | Load average | Violations |
+|---|---|---|
+| 1, `39f65c7` | 17–39 | 15 in four scenarios, all from errors of the judge. Two scenarios gave no result, as their working folder was removed. The director split the class, so later runs have roomier edges |
+| 2, `8e009e4`, seed 1 | 17–62 | `control`: 90 rate. `tls`: 2 start |
+| 3, `d3c7220`, seed 2 | 51–87 | `edge-cuts`: 7 rate. `control`: 3 rate. `stream-cuts`: 1 reconnect. `tls`: 14 order, 1 start. Before the judge's corrections, 416 more rate and 2 resume |
+| 4, `abb7263`, seed 3 | 17–58 | `stream`: 59 rate. `stream-cuts`: 6,393 rate, 67 saves of over 1 s. `compound`: 19 rate. `tls`: 1 start. `edge-cuts`: 1 resume, the judge's error |
+| 5, `eb94a40`, seed 3, three scenarios on 22 cores | 35–37 | `stream`: 3,461 rate, 3 reconnect. `stream-cuts`: 255 rate. `tls`: 4,235 rate, 894 start, 1,543 resume, and 56 streams became 119 |
+
+## What it found
+
+- **A busy edge took healthy stream servers for dead** (run 2). A recovery left 3,000 save timers in
+  step, and the servers' bytes waited unread behind those saves. Silence now counts only up to when the
+  loop last caught up, and victims' saves are staggered.
+- **Viewers were rewound with a healthy store** (run 3). Behind 3,000 TLS handshakes, 14 arrived just
+  before the gathering's deadline, and a save still in flight counted as a lost quorum. One was
+  acknowledged 42 ms after its rewind. A rewind now needs the store's refusal. Run 5 had that change.
+- **A recovered stream loses its batching** (runs 4 and 5, open). A viewer got 10 messages in 2 s before
+  a stream server's death, and 35 to 47 for several seconds after it. With 3,000 viewers that seems to
+  fill the edge's core. Runs 2 and 3 had no rate violation in those scenarios, so a change between them
+  may be the cause. We have not separated that from the machine's load.
+
+## Where the judge was wrong
+
+Each was changed only after reading the viewer's events. Each correction removed violations.
+
+| It took | For |
+|---|---|
+| A student's name without its prefix | The name to read back, so it found every position lost |
+| A 104 ms gap after the first recovered frame, or the viewer's own stop | The end of the stall |
+| A victim whose seek was refused | One who had left |
+| A viewer whose handover to the failing edge completed just after the fault | A bystander |
+| A connection kept only for saving | One that was owed frames |
+| A player that halted its feed and played on from its buffer for 6 s | One that had not recovered |
