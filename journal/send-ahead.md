@@ -32,7 +32,7 @@ viewer over six steady runs (see [the steering rule](steering-rule.md)).
 | The same from 30 s | 7.860 | 18.7 | 38.10 | 12.5 |
 | The same from 10 s | 7.868 | 16.8 | 38.11 | 11.8 |
 | From 30 s, and slow streams with about √(viewers / 33) frames a write | 7.883 | 15.5 | 38.19 | 8.1 |
-| **From 40 s, and √(viewers / 40)** | 7.882 | 16.5 | 38.12 | 9.1 |
+| **From 40 s, and √(viewers / 40)**, the first choice | 7.882 | 16.5 | 38.12 | 9.1 |
 | From 30 s, and about √(viewers / 10), more where the two gaps are alike | 7.977 | 13.0 | 38.18 | 7.8 |
 
 Slow streams batch more where the gap is long: the factor is 1 + gap / 5 s in the fifth row and
@@ -66,9 +66,45 @@ not committed; each row changes one condition in `batching.cpp` or the heading's
 | Drift of 3% beyond 30 s | 13.6 | 38.33 | 3.7% |
 | No leader runs slow beyond 30 s | 13.6 | 38.36 | 1.9% |
 | No leader runs slow beyond 60 s | 13.6 | 38.15 | 2.6% |
-| **That, with all fast chases from 8 s batched, and slow ones 1 + √(gap / 8 s) frames** | 10.4 | 38.25 | 2.5% |
+| **That, with all fast chases from 8 s batched, and slow ones 1 + √(gap / 8 s) frames**, the second choice | 10.4 | 38.25 | 2.5% |
 
 The cluster's figure hides who pays. Over 30 seeds of `steady-study` at 100, 300 and 1,000 viewers, the
 tuned `s2` needs 38.86, 26.11 and 15.48. We needed 38.83, 26.15 and 15.53 before this change, and
 39.19, 26.63 and 15.70 after it, for 7.9 writes where there were 11.0. With send-ahead off it is
-39.03, 26.19 and 15.50. We kept the change because the edges' peak is what breaks the rate promise.
+39.03, 26.19 and 15.50. We kept the change at first, because the edges' peak is what breaks the rate promise.
+
+## Streams first, within a budget of writes
+
+We then set a budget: at most 10% more writes on `release-night`, and the fewest streams within it.
+The steering rule of [the second round](steering-rule.md#second-round) is in every row but the first.
+Figures are streams over tuned S2 with no send-ahead, in percent, on the tuning seeds: one of
+`release-night`, and 4, 96, 48 and 16 of buffered `steady-study`. Commit `340d5d1` has the switches. Slow
+streams send √(viewers / *v*) × (1 + gap / *g*) frames.
+
+| Rule | Night's writes | Night | 20,000 viewers | 100 | 300 | 1,000 |
+|---|---|---|---|---|---|---|
+| The second choice above | 7.5 | +0.36 | +1.07 | +0.74 | +1.85 | +1.43 |
+| *v* 33, *g* 10 s, lone streams' gaps counted longer, waiting up to 150 s | 8.6 | −0.03 | +0.57 | +0.14 | −0.45 | −0.08 |
+| *v* 67, fast chases from 2 s batched until just before the merge, 100 s | 9.0 | −0.09 | +0.26 | −0.31 | −0.89 | −0.19 |
+| *v* 33, *g* 14 s, no rule for lone streams, from 4 s, 60 s | 8.6 | −0.03 | +0.38 | −0.15 | −0.51 | −0.17 |
+| **_v_ 29 (built as 30), _g_ 10 s, from 5 s, 80 s** | 8.2 | −0.03 | +0.72 | −0.19 | −0.38 | +0.13 |
+
+No rule reached S2 with 20,000 buffered viewers. With no slow stream batching at all, the figure was
++0.15 at 15.9 writes, where the chosen rule has 9.5. Nearly every stream there is a steered crowd, so every saved write is paid for in
+speed. `--lead 0` gives −0.15, at 25 writes.
+
+We had blamed the limit on waiting for most of the small lectures' loss. But lifting
+it gained only 0.1 to 0.3 of the 1.9 at 300 viewers, and the floor of 1 + √(gap / 8 s) frames on slow streams was
+the larger cause. That floor went. Stopping a chase's batches before the merge, dropped earlier,
+came back: it lets shorter chases batch.
+
+Choosing the batch from the tree's own measure of urgency did not help. With the tree steering every lecture, it needed 8.4 to
+9.8 writes on a fifth of release night. The two steering rules with the gap needed 8.0, for no more streams.
+
+## Not tried: steering from measured jitter
+
+A group could steer at up to 4.8% while its edge's sends are punctual. The most that this can gain is
+the step from 4% to 4.8% in [the manual's table](../docs/merging.md#the-steering-limit). The simulator
+has no jitter, so it cannot price the risk. An edge sees only its own lateness, and a window's steering
+is spent before the stall that ends it. At 4% we saw stalls use 4.6% of the 5% ([wake-ups](wake-ups.md)), so the limit
+stays fixed.

@@ -1,4 +1,4 @@
-# Steer at the neighbour you will reach first
+# A discounted tree where streams are dense, lasting neighbours where they are sparse
 
 All figures are simulated, in streams per playing viewer at 4% steering with no send-ahead. Commit
 `3b141d8` has every rival below behind environment switches, in `convoy_policy.cpp`.
@@ -11,7 +11,7 @@ about 23 s and spends the first five of them unplanned. Replanning every 0.1 s f
 each plan costs time in proportion to the whole lecture, and ties in the tree flip streams back and
 forth.
 
-## Options
+## First round
 
 `steady-brief` with no buffer, seeds 11 and 12. The last figure is the geometric mean over six runs:
 those two, `steady-study` with no buffer at half size, and three of `steady-study` with the buffer.
@@ -27,13 +27,63 @@ Two seeds of one setting differ by about 0.3%.
 | Tree over 9 streams, later merges discounted, averaged over near-best trees | 9.94, 9.96 | 7.831 | 2.2 |
 | **Nearest neighbour, adding half the span of its closer company, 4 gaps each way** | 9.96, 9.99 | 7.835 | 2.0 |
 
-Six quite different rules end within 0.4% of each other, so we take that as the limit for a planner
+Six quite different rules end within 0.4% of each other, so we took that as the limit for a planner
 that cannot see the future. The rest of the way to the floor is foresight: the floor lets every
 viewer have steered the right way from its first frame. We chose the cheapest of the six. It has no
 parameter in seconds, no timer and no table, and a choice cannot go stale: a stream that heads for
 its nearer neighbour never makes that gap larger or the other one smaller.
 
-## What failed
+## Second round
+
+That rule only tied with the tuned trees, and send-ahead then put it up to 1.9% behind. The first
+round had measured mostly large lectures, so this one added small ones. Commit `340d5d1` has every
+variant behind environment switches, and its parent has the first round's rule.
+
+Figures are streams over tuned S2 on the same seeds, in percent. The buffered columns are
+`steady-study` over 1,800–5,400 s, with 48, 16 and 8 seeds. The last is `steady-brief` with 5,000
+viewers over 600–2,400 s, with 3 or 6 seeds. Differences under about 0.2 are noise. These seeds chose
+the settings; [the manual](../docs/merging.md#against-the-best-rivals) has held-out ones.
+
+| Rule | 300 buffered | 1,000 | 5,000 | No buffer |
+|---|---|---|---|---|
+| First round's rule | +0.11 | −0.35 | | +0.02 |
+| The same, without the 60 s limit on waiting | −0.17 | −0.26 | | +0.02 |
+| Lone neighbours count as further, by 3% per second of gap | −0.19 | −0.23 | +0.14 (3 seeds) | +0.08 |
+| That, and looking past them to the next two streams | −0.91 | −0.51 | −0.11 | +0.14 |
+| **That, by 1.5% per second of mean gap** | −0.88 | −0.96 | +0.10 | +0.06 |
+| 13-stream tree, later merges discounted, averaged over near-best trees | −0.36 | 0.00 | +0.25 | −0.09 |
+| That, with each lone stream's chance of surviving to its merge | +1.63 (24 seeds) | +3.96 (10 seeds) | | +1.39 |
+| That tree blended with one over the shared streams alone | −0.72 | −0.65 | −0.13 | −0.26 |
+| The blend, with only the best tree of each | −0.31 | −0.13 | −0.06 | −0.29 |
+
+Neither family wins everywhere, so the planner uses the tree under a mean gap of 10 s and the
+neighbour rule above it. With 20,000 buffered viewers (4 seeds) the neighbour rule gave +0.12, the
+**single best discounted tree** −0.15 and the averaged blend −0.13, so the blend and the averaging went.
+Thresholds of 10 and 20 s were alike,
+and 5 s was 0.3 worse there.
+
+- The gain among sparse streams comes from looking *past* a lone neighbour. The first round only made
+  it count as further away, which gains nothing.
+- The survival tree was the principled idea and the worst result, even on `steady-brief`, where its
+  hazard was about right. We suspect that it overvalued pairs of lone streams, which it took to last for ever.
+- The first round's tree failed near the lecture's end. This one maximises the saving, which is simply
+  zero for a merge after the end, where that one capped a cost. The failure did not come back.
+- Deciding again when a stream gains or loses its second viewer changed nothing, so it is not done.
+- A window of 17 or 19 streams was no better than 13. Only the middle five follow the tree; three
+  was worse.
+- We tried S2 and snapshot again at 300 buffered viewers with fixed horizons of 300 to 3,600 s. None beat
+  their defaults.
+
+The final tables then showed a fault that tuning on one edge had hidden. An edge that holds a twentieth
+of a lecture took its dense bands for a sparse lecture, and 20 edges cost 5.7% more streams than one.
+Measuring from the rearmost stream to the frontmost still gave 5.6%. Leaving the holes between bands out
+of the mean gap gave 3.1%; the first round's rule, which has no scale, gave 2.2%. That walk made a step of 3.4 ms at
+200,000 viewers, so groups of over 1,000 streams skip it.
+
+The result is a narrow win for the steering alone. With [send-ahead](send-ahead.md), S2 is still about
+0.5% ahead on steady buffered lectures of 1,000 viewers and more.
+
+## What failed in the first round
 
 - **Crowded streams holding still.** A stream of 10 or more waits for any smaller neighbour. Time off
   nominal fell from 99.7% to 19% with no buffer, but streams rose from 10.08% to 11.96%. With the

@@ -39,8 +39,7 @@ struct Side {
   int count = 0;
 };
 
-Side look(const Lineup& lineup, const Stream& stream, Stream* Stream::*next) {
-  const double lone_doubt = 1 + lineup.mean_gap() / kGapThatHalvesLoneStreams;
+Side look(const Lineup& lineup, const Stream& stream, Stream* Stream::*next, double lone_doubt) {
   Side side;
   for (const Stream* near = &stream; side.count < kSight && near->*next != nullptr;
        near = near->*next) {
@@ -75,12 +74,30 @@ double distance_to_join(const Side& side) {
   return best;
 }
 
-Heading choose(const Lineup& lineup, const Stream& stream) {
-  const Side ahead = look(lineup, stream, &Stream::ahead);
-  const Side behind = look(lineup, stream, &Stream::behind);
+Heading choose(const Lineup& lineup, const Stream& stream, double lone_doubt) {
+  const Side ahead = look(lineup, stream, &Stream::ahead, lone_doubt);
+  const Side behind = look(lineup, stream, &Stream::behind, lone_doubt);
   if (ahead.count == 0 && behind.count == 0) return Heading::kNominal;
   if (distance_to_join(ahead) <= distance_to_join(behind)) return Heading::kFast;
   return behind.neighbours[0].gap <= kFarthestToWaitFor ? Heading::kSlow : Heading::kNominal;
+}
+
+// An edge may hold only a few narrow bands of a lecture, with holes between them. Streams that are
+// spread over all of it leave some long gaps too, so covering a third counts as covering the whole.
+double covered_share(Lineup& lineup) {
+  constexpr std::size_t kFewestToJudge = 12;
+  constexpr double kHoleInMeanGaps = 4;
+  constexpr double kLeastShare = 0.01;
+  // More than this would make a long step, and are dense however they are spread.
+  constexpr std::size_t kMostToVisit = 1000;
+  if (lineup.size() < kFewestToJudge || lineup.size() > kMostToVisit) return 1;
+  double covered = 0;
+  for (const Stream* rear = lineup.front()->behind; rear != nullptr; rear = rear->behind) {
+    const double gap = lineup.gap_ahead(*rear);
+    if (gap < kHoleInMeanGaps * lineup.mean_gap()) covered += gap;
+  }
+  const double share = covered / lineup.length();
+  return share < 1.0 / 3 ? std::max(share, kLeastShare) : 1;
 }
 
 // The stream `places` behind `stream`, or the rearmost, and how many places behind that is.
@@ -98,7 +115,12 @@ void ConvoyPolicy::on_removed(Stream* behind, Stream* ahead) {
 }
 
 void ConvoyPolicy::reconsider_around(Stream& stream) {
-  if (lineup_.mean_gap() < kDenseGap) return follow_local_tree(stream);
+  // Measuring visits every stream, so it waits for as many changes.
+  if (++changes_since_measuring_ >= lineup_.size()) {
+    changes_since_measuring_ = 0;
+    covered_share_ = covered_share(lineup_);
+  }
+  if (usual_gap() < kDenseGap) return follow_local_tree(stream);
   head_for_lasting_neighbours(stream);
 }
 
@@ -111,9 +133,9 @@ void ConvoyPolicy::follow_local_tree(Stream& stream) {
     streams[count] = next;
     places[count] = lineup_.place(*next);
   }
-  const auto pulls = discounted_pulls(
-      std::span(places).first(count),
-      {lineup_.length(), lineup_.limit(), kDiscountInMeanGaps * lineup_.mean_gap()});
+  const auto pulls =
+      discounted_pulls(std::span(places).first(count),
+                       {lineup_.length(), lineup_.limit(), kDiscountInMeanGaps * usual_gap()});
   const int last = std::min(middle + kTreeFollowers, count - 1);
   for (int i = std::max(middle - kTreeFollowers, 0); i <= last; ++i) {
     const Heading way = pulls[i] > 0 ? Heading::kFast : Heading::kSlow;
@@ -122,9 +144,10 @@ void ConvoyPolicy::follow_local_tree(Stream& stream) {
 }
 
 void ConvoyPolicy::head_for_lasting_neighbours(Stream& stream) {
+  const double lone_doubt = 1 + usual_gap() / kGapThatHalvesLoneStreams;
   auto [next, middle] = step_back(stream, kSight);
   for (int i = 0; next != nullptr && i <= middle + kSight; next = next->ahead, ++i) {
-    lineup_.steer(*next, choose(lineup_, *next));
+    lineup_.steer(*next, choose(lineup_, *next, lone_doubt));
   }
 }
 

@@ -20,6 +20,11 @@ class ConvoyPolicy : public Policy {
   void reconsider_around(Stream& stream);
   void follow_local_tree(Stream& stream);
   void head_for_lasting_neighbours(Stream& stream);
+  // The mean gap, leaving out parts of the lecture that the group does not cover.
+  double usual_gap() const { return covered_share_ * lineup_.mean_gap(); }
+
+  double covered_share_ = 1;
+  std::size_t changes_since_measuring_ = 0;
 };
 
 }  // namespace convoy::planner
