@@ -100,11 +100,3 @@ came back: it lets shorter chases batch.
 
 Choosing the batch from the tree's own measure of urgency did not help. With the tree steering every lecture, it needed 8.4 to
 9.8 writes on a fifth of release night. The two steering rules with the gap needed 8.0, for no more streams.
-
-## Not tried: steering from measured jitter
-
-A group could steer at up to 4.8% while its edge's sends are punctual. The most that this can gain is
-the step from 4% to 4.8% in [the manual's table](../docs/merging.md#the-steering-limit). The simulator
-has no jitter, so it cannot price the risk. An edge sees only its own lateness, and a window's steering
-is spent before the stall that ends it. At 4% we saw stalls use 4.6% of the 5% ([wake-ups](wake-ups.md)), so the limit
-stays fixed.
