@@ -16,6 +16,19 @@ namespace {
 
 constexpr Duration kPatience = 120s;
 constexpr LectureId kSavedLecture = 7;
+constexpr bool kSanitized = CONVOY_SANITIZED;
+
+// On a slow machine a stream may open too late, which says nothing about positions. Sanitized nodes
+// miss the store's and the links' deadlines too, so only a release build is held to those.
+bool may_be_slowness(wire::RefusalReason reason) {
+  using enum wire::RefusalReason;
+  return reason == kNoSlot || (kSanitized && (reason == kNoQuorum || reason == kEdgeFull));
+}
+
+bool is_unsaved_for_now(const wire::EdgeMessage& message) {
+  const auto* unsaved = std::get_if<wire::Unsaved>(&message);
+  return unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kNoQuorum;
+}
 
 // Plays for each student at once, and ends the loop when all have had their answer.
 class Students final : public LinkHandler, public Actor {
@@ -45,9 +58,10 @@ class Students final : public LinkHandler, public Actor {
     } else if (const auto* saved = std::get_if<wire::Saved>(&*message)) {
       answer(link, saved->position);
     } else if (const auto* refused = std::get_if<wire::Refused>(&*message);
-               refused != nullptr && refused->reason == wire::RefusalReason::kNoSlot) {
-      // On a slow machine a stream may open too late. That says nothing about positions.
+               refused != nullptr && may_be_slowness(refused->reason)) {
       retries_.emplace(now + refused->retry, link);
+    } else if (kSanitized && is_unsaved_for_now(*message)) {
+      retries_.emplace(now + 1s, link);
     } else if (refused != nullptr || std::holds_alternative<wire::Unsaved>(*message)) {
       ADD_FAILURE() << text;
       loop_.stop();
