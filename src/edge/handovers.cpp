@@ -34,6 +34,7 @@ Time Handovers::poll(Time now) {
 void Handovers::offer(Time now, SharedStream& stream, const Address& edge) {
   table_.hold_steady(now, stream, now + kNotice + StreamTable::kSettlingTime);
   const auto frame = static_cast<Frame>(stream.schedule().position(now + kNotice));
+  stream.cut_before(frame);
   outbox_.tell_all(now, stream.members(),
                    wire::Handover{edge, stream.id(), frame, stream.schedule().due(frame) - now});
   outbox_.stats().handovers_offered += stream.members().size();

@@ -71,9 +71,9 @@ void SharedStream::receive(Time now, Frame frame, std::string payload) {
   }
 }
 
-void SharedStream::start(Time when) {
+void SharedStream::start(Time when, Duration lead) {
   // After a lost source that was replaced in time, the schedule simply goes on.
-  steer(scheduled_ ? std::max(when, schedule_.due(next_)) : when, next_, 0, {});
+  steer(scheduled_ ? std::max(when, schedule_.due(next_)) : when, next_, 0, lead);
   scheduled_ = running_ = true;
 }
 

@@ -22,6 +22,7 @@ class SharedStream {
   GroupKey group() const { return group_; }
   const LectureInfo& lecture() const { return lecture_; }
   const Schedule& schedule() const { return schedule_; }
+  Duration lead() const { return lead_; }
   Frame next() const { return next_; }
   Frame first_missing() const { return first_held_ + held_.size(); }
   bool finished() const { return next_ == lecture_.frames; }
@@ -48,7 +49,7 @@ class SharedStream {
   // Frames come in order. Those before the stream's first are its lead-in.
   void receive(Time now, Frame frame, std::string payload);
   // Puts the first frame not sent at `when`, at nominal rate.
-  void start(Time when);
+  void start(Time when, Duration lead);
   void steer(Time at, double position, double drift, Duration lead);
   void lose_source() { running_ = false; }
 

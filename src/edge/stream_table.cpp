@@ -85,7 +85,9 @@ void StreamTable::name_server(Time now, Viewer& viewer) {
 void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
   unplan(now, stream);
   stream.plan_from = until;
-  stream.steer(now, stream.schedule().position(now), 0, {});
+  // It goes on batching. Streams are held when the edge is busiest, and five times the writes would
+  // then make more of them slip.
+  stream.steer(now, stream.schedule().position(now), 0, planner_settings_.max_lead);
   pace(now, stream);
   schedule_release(stream);
 }
@@ -103,7 +105,8 @@ void StreamTable::on_frame(Time now, StreamId id, Frame frame, std::string paylo
 void StreamTable::on_frames_done(Time now, StreamId id) {
   SharedStream& stream = *find(id);
   if (!stream.running()) {
-    stream.start(std::max(now, stream.start_time));
+    stream.start(std::max(now, stream.start_time),
+                 now < stream.plan_from ? planner_settings_.max_lead : Duration{});
     pace(now, stream);
     listener_.on_running(now, stream);
   } else if (stream.wake == kNever && stream.next_release() < now - kLongestStarvation) {
@@ -248,7 +251,9 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                      .try_emplace(stream.group(), planner_settings_, stream.lecture().frames,
                                   stream.group().speed)
                      .first->second;
-  group.planner.add(now, stream.id(), stream.schedule().position(now), stream.audience_size());
+  const double position = stream.schedule().position(now);
+  group.planner.add(now, stream.id(), position, stream.audience_size(), stream.lead());
+  stream.steer(now, position, 0, {});
   ++group.streams;
   stream.planned = true;
   group_wakes_.bring_forward(group.wake, now, stream.group());

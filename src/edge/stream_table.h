@@ -26,8 +26,8 @@ class StreamTable : SourcePool::Listener {
     virtual bool stalled(Time now) const = 0;
   };
 
-  // A stream at nominal rate has made up for any batching after this long, so whoever steers it
-  // next needs to know nothing of its past.
+  // A stream at nominal rate has made up for any earlier lead after this long, so whoever steers
+  // it next needs to know only its present one.
   static constexpr Duration kSettlingTime = 5s;
 
   StreamTable(Network& network, const EdgeDirectory& directory, const PlannerSettings& planner,

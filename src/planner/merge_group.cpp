@@ -25,6 +25,7 @@ struct Arrival {
   StreamId stream;
   double place;
   std::size_t viewers;
+  Duration owed;
 };
 
 }  // namespace
@@ -56,7 +57,9 @@ struct MergeGroup::State {
     for (; admitted < arrivals.size() && arrivals[admitted].at <= now; ++admitted) {
       const Arrival& arrival = arrivals[admitted];
       const double place = arrival.place + to_seconds(now - arrival.at);
-      policy->on_added(lineup.insert(arrival.stream, place, arrival.viewers));
+      Stream& stream = lineup.insert(arrival.stream, place, arrival.viewers);
+      stream.debt.borrow(arrival.owed);
+      policy->on_added(stream);
     }
     if (policy->next_plan() <= now) policy->plan();
     settle(orders);
@@ -166,10 +169,11 @@ MergeGroup::MergeGroup(const PlannerSettings& settings, Frame lecture_frames, Sp
 
 MergeGroup::~MergeGroup() = default;
 
-void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers) {
+void MergeGroup::add(Time now, StreamId stream, double position, std::size_t viewers,
+                     Duration owed) {
   auto& arrivals = state_->arrivals;
   arrivals.insert(std::ranges::upper_bound(arrivals, now, {}, &Arrival::at),
-                  {now, stream, position / state_->frame_rate, viewers});
+                  {now, stream, position / state_->frame_rate, viewers, owed});
 }
 
 void MergeGroup::remove(Time now, StreamId stream) {

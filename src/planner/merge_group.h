@@ -42,8 +42,9 @@ class MergeGroup {
   MergeGroup& operator=(const MergeGroup&) = delete;
   ~MergeGroup();
 
-  // The stream runs at nominal with no lead until a Steer says otherwise.
-  void add(Time now, StreamId stream, double position, std::size_t viewers);
+  // The stream runs at nominal with no lead until a Steer says otherwise. `owed` is the lead
+  // with which it has been sending until now.
+  void add(Time now, StreamId stream, double position, std::size_t viewers, Duration owed = {});
   // Does nothing for a stream that is not in the group.
   void remove(Time now, StreamId stream);
   void set_viewers(StreamId stream, std::size_t viewers);

@@ -56,6 +56,17 @@ TEST_F(Failure, AFrozenServerCostsUnderASecondEvenWithASilentCompanion) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Failure, ARecoveredStreamGoesOnBatching) {
+  merge_viewers(20);
+  server_of(clients.front()).kill();
+  world.run_for(500ms);
+  const EdgeStats before = edge->stats();
+  world.run_for(4s);
+  const EdgeStats after = edge->stats();
+  EXPECT_GT(after.frames_sent - before.frames_sent,
+            4 * (after.messages_sent - before.messages_sent));
+}
+
 TEST_F(Failure, FramesWaitForTheAcknowledgement) {
   merge_viewers(1);
   store.latency = 400ms;
@@ -173,8 +184,8 @@ TEST_F(Failure, AShortFreezeIsFollowedByNoBurst) {
   world.run_for(550ms);
   const Frame before = client.next();
   edge_host.wake();
-  world.run_for(30ms);
-  EXPECT_EQ(client.next(), before + 1);
+  world.run_for(190ms);
+  EXPECT_EQ(client.next(), before + 5) << "one ordinary batch, which covers 200 ms";
   world.run_for(2s);
   EXPECT_GE(client.next(), before + 50);
   EXPECT_TRUE(client.in_order());
