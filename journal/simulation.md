@@ -37,8 +37,8 @@ window.
   is elected is of no use until one is. The generator now leaves half of the *known* ones.
 - **Long delays were first put between all hosts**, which no cluster has, and a "continue" behind a
   frozen edge was refused after 521 ms. They are now on the viewers' links alone, and four times as long.
-- Wrong clocks are no longer combined with power loss everywhere. That case is
-  [a known limit](late-claims.md), not a fixed one.
+- **Wrong clocks were for a while kept out of the power-loss seeds**, which hid a way to lose a
+  position. They are back, and [the edge now gives way in doubt](late-claims.md).
 
 With viewers 80 ms away and two or three fresh failures in one request's path, plays were answered after
 534 and 641 ms. Distant players now hedge earlier, and we have not seen it since. The margin is thin,

@@ -111,9 +111,13 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
   witness_.findings.acknowledgement.add(time - save.sent);
   const auto same_lecture = [&](const Save& other) { return other.lecture == save.lecture; };
   saves_.erase(std::remove_if(saves_.begin(), found, same_lecture), found);
+  // The player goes on sending its last place until the latest save of it is answered.
+  const bool latest = std::ranges::none_of(saves_, [&](const Save& other) {
+    return other.viewing == save.viewing && other.sequence > sequence;
+  });
   std::erase_if(last_places_, [&](const Save& place) {
-    return same_lecture(place) && (place.viewing < save.viewing ||
-                                   (place.viewing == save.viewing && place.position == position));
+    const bool settled = latest && place.viewing == save.viewing && place.position == position;
+    return same_lecture(place) && (place.viewing < save.viewing || settled);
   });
 }
 

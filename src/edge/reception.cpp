@@ -187,12 +187,12 @@ void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
 void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const wire::Play& play) {
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
-      fresh ? Viewing::new_id(directory_.cluster_clock(now), play.viewing, viewing_serial_++)
-            : play.viewing;
+      fresh ? viewing_ids_.next(directory_.cluster_clock(now), play.viewing) : play.viewing;
   viewer.acknowledged = fresh ? std::nullopt : play.acknowledged;
   viewer.viewing = std::make_shared<Viewing>(
-      store_, directory_, PositionKey{viewer.grant.student, play.lecture}, id,
-      fresh ? 0 : play.epoch, [this, link = viewer.link, id](Time then, const auto& answer) {
+      store_, directory_, viewing_ids_, PositionKey{viewer.grant.student, play.lecture}, id,
+      fresh ? 0 : play.epoch, fresh ? std::optional(now) : std::nullopt,
+      [this, link = viewer.link, id](Time then, const auto& answer) {
         on_save_answered(then, link, id, answer);
       });
 }

@@ -6,6 +6,7 @@
 #include "edge/handovers.h"
 #include "edge/recovery.h"
 #include "edge/route_notices.h"
+#include "edge/viewing_id.h"
 
 namespace convoy {
 
@@ -60,7 +61,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   const Library& library_;
   std::size_t capacity_;
   Random random_;
-  std::uint32_t viewing_serial_ = random_();
+  ViewingIds viewing_ids_{static_cast<std::uint32_t>(random_())};
   EdgeStats stats_;
   Outbox outbox_;
   StreamTable table_;

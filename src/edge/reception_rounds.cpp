@@ -51,6 +51,7 @@ void Edge::Reception::notice_stall(Time now) {
 void Edge::Reception::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
+  viewing_ids_.watch_clock(now, directory_.cluster_clock(now));
   if (++round_ % kRoundsPerSecond == 0) routes_.forget_unused(now);
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "edge/viewing_id.h"
 #include "routing/edge_directory.h"
 #include "store/position_store.h"
 #include "wire/viewer_messages.h"
@@ -14,14 +15,10 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
  public:
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  // Ids of later viewings are larger, as far as the cluster's clock can tell. Whatever that does,
-  // the id is above `previous`, the same player's last one. `serial` counts this edge's viewings
-  // from a random start, and tells apart those that begin in one millisecond.
-  static std::uint64_t new_id(Duration cluster_clock, std::uint64_t previous, std::uint32_t serial);
-
-  // `epoch` is 0 until the viewing has claimed the position.
-  Viewing(PositionStore& store, const EdgeDirectory& directory, PositionKey key, std::uint64_t id,
-          std::uint64_t epoch, Answer answer);
+  // `epoch` is 0 until the viewing has claimed the position. `began` is known only if the viewing
+  // began on this connection.
+  Viewing(PositionStore& store, const EdgeDirectory& directory, ViewingIds& ids, PositionKey key,
+          std::uint64_t id, std::uint64_t epoch, std::optional<Time> began, Answer answer);
 
   std::uint64_t id() const { return id_; }
 
@@ -31,15 +28,19 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
  private:
   void start(Time now);
   void claim(Time now, const wire::Save& save);
+  bool may_be_newer(Time now, std::uint64_t other) const;
   void write(Time now, const wire::Save& save);
   void finish(Time now, const wire::EdgeMessage& answer);
   void give_way(Time now, const wire::Save& save);
 
   PositionStore& store_;
   const EdgeDirectory& directory_;
+  ViewingIds& ids_;
   PositionKey key_;
   std::uint64_t id_;
   std::uint64_t epoch_;
+  bool claimed_;
+  std::optional<Time> began_;
   Answer answer_;
   std::optional<wire::Save> waiting_;
   bool in_flight_ = false;

@@ -45,6 +45,24 @@ TEST_F(Resume, ASaveThatWasNotAcknowledgedMayOrMayNotCount) {
   EXPECT_THAT(violations(), IsEmpty());
 }
 
+TEST_F(Resume, AStoppedViewingsResentSaveIsNotTakenForTheNextLectures) {
+  constexpr LectureId kOther = kLecture + 1;
+  play(1000);
+  flow(1s);
+  events.on_save_sent(now, 100, next);
+  events.on_stop(now);
+  events.on_save_sent(now, 101, next);
+  events.on_saved(now, 100, next);
+  events.on_play(now, kOther, std::nullopt, speed);
+  events.on_save_sent(now, 102, next);
+  events.on_saved(now, 102, next);
+  events.on_play(now, kOther, std::nullopt, speed);
+  events.on_feed_started(now, std::nullopt, speed, kSyntheticFrames, false);
+  events.on_received(now, stream, 0, payload_of(0));
+  EXPECT_EQ(findings.continues, 1);
+  EXPECT_EQ(findings.violations[Promise::kResume], 0);
+}
+
 TEST_F(Resume, AFinishedLectureStartsAgain) {
   play(kSyntheticFrames - 1);
   events.on_ended(now);

@@ -164,6 +164,46 @@ TEST_F(Failure, WithNoQuorumStalledCompanionsGoBackTogether) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Failure, ASaveThatIsMerelySlowRewindsNobody) {
+  start();
+  store.latency = 800ms;  // A claim is a read and a write, so it outlasts the gathering.
+  const Client& client = recover(5000, 42);
+  world.run_for(3s);
+  EXPECT_TRUE(client.told<wire::Rewound>().empty());
+  EXPECT_TRUE(client.frames.empty());
+  EXPECT_EQ(client.told<wire::Detached>().size(), 1U);
+  EXPECT_EQ(client.told<wire::Saved>().at(0).position, 5000U);
+}
+
+TEST_F(Failure, ALatecomerToAGatheringGetsTimeToSave) {
+  start();
+  store.latency = 200ms;
+  for (int i = 0; i < 12; ++i) {
+    recover(5000, 42);
+    world.run_for(100ms);
+  }
+  world.run_for(2s);
+  for (const Client& client : clients) {
+    EXPECT_TRUE(client.told<wire::Rewound>().empty());
+    EXPECT_TRUE(client.told<wire::Detached>().empty());
+    EXPECT_EQ(client.frames.at(0).frame, 5000U);
+  }
+}
+
+TEST_F(Failure, AnEdgeThatIsBehindWithItsReadingKeepsItsServers) {
+  start();
+  const Client& client = play(0);
+  world.run_for(1s);
+  edge_network.set_behind(true);
+  world.run_for(stream_link::kServerSilence + 100ms);
+  EXPECT_EQ(edge->stats().stream_servers, 2U);
+  edge_network.set_behind(false);
+  world.run_for(1s);
+  EXPECT_TRUE(client.told<wire::Interrupted>().empty());
+  EXPECT_TRUE(client.in_order());
+  EXPECT_GT(client.frames.back().at, world.now() - 300ms);
+}
+
 TEST_F(Failure, AWokenEdgeSendsNoStaleFrame) {
   merge_viewers(2);
   edge_host.freeze();

@@ -15,6 +15,17 @@ std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
+void expect_a_good_run(std::uint32_t seed, Clocks clocks) {
+  const RunResult result = run_seed(seed, clocks);
+  if (result.claims_refused > 0) fmt::print("{} late claims refused\n", result.claims_refused);
+  EXPECT_GT(result.frames_shown, 0);
+  EXPECT_TRUE(result.problems.empty()) << fmt::format(
+      "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
+      "With {} clocks: {}\nProblems:\n{}",
+      seed, clocks == Clocks::kWrong ? "wrong" : "right", fmt::join(result.story, "\n"),
+      fmt::join(result.problems, "\n"));
+}
+
 class Seeds : public ::testing::TestWithParam<std::uint32_t> {};
 
 TEST_P(Seeds, KeepThePromises) {
@@ -25,12 +36,9 @@ TEST_P(Seeds, KeepThePromises) {
     // Before the run, so that a crash names its seed too.
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
-    const RunResult result = run_seed(seed);
-    EXPECT_GT(result.frames_shown, 0);
-    EXPECT_TRUE(result.problems.empty()) << fmt::format(
-        "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
-        "{}\nProblems:\n{}",
-        seed, fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));
+    expect_a_good_run(seed, Clocks::kWrong);
+    // With right clocks, not even a disaster excuses a refused claim.
+    if (weather_of(seed) == Weather::kDisaster) expect_a_good_run(seed, Clocks::kRight);
   }
 }
 

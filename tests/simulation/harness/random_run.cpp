@@ -86,6 +86,7 @@ std::vector<std::string> wrong_answers(const check::Findings& findings) {
   std::vector<std::string> lines;
   lines.reserve(findings.examples.size());
   for (const check::Violation& each : findings.examples) lines.push_back(check::describe(each));
+  if (findings.violations.total() > lines.size()) lines.emplace_back("and more");
   return lines;
 }
 
@@ -97,7 +98,7 @@ Weather weather_of(std::uint32_t seed) {
   return seed % 10 < 7 ? Weather::kRough : Weather::kDisaster;
 }
 
-RunResult run_seed(std::uint32_t seed) {
+RunResult run_seed(std::uint32_t seed, Clocks clocks) {
   Random random(seed);
   const Weather weather = weather_of(seed);
   const int viewers = any_of(random, {12, 24, 48});
@@ -114,10 +115,11 @@ RunResult run_seed(std::uint32_t seed) {
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
   const std::array<std::size_t, 2> unruly = add_unruly(simulation, random);
-  const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
+  const Nemesis nemesis(simulation, random(), weather, clocks, kFaultsFrom, kFaultsTo);
   simulation.finish();
 
-  RunResult result{simulation.broken_invariants(), {}, simulation.world().fingerprint()};
+  RunResult result{.problems = simulation.broken_invariants(),
+                   .fingerprint = simulation.world().fingerprint()};
   result.story.push_back(fmt::format(
       "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, lead {} us, "
       "delay {} + {} us, viewers {} us away",
@@ -131,6 +133,11 @@ RunResult run_seed(std::uint32_t seed) {
                                                           : simulation.broken_promises(audience));
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;
+  }
+  if (weather == Weather::kDisaster && clocks == Clocks::kWrong) {
+    result.claims_refused = std::erase_if(result.problems, [](const std::string& problem) {
+      return problem.find("newest viewing lost to an older one") != std::string::npos;
+    });
   }
   for (const std::size_t device : unruly) {
     append(result.problems, wrong_answers(simulation.findings(device)));

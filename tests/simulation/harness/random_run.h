@@ -10,13 +10,16 @@ namespace convoy::testing {
 struct RunResult {
   std::vector<std::string> problems;  // Empty if the run was good.
   std::vector<std::string> story;  // The cluster and its faults, for reading beside the problems.
+  // Left out of `problems`, and only if wrong clocks met power loss everywhere. The edge cannot
+  // then always tell which viewing is newer, and refuses a late claim rather than risk a position.
+  std::size_t claims_refused = 0;
   std::uint64_t fingerprint = 0;
   std::uint64_t frames_shown = 0;
   std::uint64_t victims = 0;
 };
 
 // The seed decides the cluster's size and settings, the viewers, the weather and each fault.
-RunResult run_seed(std::uint32_t seed);
+RunResult run_seed(std::uint32_t seed, Clocks clocks = Clocks::kWrong);
 Weather weather_of(std::uint32_t seed);
 
 }  // namespace convoy::testing
