@@ -134,7 +134,8 @@ class ReportBuilder {
   }
 
   std::int64_t peak_streams() const {
-    const auto& seconds = streams().seconds;
+    if (counted_) return std::llround(run_.servers.peak_streams);
+    const auto& seconds = seen_.all.seconds;
     return seconds.empty() ? 0
                            : std::llround(static_cast<double>(std::ranges::max(seconds)) / kMicros);
   }

@@ -44,12 +44,15 @@ StreamCensus::StreamCensus(net::EventLoop& loop, const std::vector<Address>& adm
 
 Time StreamCensus::poll(Time now) {
   if (now < next_round_) return next_round_;
+  double open = 0;
   for (Server& server : servers_) {
     if (std::exchange(server.asking, true)) continue;
+    if (server.answering && server.last) open += server.last->streams;
     loop_.fetch(
         {.url = server.url, .headers = {{"Authorization", "Bearer " + token_}}, .timeout = 2s},
         [this, &server](const net::HttpResult& result) { on_answer(server, result); });
   }
+  counts_.peak_streams = std::max(counts_.peak_streams, open);
   return next_round_ = start_ + std::chrono::floor<std::chrono::seconds>(now - start_) + 1s;
 }
 
