@@ -11,9 +11,9 @@ alone cannot tell the two apart. This came up on paper, and `tests/edge/saving_t
 | **A viewing's id begins with the cluster's clock, and a claim gives way to a later id** | Needs a clock, as a hint |
 
 Records are still ordered by epoch first. At first, an id from the future was taken for a wrong clock
-and ignored, so that a clock that jumps back would not lock a student out; the last section says
-what that cost. The id also breaks the tie when
-a student stops and plays again so quickly that both viewings read the same epoch.
+and ignored, so that a clock that jumps back would not lock a student out;
+[that could lose a position](#when-the-clusters-clock-jumps). The id also breaks the tie when a
+student stops and plays again so quickly that both viewings read the same epoch.
 
 The claim rides on the viewing's first save rather than on its admission. A player may ask two edges
 at once, and only the one it keeps gets a save; and a viewer who leaves before the first frame
@@ -52,7 +52,8 @@ gives way in doubt:
 
 A claim whose write fails is also judged again, since the id breaks a tie of epochs.
 
-Seeds 0 to 6,399, of which 1,280 are disasters, with wrong clocks in every weather:
+Seeds 0 to 6,399, of which 1,280 are disasters, with wrong clocks in every weather (the last row
+reads 38 at commit `cc4533e`, where other changes had given each seed a different run):
 
 | Rule | Seeds with a position lost | Seeds in which the newest viewing gave way |
 |---|---|---|

@@ -51,6 +51,6 @@ because their bytes lay unread behind 3,000 victims who were saving in step; her
 And a refused viewer could start on one second of buffer and then stall; random seeds judge only
 wrong answers when slots run short.
 
-At commit `8e46ef4`, seeds 0 to 6,399 pass. Sweeps just before it failed about one seed in 5,000 to
+At commits `8e46ef4` and `cc4533e`, seeds 0 to 6,399 pass. Sweeps just before the first failed about one seed in 5,000 to
 10,000, each time for a new reason, so more are likely. One of those, a rate violation, vanished
 with the next change before we had looked at it.
