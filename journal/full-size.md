@@ -16,7 +16,7 @@ virtual machines. The 32-core machine was shared with compilers throughout.
 
 ## Bottleneck 1: writes
 
-An edge at one frame a write held about 2,200 of release night's viewers on a core. Send-ahead helped
+At one frame a write, about 2,200 of release night's viewers saturated an edge. Send-ahead helped
 less than we had assumed: a real edge made 13.7 writes for each viewer-second in the first minutes,
 not five. We had pictured most viewers on quiet streams at nominal speed. With empty buffers most are
 alone on a stream, in a chase of minutes, and half of those run slow, where batching is not free.
@@ -54,5 +54,5 @@ own lateness, so [a limit derived from jitter](steering-limit.md) would not have
 design that keeps a 10 s window at the socket through such a loss.
 
 We chose 3% for the full-size run beforehand, because we had fewer machines than we wanted and time for
-one run. It costs about a sixth more streams on the new lecture and 3% more on the cluster. In the event,
-edges were at most 12 ms late, and 4% would probably have done as well.
+one run. It costs about a fifth more streams on the new lecture and 3% more on the cluster. In the event,
+no edge stalled for over 12 ms, so 4% might have done as well.
