@@ -25,6 +25,7 @@ the whole machine. The generator's threads lagged by up to 260 ms.
 | 3, `d3c7220`, seed 2 | 51–87 | `edge-cuts`: 7 rate. `control`: 3 rate. `stream-cuts`: 1 reconnect. `tls`: 14 order, 1 start. Before the judge's corrections, 416 more rate and 2 resume |
 | 4, `abb7263`, seed 3 | 17–58 | `stream`: 59 rate. `stream-cuts`: 6,393 rate, 67 saves of over 1 s. `compound`: 19 rate. `tls`: 1 start. `edge-cuts`: 1 resume, the judge's error |
 | 5, `eb94a40`, seed 3, three scenarios on 22 cores | 35–37 | `stream`: 3,461 rate, 3 reconnect. `stream-cuts`: 255 rate. `tls`: 4,235 rate, 894 start, 1,543 resume, and 56 streams became 119 |
+| 6, `f8858bf`, seed 1, run once by a second model | 4–6 | `quorum`: 1 resume |
 
 ## What it found
 
@@ -34,10 +35,17 @@ the whole machine. The generator's threads lagged by up to 260 ms.
 - **Viewers were rewound with a healthy store** (run 3). Behind 3,000 TLS handshakes, 14 arrived just
   before the gathering's deadline, and a save still in flight counted as a lost quorum. One was
   acknowledged 42 ms after its rewind. A rewind now needs the store's refusal. Run 5 had that change.
-- **A recovered stream loses its batching** (runs 4 and 5, open). A viewer got 10 messages in 2 s before
+- **A recovered stream loses its batching** (runs 4 and 5). A viewer got 10 messages in 2 s before
   a stream server's death, and 35 to 47 for several seconds after it. With 3,000 viewers that seems to
   fill the edge's core. Runs 2 and 3 had no rate violation in those scenarios, so a change between them
-  may be the cause. We have not separated that from the machine's load.
+  may be the cause. We have not separated that from the machine's load. `ca0af8d` keeps the batching.
+  Run 6 had no rate violation (worst window 2.6% in `stream` and `stream-cuts`, 4.3% in `tls`, 4.5% in
+  `overload`). Its machine was far quieter too, so it does not show that the fix alone did this.
+- **A viewer with no acknowledged position goes on unsaved** (run 6, open). `v0020` started at 18.23 s,
+  after the quorum was lost at 17.01 s. Its stream server died at 20.00 s, its save of frame 24927 was
+  refused at 20.29 s, and it went on from that frame 5 ms later. `Recovery::rewind_unsaved` skips
+  viewers who have nothing to go back to, and the judge demands an acknowledgement. The promise does not
+  cover this case, so the violation stands. No frame was lost, and its place was saved at 27.19 s.
 
 ## Where the judge was wrong
 
@@ -51,3 +59,22 @@ Each was changed only after reading the viewer's events. Each correction removed
 | A viewer whose handover to the failing edge completed just after the fault | A bystander |
 | A connection kept only for saving | One that was owed frames |
 | A player that halted its feed and played on from its buffer for 6 s | One that had not recovered |
+
+### A review of those corrections
+
+The second model read the judge and fed it doctored records, as it is now and as it was at `8e009e4`.
+The earlier runs' records were gone. It left the judge unchanged.
+
+| Correction | Verdict |
+|---|---|
+| The prefix | Sound: the store knows only the prefixed name |
+| The end of the stall | Sound for the 104 ms gap: a 2 s stall after the first frame still fails. **Too wide** for the stop: a victim whose socket recovers, but whose screen stays frozen for 15 s until they stop, now passes. It failed before |
+| A refused seek | Sound: such a victim is still held to 3 s |
+| A handover just after the fault | Right in kind, but **a little wide**: the excuse runs from the fault, so it covers up to 1 s on the old, healthy node |
+| A connection kept for saving | Sound: it has no feed |
+| A halted feed | Right in kind, but **unsound as written**: after a halt within 3 s, a screen that stays frozen for 10 s, or for good, passes. So does going on from an unacknowledged place. Both failed before |
+
+Both frozen screens pass because `check_rate` does not measure from the end of a hit to the next frame.
+So run 6's records got a separate pass for the longest time that any playing screen showed nothing, up to
+the viewer's action or the run's end. It was 2.23 s in `tls` and at most 1.29 s elsewhere, so no screen
+froze past the limit. Six viewers halted a lost feed, and where they went on was not checked.
