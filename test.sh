@@ -11,6 +11,8 @@ cores=$(usable_cores)
 
 say "Unit tests and simulations"
 run_ctest build --parallel "$cores" --exclude-regex '^end_to_end\.'
+say "The audit's judge"
+python3 tests/audit/test_judge.py
 say "The web player and the dashboard"
 (cd web && npm test)
 
