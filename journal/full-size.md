@@ -13,6 +13,8 @@ virtual machines. The 32-core machine was shared with compilers throughout.
 | 20,000 `steady-study`, 21 edges | Separate | 5,226 rate violations |
 | 20,000 `steady-study`, no buffer, after the route fix | Separate | None, and a p99.9 of 46 ms |
 | 90,000, 32 edges, three kills, 3% steering | Separate | 342 rate violations in one moment |
+| The two bad 20,000-viewer runs again, `steady-study` for 480 s, on the final code | Separate | None |
+| 4,000 with TLS at an 80 ms round trip, one kill | Separate | None |
 
 ## Bottleneck 1: writes
 
@@ -33,7 +35,7 @@ thing that all viewers get at once is a changed route, and on 21 edges that is k
 |---|---|
 | Announce at most every 10 s | Fewer bursts, each as long |
 | Give each viewer a random turn | Companions would hold different routes, and choose different successors in a crash |
-| **Give each stream a turn, once in 10 s** | Socket waits at p99.9 fell from 34–46 ms to 7 ms, and violations to none |
+| **Give each stream a turn, once in 10 s** | Socket waits at p99.9 fell from 34–46 ms to 6–10 ms, and violations to none |
 
 Browsers would not have shared that cost as a generator's players do, but the edge's link had the same
 burst. At a million viewers the route itself must shrink.
