@@ -2,6 +2,7 @@ import type { Environment } from "./environment.js";
 import { nominalPeriod, type Route } from "./protocol.js";
 
 const SUSPICION_MS = 5000;
+const FORMER_EDGES_KEPT = 3;
 
 /** The owner and the successors for a frame, by a route that is `age` old. */
 export function edgesFor(route: Route, frame: number, age: number): string[] {
@@ -17,6 +18,8 @@ export class Routes {
   handshake: number;
   private readonly bySpeed = new Map<number, { route: Route; received: number }>();
   private readonly suspectedAt = new Map<string, number>();
+  // A route can be 10 s old, and may then name a dead edge alone while a drained one is back.
+  private former: string[] = [];
 
   constructor(
     private readonly environment: Environment,
@@ -28,7 +31,10 @@ export class Routes {
   }
 
   learn(route: Route): void {
+    const before = [...this.all(), ...this.former];
     this.latest = route;
+    const named = this.all();
+    this.former = before.filter((edge) => !named.includes(edge)).slice(0, FORMER_EDGES_KEPT);
     this.bySpeed.set(route.speed, { route, received: this.environment.now() });
   }
 
@@ -37,13 +43,14 @@ export class Routes {
     this.suspectedAt.set(edge, this.environment.now());
   }
 
-  /** Any edge serves, so another speed's route will do, and the `present` edge ends the list. */
+  /** Any edge serves, so another speed's route will do, then the `present` edge and former ones. */
   choose(frame: number, speed: number, present?: string): string[] {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     const suspicion = (edge: string): number =>
       Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
-    const edges = [...new Set(edgesFor(route, frame, now - received).concat(present ?? []))];
+    const routed = edgesFor(route, frame, now - received);
+    const edges = [...new Set(routed.concat(present ?? [], this.former))];
     return edges.sort((one, other) => suspicion(one) - suspicion(other));
   }
 
