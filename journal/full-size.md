@@ -40,6 +40,10 @@ thing that all viewers get at once is a changed route, and on 21 edges that is k
 Browsers would not have shared that cost as a generator's players do, but the edge's link had the same
 burst. At a million viewers the route itself must shrink.
 
+The turns had a price. A browser test that drains an edge, undrains it and kills the other then failed:
+the viewers never moved. By our reading their route was still the one that named the dead edge alone.
+The web player now keeps the edges of earlier routes as a last resort.
+
 ## Bottleneck 3: the edge's own caution
 
 The independent audit saw a class's stream fall from five frames a message to one after a recovery. A
