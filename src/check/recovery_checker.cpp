@@ -28,10 +28,10 @@ void RecoveryChecker::on_no_quorum() {
 void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged) {
   ++witness_.findings.rewinds;
   waive_place();
-  if (acknowledged && frame > *acknowledged) {
+  if (frame > acknowledged.value_or(0)) {
     witness_.violation(Promise::kResume, time,
                        fmt::format("sent back to frame {}, past the acknowledged position {}",
-                                   frame, *acknowledged));
+                                   frame, acknowledged.value_or(0)));
   }
   witness_.suspicion(Promise::kOrder, time, fmt::format("sent back to frame {}", frame),
                      (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time, 0s,

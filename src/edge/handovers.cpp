@@ -44,8 +44,8 @@ void Handovers::move_on(Time now, Viewer& viewer) {
   // A patient viewer gets a stream of their own now, and leaves with it.
   if (viewer.fed()) return seating_.end_patience(now, viewer);
   if (viewer.request || !viewer.viewing || now < viewer.next_idle_offer) return;
-  const std::optional<Address> edge = directory_.better_edge(
-      now, *viewer.group, viewer.lecture.frames, viewer.acknowledged.value_or(0));
+  const std::optional<Address> edge =
+      directory_.better_edge(now, *viewer.group, viewer.lecture.frames, viewer.acknowledged);
   if (!edge) return;
   viewer.next_idle_offer = now + kIdleOfferEvery;
   ++outbox_.stats().handovers_offered;

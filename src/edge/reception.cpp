@@ -188,7 +188,7 @@ void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const wire::Play& 
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
       fresh ? viewing_ids_.next(directory_.cluster_clock(now), play.viewing) : play.viewing;
-  viewer.acknowledged = fresh ? std::nullopt : play.acknowledged;
+  viewer.acknowledged = fresh ? 0 : play.acknowledged.value_or(0);
   viewer.viewing = std::make_shared<Viewing>(
       store_, directory_, viewing_ids_, PositionKey{viewer.grant.student, play.lecture}, id,
       fresh ? 0 : play.epoch, fresh ? std::optional(now) : std::nullopt,

@@ -138,12 +138,12 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::erase_if(stalled, [&](const Viewer* viewer) {
     const Frame stands_at = viewer->stands_at.position;
     return viewer->standing != Standing::kUnsaved || stands_at < stream.next_for(*viewer) ||
-           viewer->acknowledged.value_or(stands_at) >= stands_at;
+           viewer->acknowledged >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
   SharedStream* shared = nullptr;
   for (Viewer* viewer : stalled) {
-    const Frame acknowledged = *viewer->acknowledged;
+    const Frame acknowledged = viewer->acknowledged;
     if (acknowledged >= stream.lecture().frames) continue;
     if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
       shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged);

@@ -58,7 +58,9 @@ struct Viewer {
   LectureInfo lecture;
   std::shared_ptr<Viewing> viewing;  // Null until admitted.
   bool holds_place = false;          // Counts against the edge's capacity.
-  std::optional<Frame> acknowledged;
+  // Where the viewer may go back to. Until this viewing has an acknowledgement, only frame 0 is
+  // sure to be no later than the student's last.
+  Frame acknowledged = 0;
   Standing standing = Standing::kSettled;
   std::optional<Frame> interrupted_at;  // As last told.
   wire::Save stands_at;

@@ -165,7 +165,8 @@ wire::Play Viewing::identity() const {
           .speed = speed_,
           .reason = admitted() ? wire::PlayReason::kSeek : wire::PlayReason::kStart,
           .viewing = admitted() ? id_ : context_.last_viewing,
-          .epoch = saver_.epoch()};
+          .epoch = saver_.epoch(),
+          .acknowledged = saver_.acknowledged()};
 }
 
 BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
@@ -235,9 +236,9 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
   patient_ = false;
   if (now - admitted_at_ >= kProvenService) backoff_.reset();
-  if (std::exchange(interrupted_, false) && screen_.running() &&
+  if (std::exchange(interrupted_, false) && shown_any_ && screen_.running() &&
       screen_.position() >= buffer_.end() && !saver_.superseded() &&
-      saver_.acknowledged().value_or(screen_.position()) < screen_.position()) {
+      saver_.acknowledged().value_or(0) < screen_.position()) {
     gated_ = true;
     screen_.hold();
     save(now, screen_.position());
@@ -295,7 +296,7 @@ void Viewing::advance(Time now) {
 }
 
 Time Viewing::settle(Time now) {
-  if (gated_ && (saver_.superseded() || saver_.acknowledged() >= screen_.position())) {
+  if (gated_ && (saver_.superseded() || saver_.acknowledged().value_or(0) >= screen_.position())) {
     gated_ = false;
     if (!jump_) screen_.run(now, speed_);
   }
@@ -339,7 +340,6 @@ void Viewing::recover(Time now) {
   play.reason = wire::PlayReason::kRecover;
   play.frame = buffer_.end();
   play.stream = feed_.stream();
-  play.acknowledged = saver_.acknowledged();
   save(now, standing_place());
   saver_.fall_out_of_step();
   if (saver_.unsettled()) play.save = saver_.take(now);

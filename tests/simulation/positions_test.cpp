@@ -115,6 +115,27 @@ TEST(Positions, WithNoQuorumVictimsGoBackTogether) {
   EXPECT_EQ(simulation.peak_streams(8500ms, 20s), 1);
 }
 
+// Frame 0 is the only one that is sure to be no later than what an earlier viewing saved.
+TEST(Positions, AVictimWhoBeganWithNoQuorumGoesBackToTheBeginning) {
+  for (const bool edge_fails : {false, true}) {
+    Simulation simulation(kSeed, {});
+    Cluster& cluster = simulation.cluster();
+    TraceBuilder builder(kSeed);
+    const std::uint32_t student = builder.add_student();
+    builder.add(0s, student, Action::kPlay, 0, 60);
+    builder.add(2s, student, Action::kStop, 0);
+    builder.add(4s, student, Action::kPlay, 0, 600);
+    const std::size_t audience = simulation.add({builder.build(), 20s});
+    simulation.run_until(3s);
+    cluster.kill(cluster.replicas[0]);
+    cluster.kill(cluster.replicas[1]);
+    simulation.run_until(8s);
+    edge_fails ? cluster.kill(cluster.busiest_edge()) : cluster.kill(cluster.carrier_of(0));
+    finish_with_no_harm_to(simulation, {audience});
+    EXPECT_EQ(simulation.findings(audience).rewinds, 1);
+  }
+}
+
 TEST(Control, PlaybackGoesOnWithNoDirectorOrEtcdAndTheyHealFromOldData) {
   Simulation simulation(kSeed, {});
   Cluster& cluster = simulation.cluster();
