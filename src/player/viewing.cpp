@@ -97,7 +97,10 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
                           state.end < state.lecture_frames &&
                           state.end < *target + frames_in(needed, speed);
   const FeedOrder order = after_action(state);
-  if (!paused_ && (order.kind == FeedOrder::Kind::kRestart || too_little)) {
+  // A frame that is only expected may never come, and silence takes longer to notice than a start
+  // may last.
+  if (!paused_ &&
+      (order.kind == FeedOrder::Kind::kRestart || too_little || !buffer_.holds(*target))) {
     return ask_jump(now, jump);
   }
   if (jump_) feed_.withdraw(now);
@@ -262,12 +265,11 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     saver_.on_saved(now, *saved);
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
-    if (!gated_ || saver_.superseded()) return;
-    halt(now);
-    lost_ = true;
-    rewind(now, saver_.acknowledged().value_or(0));
+    if (gated_ && !saver_.superseded()) go_back_alone(now);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
-    rewind(now, rewound->frame);
+    // The edge may not know of an acknowledgement that came from another.
+    const bool far_enough = rewound->frame <= saver_.acknowledged().value_or(0);
+    far_enough ? rewind(now, rewound->frame) : go_back_alone(now);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
     interrupted_ = true;
@@ -275,6 +277,12 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     save(now, standing_place());
     saver_.fall_out_of_step();
   }
+}
+
+void Viewing::go_back_alone(Time now) {
+  halt(now);
+  lost_ = true;
+  rewind(now, saver_.acknowledged().value_or(0));
 }
 
 void Viewing::rewind(Time now, Frame frame) {

@@ -102,6 +102,27 @@ TEST_F(Failures, WithNoQuorumAStalledViewerGoesBackAndSaysSo) {
   EXPECT_EQ(shown.back(), 1);
 }
 
+TEST_F(Failures, AnEdgeThatGoesBackTooLittleIsNotFollowed) {
+  watch(0, 50);
+  a.acknowledges = false;
+  a.say(wire::Interrupted{50});
+  a.say(wire::Rewound{30});
+  wait();
+  EXPECT_EQ(a.plays.back().reason, wire::PlayReason::kRecover);
+  EXPECT_EQ(a.plays.back().frame, 1);
+}
+
+TEST_F(Failures, AResumeDoesNotWaitForAFrameThatADeadEdgeOwes) {
+  a.shared = true;
+  watch(0, 50);
+  a.host.freeze();
+  player->pause(now());
+  player->resume(now());
+  wait(200ms);
+  ASSERT_FALSE(b.plays.empty());
+  EXPECT_EQ(b.plays.back().frame, 50);
+}
+
 TEST_F(Failures, AnExpiredTokenBacksOffAndIsReplaced) {
   watch(0, 10);
   present_token.clear();
