@@ -41,10 +41,9 @@ void StartChecker::settle(Duration time, const char* outcome, bool kept) {
   const Owed owed = *owed_;
   owed_.reset();
   if (kept && time - owed.since <= kStartLimit) return;
-  witness_.suspicion(Promise::kStart, owed.since,
-                     fmt::format("a {} {} after {:.0f} ms", owed.action, outcome,
-                                 1e3 * to_seconds(time - owed.since)),
-                     time - kRecoveryLimit, std::min(time, owed.since + kStartLimit));
+  witness_.delay(Promise::kStart, owed.since,
+                 fmt::format("a {} {} after {:.0f} ms", owed.action, outcome,
+                             1e3 * to_seconds(time - owed.since)));
 }
 
 }  // namespace convoy::check

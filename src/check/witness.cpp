@@ -23,6 +23,10 @@ void Witness::violation(Promise promise, Duration time, std::string what) {
   findings.add(describe(promise, time, std::move(what)));
 }
 
+void Witness::delay(Promise promise, Duration time, std::string what) {
+  findings.add(Suspicion{.violation = describe(promise, time, std::move(what))});
+}
+
 void Witness::suspicion(Promise promise, Duration time, std::string what, Duration from,
                         Duration to, Duration slide, NoQuorum no_quorum) {
   findings.add(Suspicion{describe(promise, time, std::move(what)), from, to,

@@ -28,6 +28,8 @@ class Witness {
   void left_stream_server(Duration time);
 
   void violation(Promise promise, Duration time, std::string what);
+  // A violation that no failure excuses, though it cost only time.
+  void delay(Promise promise, Duration time, std::string what);
   // A violation unless a node that was serving the viewer failed between `from` and `to`.
   void suspicion(Promise promise, Duration time, std::string what, Duration from, Duration to,
                  Duration slide = {}, NoQuorum no_quorum = NoQuorum::kIrrelevant);

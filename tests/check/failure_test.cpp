@@ -159,17 +159,9 @@ TEST_F(Failure, ARefusedSeekAfterARewindGoesOnFromTheRewoundFrame) {
   EXPECT_THAT(violations({server, replica, second_replica}), IsEmpty());
 }
 
-TEST_F(Failure, ExcusesALateStartOnlyOnANodeThatServedIt) {
+TEST_F(Failure, DoesNotExcuseALateStart) {
   seek(9000, 900ms);
-  EXPECT_THAT(violations({edge}), IsEmpty());
-  stop();
-  now += 1s;
-  edge.at = elapsed();
-  events.on_play(now, kLecture, 0, speed);
-  now += 900ms;
-  admit(0, false, "edge:2");
-  show_first_frame();
-  EXPECT_THAT(violations({edge}), Contains(broke("start", "a play got its first frame")));
+  EXPECT_THAT(violations({edge}), Contains(broke("start", "a seek got its first frame")));
 }
 
 }  // namespace

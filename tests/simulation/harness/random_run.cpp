@@ -28,7 +28,7 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.lecture_frames = any_of<Frame>(random, {1000, 5000, kSyntheticFrames});
   shape.key_interval = any_of<Frame>(random, {1, 1, 50});
   shape.edge.planner.max_lead = any_of(random, {shape.edge.planner.max_lead, 0us, 200000us});
-  shape.latency = any_of<Duration>(random, {100us, 1ms, 3ms});
+  shape.latency = any_of<Duration>(random, {100us, 1ms, 3ms, 10ms});
   shape.viewer_distance = any_of<Duration>(random, {0ms, 10ms, 40ms});
   shape.jitter = any_of<Duration>(random, {200us, 2ms, 10ms});
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
