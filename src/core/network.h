@@ -70,6 +70,9 @@ class Network {
   virtual std::size_t backlog_bytes(LinkId link) const = 0;
   // Delivers what is queued if the other side reads it soon, then closes.
   virtual void close(LinkId link) = 0;
+  // Closes at once, and may lose what is queued. A peer whose acknowledgements no longer arrive
+  // still learns of it, where a close would wait behind the unacknowledged bytes.
+  virtual void reset(LinkId link) { close(link); }
   // What had arrived by this time has been delivered. It lags `now` in a process that is behind
   // with its reading, so a peer's silence is counted up to it.
   virtual Time read_until(Time now) const { return now; }

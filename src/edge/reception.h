@@ -52,6 +52,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
 
   // In reception_rounds.cpp.
   void notice_stall(Time now);
+  void notice_deafness(Time now);
   void make_rounds(Time now);
   bool check_connection(Time now, Viewer& viewer);
 

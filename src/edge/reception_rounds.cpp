@@ -12,6 +12,9 @@ constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
 // Longer than the gap between two batches of frames, so a flowing stream needs no beats.
 constexpr Duration kBeatWhenOwing = 300ms;
 constexpr Duration kBeatWhenIdle = 4500ms;
+// Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
+// to a tick after that.
+constexpr Duration kDeafAfter = stream_link::kServerSilence - 2 * stream_link::kTick;
 constexpr Duration kSilentViewer = 20s;
 constexpr Duration kNeverAdmitted = 60s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
@@ -48,14 +51,33 @@ void Edge::Reception::notice_stall(Time now) {
   table_.drop_sources(now);
 }
 
+// An edge that can send but not receive gets no acknowledgements, so within half a second TCP holds
+// back all that it says, `detached` included. Only a reset still reaches its viewers.
+void Edge::Reception::notice_deafness(Time now) {
+  Time heard = table_.servers_last_heard();
+  std::vector<LinkId> fed;
+  for (const auto& [link, viewer] : viewers_) {
+    heard = std::max(heard, viewer.last_heard);
+    if (viewer.fed()) fed.push_back(link);
+  }
+  if (fed.empty() || network_.read_until(now) - heard < kDeafAfter) return;
+  spdlog::warn("this edge hears nobody: resetting the connections of {} viewers", fed.size());
+  stats_.detached += fed.size();
+  for (const LinkId link : fed) {
+    network_.reset(link);
+    on_close(link);
+  }
+}
+
 void Edge::Reception::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
   viewing_ids_.watch_clock(now, directory_.cluster_clock(now));
-  if (++round_ % kRoundsPerSecond == 0) routes_.forget_unused(now);
+  if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
   const bool cut_off = table_.servers_answering() == 0;
+  if (cut_off) notice_deafness(now);
   for (auto& [link, viewer] : viewers_) {
     if (cut_off && viewer.fed()) seating_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
     if (viewer.fed()) ++stats_.fed_viewers;

@@ -17,8 +17,8 @@ constexpr Duration kLongestBackOff = 1s;
 
 }  // namespace
 
-bool ServerLinks::suspect(Time now, const Server& server) {
-  return now - std::min(server.heard, server.unconfirmed) > kSuspectAfter;
+bool ServerLinks::suspect(Time now, const Server& server) const {
+  return network_.read_until(now) - server.in_touch() > kSuspectAfter;
 }
 
 ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Priority priority,
@@ -82,14 +82,18 @@ void ServerLinks::follow_directory() {
 }
 
 void ServerLinks::tend(Time now, Server& server) {
+  // Orders leave at the end of the turn that stamps them, which on a starved edge is much later.
+  if (server.awaited < now) server.owes_since = std::min(server.owes_since, now);
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
     server.link = network_.dial_node(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
-  } else if (network_.read_until(now) - server.heard >
+  } else if (network_.read_until(now) - server.in_touch() >
              (server.answering ? kServerSilence : kDialDeadline)) {
-    lose(now, server, "it fell silent");
+    lose(now, server,
+         server.heard - server.in_touch() > kSuspectAfter ? "it cannot hear this edge"
+                                                          : "it fell silent");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;
     lose(now, server, "it left the map");
@@ -101,7 +105,7 @@ void ServerLinks::tend(Time now, Server& server) {
 void ServerLinks::send_orders(Time now, Server& server) {
   listener_.before_orders(now, server);
   server.orders.set_sent_micros(now.time_since_epoch().count());
-  server.unconfirmed = std::min(server.unconfirmed, now);
+  server.awaited = std::min(server.awaited, now);
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
@@ -113,8 +117,10 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
   if (!delivery_.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     return lose(now, server, "it sent a malformed delivery");
   }
-  server.heard = now;
-  if (Time(Duration(delivery_.sent_micros())) >= server.unconfirmed) server.unconfirmed = kNever;
+  server.heard = last_heard_ = now;
+  if (Time(Duration(delivery_.sent_micros())) >= server.awaited) {
+    server.awaited = server.owes_since = kNever;
+  }
   server.answering = true;
   server.back_off = {};
   server.used_millislots = delivery_.used_millislots();
@@ -131,10 +137,11 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
     spdlog::warn("lost stream server {} with {} streams: {}", server.entry.name,
                  server.streams.size(), why);
   }
-  network_.close(server.link);
+  // If it is this edge that has gone deaf, its viewers are about to need those slots elsewhere.
+  network_.reset(server.link);
   by_link_.erase(std::exchange(server.link, 0));
   server.answering = false;
-  server.unconfirmed = kNever;
+  server.awaited = server.owes_since = kNever;
   server.orders.Clear();
   server.back_off = std::clamp(server.back_off * 2, kFirstBackOff, kLongestBackOff);
   server.next_dial = now + random_between(random_, server.back_off / 2, server.back_off);

@@ -19,7 +19,8 @@ class ServerLinks : public LinkHandler {
     bool listed = true;
     bool answering = false;
     Time heard;
-    Time unconfirmed = kNever;  // When orders were sent that the server has not yet echoed.
+    Time awaited = kNever;     // The stamp of orders that the server has not yet echoed.
+    Time owes_since = kNever;  // By then those orders had left this process.
     Time next_beat;
     Time next_dial;
     Duration back_off{};
@@ -30,6 +31,8 @@ class ServerLinks : public LinkHandler {
     bool urgent = false;  // The orders should not wait for the next beat.
 
     bool retiring() const { return entry.draining || !listed; }
+    // Until when it is known to have both spoken and listened.
+    Time in_touch() const { return std::min(heard, owes_since); }
   };
 
   class Listener {
@@ -45,11 +48,13 @@ class ServerLinks : public LinkHandler {
       : network_(network), directory_(directory), random_(random), listener_(listener) {}
 
   // Quiet, or deaf, for longer than a healthy server ever is, though not yet given up.
-  static bool suspect(Time now, const Server& server);
+  bool suspect(Time now, const Server& server) const;
   // The least loaded server that seems to have room, or null.
   Server* pick(Time now, std::uint64_t millislots, stream_link::Priority priority,
                const std::vector<LinkId>& except);
   std::size_t answering() const;
+  // The latest delivery from any server.
+  Time last_heard() const { return last_heard_; }
   void hurry(Server& server);
   void drop_all(Time now);
   Time poll(Time now);
@@ -71,6 +76,7 @@ class ServerLinks : public LinkHandler {
   std::map<LinkId, Server*> by_link_;
   std::optional<std::uint64_t> revision_;
   stream_link::Delivery delivery_;  // Reused, to keep its memory.
+  Time last_heard_;
   Time next_round_;
   bool any_urgent_ = false;
 };

@@ -64,6 +64,9 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
   ServerLinks::Server* server = links_.pick(now, millislots, priority, source.tried);
   if (server == nullptr || (moving && server->retiring())) return false;
+  // Leaving one slow server for another would only throw away the answer that is on its way.
+  const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
+  if (has_server && links_.suspect(now, *server)) return false;
   close_tap(source.trial);
   source.trial = {next_tap_++, server};
   if (!moving) source.tried.push_back(server->link);
@@ -98,7 +101,7 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   if (now < source.request.deadline) {
     const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
     if (tap.server != nullptr) {
-      if (ServerLinks::suspect(now, *tap.server)) try_server(now, stream, source);
+      if (links_.suspect(now, *tap.server)) try_server(now, stream, source);
       return;
     }
     if (source.tried.size() < kMostServersTried && try_server(now, stream, source)) return;

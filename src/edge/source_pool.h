@@ -41,6 +41,7 @@ class SourcePool : ServerLinks::Listener {
   void close(StreamId stream);
   void drop_links(Time now) { links_.drop_all(now); }
   std::size_t servers_answering() const { return links_.answering(); }
+  Time servers_last_heard() const { return links_.last_heard(); }
   Time poll(Time now);
 
  private:

@@ -51,6 +51,7 @@ class StreamTable : SourcePool::Listener {
 
   void drop_sources(Time now) { sources_.drop_links(now); }
   std::size_t servers_answering() const { return sources_.servers_answering(); }
+  Time servers_last_heard() const { return sources_.servers_last_heard(); }
   Time poll(Time now);
 
  private:

@@ -258,6 +258,11 @@ void EventLoop::close(LinkId link) {
   if (const auto* found = state_->connections.find(link)) found->protocol().close();
 }
 
+void EventLoop::reset(LinkId link) {
+  close(link);
+  if (auto* found = state_->connections.find(link)) found->reset();
+}
+
 const LoopCounters& EventLoop::counters() const { return state_->counters; }
 
 }  // namespace convoy::net

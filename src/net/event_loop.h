@@ -102,6 +102,7 @@ class EventLoop final : public Network {
   std::size_t backlog_bytes(LinkId link) const override;
   Time read_until(Time now) const override;
   void close(LinkId link) override;
+  void reset(LinkId link) override;
 
   const LoopCounters& counters() const;
 

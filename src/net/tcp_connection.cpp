@@ -261,6 +261,12 @@ void TcpConnection::finish(Duration grace, FirstToClose first) {
   request_flush();
 }
 
+void TcpConnection::reset() {
+  error_code ignored;
+  socket_.set_option(Socket::linger(true, 0), ignored);
+  abort({});
+}
+
 void TcpConnection::abort(std::string failure) {
   if (std::exchange(phase_, Phase::kEnded) == Phase::kEnded) return;
   timer_.reset();

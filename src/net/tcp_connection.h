@@ -45,6 +45,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void dial(Resolver& resolver, const Address& address, Tls tls);
   void read_from_queue();
   void flush();
+  void reset();
   Protocol& protocol() const { return *protocol_; }
 
   LinkId id() const override { return id_; }

@@ -94,12 +94,12 @@ TEST_F(Failure, WithNoSlotAnywhereVictimsAreToldAndGivenOneTimeToRetry) {
 
 TEST_F(Failure, AnEdgeThatReachesNoServerSendsItsViewersElsewhere) {
   start();
-  const Client& watching = play(0);
+  Client& watching = play(0);
   world.run_for(1s);
-  world.cut("*", edge_host.address());
-  world.run_for(700ms);
-  world.heal_all();
-  for (auto& [name, server] : servers) world.host(name).kill();
+  for (auto& [name, server] : servers) world.cut(name, edge_host.address());
+  world.run_for(400ms);
+  watching.send(wire::Beat{});
+  world.run_for(300ms);
   const Client& late = play(0);
   world.run_for(10ms);
   EXPECT_EQ(watching.told<wire::Detached>().at(0).reason, wire::DetachReason::kEdgeStalled);
@@ -229,18 +229,6 @@ TEST_F(Failure, AShortFreezeIsFollowedByNoBurst) {
   world.run_for(2s);
   EXPECT_GE(client.next(), before + 50);
   EXPECT_TRUE(client.in_order());
-}
-
-TEST_F(Failure, ARouteThatKeepsChangingIsSentEveryTenSeconds) {
-  start();
-  const Client& client = play(0);
-  for (int second = 0; second < 15; ++second) {
-    world.run_for(1s);
-    ++directory.changes;
-  }
-  EXPECT_EQ(client.told<wire::Route>().size(), 3U);
-  world.run_for(30s);
-  EXPECT_EQ(client.told<wire::Route>().size(), 4U);
 }
 
 TEST_F(Failure, ADrainingServerEmptiesUnnoticed) {

@@ -63,6 +63,18 @@ TEST_F(NodeLinks, DeliverWhatIsQueuedBeforeClosingAndTellOnlyTheOtherEnd) {
   EXPECT_THAT(client.closed, IsEmpty());
 }
 
+TEST_F(NodeLinks, DropWhatIsQueuedWhenResetAndTellOnlyTheOtherEnd) {
+  const LinkId link = loop.dial_node(address, client);
+  run_until(loop, [&] { return !client.opened.empty(); });
+  send(link, "never written");
+  loop.reset(link);
+  loop.reset(link);
+  run_until(loop, [&] { return loop.counters().nodes.connections == 0; });
+  EXPECT_THAT(server.messages, IsEmpty());
+  EXPECT_EQ(server.closed, server.opened);
+  EXPECT_THAT(client.closed, IsEmpty());
+}
+
 TEST_F(NodeLinks, ResolveHostNames) {
   loop.dial_node("localhost" + address.substr(address.find(':')), client);
   loop.dial_node("localhost" + address.substr(address.find(':')), client);
