@@ -30,8 +30,15 @@ export class HttpError extends Error {
 }
 
 const TIMEOUT_MS = 5000;
+const HEDGE_MS = 500;
+// In an outage every player asks, and a large route names every edge.
+const MOST_OTHER_EDGES = 3;
 const RENEW_BEFORE_MS = 60_000;
 const RENEW_AT_MOST_EVERY_MS = 10_000;
+
+export function delay(milliseconds: number): Promise<undefined> {
+  return new Promise((resolve) => setTimeout(() => resolve(undefined), milliseconds));
+}
 
 /** A token's expiry on the wall clock. Only a hint: the edge is the judge. */
 function expiryOf(token: string): number {
@@ -45,15 +52,19 @@ function expiryOf(token: string): number {
 
 /** The HTTP side of the edges, and the token that it and the sockets need. */
 export class Api {
-  /** Asked in turn when the server that the page named does not answer. */
+  /** A few of these are asked too when the server does not answer. */
   otherEdges: string[] = [];
+  /** The one that answered last. */
+  private host: string;
   private renewal = Promise.resolve();
   private renewedAt = -Infinity;
 
   constructor(
     private readonly server: URL,
     private readonly credentials: Credentials,
-  ) {}
+  ) {
+    this.host = server.host;
+  }
 
   async json<Answer>(path: string): Promise<Answer> {
     return (await (await this.get(path)).json()) as Answer;
@@ -88,7 +99,7 @@ export class Api {
   private async get(path: string): Promise<Response> {
     let response = await this.askAnyEdge(path);
     if (response.status === 401 && this.credentials.refreshToken) {
-      await this.renewToken();
+      await Promise.race([this.renewToken(), delay(TIMEOUT_MS)]);
       response = await this.askAnyEdge(path);
     }
     if (!response.ok) throw new HttpError(response.status);
@@ -96,13 +107,28 @@ export class Api {
   }
 
   private async askAnyEdge(path: string): Promise<Response> {
-    for (const host of new Set([this.server.host, ...this.otherEdges])) {
-      const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
-        headers: { Authorization: `Bearer ${this.credentials.token}` },
-        signal: AbortSignal.timeout(TIMEOUT_MS),
-      }).catch(() => undefined);
-      if (response && response.status < 500) return response;
+    const { otherEdges } = this;
+    const from = Math.floor(Math.random() * otherEdges.length);
+    const others = [...otherEdges, ...otherEdges].slice(from, from + MOST_OTHER_EDGES);
+    const attempts: Promise<Response>[] = [];
+    const anyAnswer = (): Promise<Response | undefined> =>
+      Promise.any(attempts).catch(() => undefined);
+    for (const host of new Set([this.host, this.server.host, ...others])) {
+      attempts.push(this.ask(host, path));
+      if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
     }
-    throw new HttpError(503);
+    const response = await anyAnswer();
+    if (!response) throw new HttpError(503);
+    return response;
+  }
+
+  private async ask(host: string, path: string): Promise<Response> {
+    const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
+      headers: { Authorization: `Bearer ${this.credentials.token}` },
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    if (response.status >= 500) throw new HttpError(response.status);
+    this.host = host;
+    return response;
   }
 }

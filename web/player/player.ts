@@ -1,6 +1,7 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
-import { Api, type Credentials } from "./api.js";
+import { Api, type Credentials, delay } from "./api.js";
+import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "./core/protocol.js";
@@ -16,6 +17,9 @@ const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
 const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
+
+// Shared by all elements, as a page may replace one with another for the same lecture.
+const departures = new Departures();
 
 export interface Diagnostics {
   edge?: string;
@@ -159,8 +163,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         const final = messageForFinalError(error);
         this.controls.notice.show(final ?? MESSAGES.unreachable);
         if (final) return;
-        const wait = backoff.afterFailure(LOAD_RETRY_MS) - performance.now();
-        await new Promise((resolve) => setTimeout(resolve, wait));
+        await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }
   }
@@ -172,6 +175,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       frame: this.startFrame(),
       speed: this.controls.preferences.speed,
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
+      departures,
       onTick: () => this.onTick(),
       onTrouble: (trouble) => this.onTrouble(trouble),
     };
@@ -239,19 +243,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private onTrouble(trouble: Parameters<SessionOptions["onTrouble"]>[0]): void {
-    const { notice } = this.controls;
-    switch (trouble.kind) {
-      case "rewound":
-        return notice.show(MESSAGES.rewound, { until: "read" });
-      case "superseded": {
-        const action = { label: "Save it here", run: () => this.session?.beginViewing() };
-        return notice.show(MESSAGES.superseded, { until: "read", action });
-      }
-      case "expired":
-        return notice.show(MESSAGES.expired, { until: "playing" });
-      case "refused":
-        return this.onRefused(trouble.reason, trouble.retrying);
-    }
+    if (trouble.kind === "refused") this.onRefused(trouble.reason, trouble.retrying);
+    else this.controls.notice.show(MESSAGES.expired, { until: "playing" });
   }
 
   private onRefused(reason: string, retrying: boolean): void {

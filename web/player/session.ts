@@ -1,6 +1,8 @@
-import { type Api, HttpError, type Lecture, type Start } from "./api.js";
+import { type Api, delay, HttpError, type Lecture, type Start } from "./api.js";
+import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
+import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
@@ -16,6 +18,7 @@ export interface SessionOptions {
   frame?: number;
   speed: number;
   limits: BufferLimits;
+  departures: Departures;
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
@@ -24,11 +27,11 @@ export interface SessionOptions {
 export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
-  /** Stopped, and waiting for the answer to their last save. */
-  private retired: Viewing[] = [];
   private readonly routes: Routes;
   private readonly timers: number[];
+  /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
   private readonly savedPosition: number;
+  private readonly routeFetches = new RateLimit(3, 4000);
   private closed = false;
   private fetchingRoute = false;
 
@@ -51,7 +54,7 @@ export class Session implements Environment {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
     api.otherEdges = this.routes.all();
-    this.savedPosition = (start.position ?? 0) < lecture.frames ? (start.position ?? 0) : 0;
+    this.savedPosition = this.continuation(start.position ?? 0);
     if (options.frame !== undefined) this.seek(options.frame);
     this.timers = [
       window.setInterval(() => this.tick(), TICK_MS),
@@ -60,7 +63,7 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    return this.viewing?.position ?? this.options.frame ?? this.savedPosition;
+    return this.viewing?.position ?? this.chosenFrame() ?? this.savedPosition;
   }
 
   get speed(): number {
@@ -90,8 +93,7 @@ export class Session implements Environment {
 
   async setSpeed(speed: number): Promise<void> {
     this.options.speed = speed;
-    const patience = new Promise((resolve) => setTimeout(resolve, ROUTE_WAIT_MS));
-    await Promise.race([this.fetchRoute(), patience]);
+    await Promise.race([this.fetchRoute(), delay(ROUTE_WAIT_MS)]);
     this.act((viewing) => viewing.setSpeed(this.options.speed));
   }
 
@@ -99,18 +101,17 @@ export class Session implements Environment {
     this.act((viewing) => viewing.savePlace());
   }
 
-  /** A socket only falls silent when its lecture is removed. HTTP says so. */
+  /** Only HTTP tells of a removed lecture, a refused token, or edges that the route lacks. */
   explainStall(): void {
-    if (!this.fetchingRoute) void this.fetchRoute();
+    if (!this.fetchingRoute && this.routeFetches.take(this.now())) void this.fetchRoute();
   }
 
   /** A new viewing also takes the saved position back from another device. */
   beginViewing(): void {
     const { lecture, position, options } = this;
-    const frame = this.viewing ? position : options.frame;
+    const frame = this.viewing?.id ? position : this.chosenFrame();
     const { speed, limits } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
-    const previous = this.viewing?.id;
     this.retire();
     this.viewing = new Viewing(this, this.routes, {
       lecture,
@@ -118,7 +119,7 @@ export class Session implements Environment {
       near: position,
       speed,
       limits,
-      previous,
+      previous: options.departures.lastId,
       onTrouble,
     });
     this.tick();
@@ -134,15 +135,10 @@ export class Session implements Environment {
   /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
   tick(): void {
     this.viewing?.tick();
-    this.retired = this.retired.filter((viewing) => {
-      // A late first save of the old viewing would take the position from the new one.
-      if (this.viewing?.shownAny) viewing.abandon();
-      const { finished } = viewing;
-      viewing.tick();
-      return !finished;
-    });
+    const { departures } = this.options;
+    departures.tick(this.viewing);
     if (!this.closed) this.options.onTick();
-    else if (this.retired.length === 0) this.timers.forEach((timer) => clearInterval(timer));
+    else if (departures.settled) this.timers.forEach((timer) => clearInterval(timer));
   }
 
   now(): number {
@@ -186,17 +182,26 @@ export class Session implements Environment {
     this.tick();
   }
 
+  /** Where a first viewing starts. Absent leaves that to the store. */
+  private chosenFrame(): number | undefined {
+    const unsaved = this.options.departures.unsavedPosition(this.lecture.id);
+    return this.options.frame ?? (unsaved && this.continuation(unsaved));
+  }
+
+  /** A finished lecture starts again. */
+  private continuation(position: number): number {
+    return position < this.lecture.frames ? position : 0;
+  }
+
   private retire(): void {
-    this.viewing?.stop();
-    if (this.viewing) this.retired.push(this.viewing);
+    if (this.viewing) this.options.departures.add(this.viewing);
     this.viewing = undefined;
   }
 
   private onTrouble(trouble: Trouble): void {
     if (this.closed) return;
     this.options.onTrouble(trouble);
-    // The route may be stale. Or the token is refused, which a socket does not say and HTTP does.
-    if (trouble.kind === "refused" && trouble.reason === "unreachable") this.explainStall();
+    if (trouble.reason === "unreachable" || trouble.reason === "edge_full") this.explainStall();
   }
 
   private async fetchRoute(): Promise<void> {

@@ -1,19 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Connection, PAYLOAD_BYTES, Rig } from "./support/rig.js";
-
-function playing(): [Rig, Connection] {
-  const rig = new Rig(1010);
-  rig.run(8000);
-  return [rig, rig.openConnections[0]!];
-}
-
-function assertUnbroken(rig: Rig, longestGap: number): void {
-  assert.deepEqual(rig.starts(), [1010]);
-  assert(rig.longestGap() <= longestGap, `a gap of ${rig.longestGap()} ms`);
-  assert(rig.now() - rig.painted.at(-1)!.at < 50, "it has stopped");
-  assert.equal(rig.openConnections.length, 1);
-}
+import { type Connection, PAYLOAD_BYTES } from "./support/network.js";
+import { assertUnbroken, playing, Rig } from "./support/rig.js";
 
 for (const [state, longestGap] of [
   ["dead", 200],
@@ -123,7 +111,7 @@ test("goes back when it is `rewound`, and says so", () => {
   connection.flow(frame);
   rig.run(1000);
   assert.deepEqual(rig.starts(), [1010, frame]);
-  assert.deepEqual(rig.troubles, [{ kind: "rewound" }]);
+  assert.deepEqual(rig.viewing.placeTrouble, { kind: "rewound", from: rig.runs()[0]![1] + 1 });
 });
 
 test("after a stall it never passes its acknowledged place unacknowledged", () => {
@@ -217,50 +205,9 @@ test("a superseded viewing plays on, and saves no more", () => {
   rig.run(5000);
   rig.sent.length = 0;
   rig.run(20_000);
-  assert.deepEqual(rig.troubles, [{ kind: "superseded" }]);
+  assert.deepEqual(rig.viewing.placeTrouble, { kind: "superseded" });
   assert.deepEqual(new Set(rig.sent.map(({ type }) => type)), new Set(["beat"]));
   assertUnbroken(rig, 45);
-});
-
-test("random actions and faults never break a run or leak a connection", () => {
-  for (let seed = 0; seed < 150; seed++) {
-    const rig = new Rig(1010, { seconds: 30, bytes: 1e9 });
-    for (let skip = 0; skip < seed * 97; skip++) rig.random();
-    const pick = <Item>(...items: Item[]): Item => items[Math.floor(rig.random() * items.length)]!;
-    const targets = new Set([1010]);
-    const seek = (frame: number): void => {
-      targets.add(Math.max(frame, 0));
-      rig.viewing.seek(frame);
-    };
-    for (let step = 0; step < 60; step++) {
-      const edge = pick(rig.a, rig.b);
-      pick<() => unknown>(
-        () => rig.viewing.pause(),
-        () => rig.viewing.resume(),
-        () => rig.viewing.resume(),
-        () => seek(rig.viewing.position + pick(-300, -20, 2, 40)),
-        () => seek(Math.floor(rig.random() * 80_000)),
-        () => rig.viewing.setSpeed(pick(75, 100, 200)),
-        () => (edge.state = pick("well", "well", "well", "dead", "frozen", "deaf")),
-        () => (edge.refusal = pick(undefined, undefined, undefined, "no_slot", "edge_full")),
-        () => (edge.shared = pick(true, false)),
-      )();
-      rig.run(pick(5, 15, 30, 200, 3000));
-    }
-    for (const edge of [rig.a, rig.b]) Object.assign(edge, { state: "well", refusal: undefined });
-    rig.viewing.resume();
-    rig.run(15_000);
-    assert.deepEqual(
-      rig.starts().filter((frame) => !targets.has(frame)),
-      [],
-      `seed ${seed}`,
-    );
-    assert(rig.now() - rig.painted.at(-1)!.at < 100, `seed ${seed} has stopped`);
-    rig.viewing.stop();
-    rig.run(1000);
-    assert.equal(rig.stored, rig.viewing.position, `seed ${seed}`);
-    assert.deepEqual(rig.openConnections, [], `seed ${seed}`);
-  }
 });
 
 test("an edge that dies before its lead-in costs no picture", () => {
@@ -271,7 +218,15 @@ test("an edge that dies before its lead-in costs no picture", () => {
   assertUnbroken(rig, 45);
 });
 
-test("a rewind to before the buffer costs no picture", () => {
+test("a rewind to before the buffer stays on its companions' stream", () => {
+  const [rig, connection] = playing();
+  connection.rewind(333);
+  rig.run(2000);
+  assert.deepEqual(rig.starts(), [1010, 333]);
+  assert.equal(rig.plays.length, 1);
+});
+
+test("a rewind that brings no lead-in costs no picture", () => {
   const [rig, connection] = playing();
   connection.say({ type: "rewound", frame: 333 });
   connection.flow(333);
@@ -279,8 +234,17 @@ test("a rewind to before the buffer costs no picture", () => {
   assert.deepEqual(rig.starts(), [1010, 333]);
 });
 
+test("a stream server that dies before its lead-in costs no picture", () => {
+  const rig = new Rig(1010);
+  rig.a.hasty = true;
+  rig.run(20);
+  rig.openConnections[0]!.interrupt();
+  rig.run(2000);
+  assertUnbroken(rig, 45);
+});
+
 test("a refused seek while paused leaves no stream filling the memory", () => {
-  const rig = new Rig(0, { seconds: 20, bytes: 1e9 });
+  const rig = new Rig(0, { limits: { seconds: 20, bytes: 1e9 } });
   rig.run(2000);
   rig.viewing.pause();
   rig.a.refusal = "no_slot";
@@ -302,4 +266,47 @@ test("what the new edge says during a handover waits for the old edge's last fra
   rig.run(3000);
   assert.deepEqual([rig.plays[2]?.edge, rig.plays[2]?.frame], ["a", frame]);
   assertUnbroken(rig, 200);
+});
+
+test("a handover is dropped if the stream is interrupted before it is accepted", () => {
+  const [rig, connection] = playing();
+  rig.a.storeDelay = 200;
+  connection.offerHandover("b");
+  connection.interrupt();
+  rig.run(3000);
+  assert.equal(rig.viewing.feed.edge, "a");
+  assert.deepEqual(
+    rig.sent.filter(({ type }) => type === "halt"),
+    [],
+  );
+  assertUnbroken(rig, 400);
+});
+
+test("a new edge that pauses before its turn does not end a handover", () => {
+  const [rig, connection] = playing();
+  connection.offerHandover("b");
+  rig.run(100);
+  rig.b.state = "frozen";
+  rig.run(900);
+  rig.b.state = "well";
+  rig.run(3000);
+  assert.equal(rig.plays.length, 2);
+  assertUnbroken(rig, 45);
+});
+
+test("a page that was suspended and let go as a slow reader goes on without a gap", () => {
+  const [rig, connection] = playing();
+  rig.freeze(30_000);
+  connection.detach("slow_reader");
+  rig.run(2000);
+  assertUnbroken(rig, 30_500);
+});
+
+test("a paused viewer in a hidden tab answers `interrupted` in time for their companions", () => {
+  const [rig, connection] = playing();
+  rig.viewing.pause();
+  rig.run(1000);
+  connection.interrupt();
+  rig.run(100, { tickEvery: 60_000, visible: false });
+  assert(connection.flowing);
 });

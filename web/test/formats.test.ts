@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { decode } from "../player/core/protocol.js";
 import { edgesFor } from "../player/core/routes.js";
 import { formatTime, linkToFrame, parseTime } from "../player/ui/time.js";
-import { encodeFrames } from "./support/rig.js";
+import { encodeFrames } from "./support/network.js";
 
 test("a message of frames is refused if it is cut anywhere", () => {
   const whole = encodeFrames(2, 50, 2, 41.5, true);

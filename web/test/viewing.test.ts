@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Playhead } from "../player/core/playhead.js";
-import { LECTURE, PAYLOAD_BYTES, Rig } from "./support/rig.js";
+import { LECTURE, PAYLOAD_BYTES } from "./support/network.js";
+import { Rig } from "./support/rig.js";
 
 function playing(frame = 1010, duration = 3000): Rig {
   const rig = new Rig(frame);
@@ -97,7 +98,7 @@ test("the buffer is bounded in bytes as well as in seconds", () => {
     { seconds: 20, bytes: 1e9 },
     { seconds: 600, bytes: 500 * PAYLOAD_BYTES },
   ]) {
-    const rig = new Rig(0, limits);
+    const rig = new Rig(0, { limits });
     let most = 0;
     for (const action of ["resume", "pause", "resume"] as const) {
       rig.viewing[action]();
@@ -160,6 +161,16 @@ test("plays to the last frame, and can seek back afterwards", () => {
   assert(rig.painted.at(-1)!.frame > 20);
 });
 
+test("a seek to the last frame shows it, and one past it only ends the lecture", () => {
+  for (const target of [LECTURE.frames - 1, LECTURE.frames, LECTURE.frames + 1]) {
+    const rig = playing();
+    rig.viewing.seek(target);
+    rig.run(1000);
+    assert.deepEqual(rig.starts(), target < LECTURE.frames ? [1010, target] : [1010]);
+    assert.deepEqual([rig.viewing.ended, rig.stored], [true, LECTURE.frames]);
+  }
+});
+
 test("a hidden tab with one timer a minute keeps playing and saving", () => {
   const rig = playing(0);
   rig.run(300_000, { tickEvery: 60_000, visible: false });
@@ -179,16 +190,18 @@ test("a page that was frozen does not blame its edge", () => {
   assert.deepEqual(rig.starts(), [1010]);
 });
 
-test("a device that slept does not skip what it had buffered", () => {
-  const rig = playing(0, 60_000);
-  rig.viewing.seek(0);
-  rig.run(1000);
-  rig.a.state = "frozen";
-  rig.freeze(600_000);
-  rig.run(3000);
-  assert.deepEqual(rig.starts(), [0, 0]);
-  assert(rig.viewing.position < 110);
-});
+for (const seconds of [2, 8, 600]) {
+  test(`a device that slept for ${seconds} s does not skip what it had buffered`, () => {
+    const rig = playing(0, 60_000);
+    rig.viewing.seek(0);
+    rig.run(1000);
+    rig.a.state = "frozen";
+    rig.freeze(seconds * 1000);
+    rig.run(3000);
+    assert.deepEqual(rig.starts(), [0, 0]);
+    assert(rig.viewing.position < 110);
+  });
+}
 
 test("a first message that was late does not delay the start twice", () => {
   const playhead = new Playhead();

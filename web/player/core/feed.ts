@@ -93,6 +93,13 @@ export class Feed implements LinkEvents {
     this.endFrames();
   }
 
+  /** Ends the present frames, and leaves alone a request that the listener made. */
+  abandonFrames(): void {
+    this.stray ||= this.flowing;
+    this.dropHandoverRequest();
+    this.endFrames();
+  }
+
   save(save: Save): void {
     this.link?.send({ type: "save", ...save });
     this.saveWait ??= new Wait(this.environment);
@@ -105,13 +112,13 @@ export class Feed implements LinkEvents {
   }
 
   advance(): void {
-    const silent = this.link?.silence.exceeds(this.isOwed() ? SILENCE_MS : IDLE_SILENCE_MS);
-    if (silent || this.saveWait?.exceeds(SAVE_ANSWER_MS)) this.loseLink();
+    // While the old edge still sends, there is nothing to gain by giving up on the new one.
+    if (!this.predecessor && this.isEdgeSilent()) this.loseLink();
     if (this.predecessor?.link.silence.exceeds(SILENCE_MS)) this.onClose(this.predecessor.link);
     const { request } = this;
     if (request && (request.started || this.limit.take(this.environment.now()))) {
       const owed = this.isOwed();
-      request.advance(this.link, this, this.routes.handshake);
+      request.advance(this.link, this, this.routes);
       if (!owed && this.askedPresentEdge) this.link?.startWaiting();
     }
     if (request?.exhausted) {
@@ -166,6 +173,11 @@ export class Feed implements LinkEvents {
 
   private isOwed(): boolean {
     return this.flowing || this.askedPresentEdge;
+  }
+
+  private isEdgeSilent(): boolean {
+    const limit = this.isOwed() ? SILENCE_MS : IDLE_SILENCE_MS;
+    return Boolean(this.link?.silence.exceeds(limit) || this.saveWait?.exceeds(SAVE_ANSWER_MS));
   }
 
   private begin(play: Play, edges: string[], urgent: boolean): void {
@@ -251,6 +263,8 @@ export class Feed implements LinkEvents {
       if (this.link && news.reason !== "slow_reader") this.routes.suspect(this.link.edge);
       return this.loseFrames(news.retry_ms);
     }
+    // The stream will go on later than the schedule that an offer was made for.
+    this.dropHandoverRequest();
     if (news.type === "rewound") this.next = news.frame;
     this.listener.onNotice(news);
   }
@@ -269,7 +283,7 @@ export class Feed implements LinkEvents {
 
   private loseFrames(retry: number): void {
     const { flowing } = this;
-    if (!this.asking) this.endRequest();
+    this.dropHandoverRequest();
     this.endFrames();
     if (flowing) this.listener.onLost(retry);
   }
@@ -292,7 +306,11 @@ export class Feed implements LinkEvents {
     const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
     this.begin({ ...play, reason: "handover", due_in_ms: left }, [edge], false);
     // Not held back by the rate limit: a late handover is no use.
-    this.request!.advance(undefined, this, this.routes.handshake);
+    this.request!.advance(undefined, this, this.routes);
+  }
+
+  private dropHandoverRequest(): void {
+    if (!this.asking) this.endRequest();
   }
 
   private acceptHandover({ feed, frame: boundary = 0 }: Play, link: Link, dueIn: number): void {

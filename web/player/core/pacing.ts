@@ -23,10 +23,7 @@ const FIRST_DELAY_MS = 250;
 const LONGEST_DELAY_MS = 4000;
 const QUIET_SPELL_MS = 10_000;
 
-/**
- * Delays that grow and spread out while failures keep coming. Only a quiet spell resets them, so
- * an edge that admits and then drops a player cannot start a storm.
- */
+/** Delays that grow and spread out while failures keep coming. A quiet spell resets them. */
 export class Backoff {
   private failures = 0;
   private calmAt = -Infinity;
@@ -43,6 +40,10 @@ export class Backoff {
     const retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
     this.calmAt = retry + QUIET_SPELL_MS;
     return retry;
+  }
+
+  reset(): void {
+    this.failures = 0;
   }
 }
 

@@ -4,8 +4,9 @@ import { nominalPeriod, NORMAL_SPEED } from "./protocol.js";
 const SLOWEST = 0.953;
 // A cushion that is short by this much would stop the screen; less slows it in proportion.
 const CUSHION_STIFFNESS_MS = 5000;
-// Longer than any throttled timer, as edges beat every 5 s. The device was asleep.
-const SLEEP_MS = 10_000;
+// Frames, sound and even a hidden tab's timers come more often. The page was suspended, so
+// nobody saw or heard what fell due meanwhile.
+const SLEEP_MS = 1500;
 
 /**
  * The clock that picture and sound both follow. It runs a cushion behind the socket's schedule.

@@ -2,18 +2,27 @@ import type { Environment } from "./environment.js";
 import { Link, type LinkEvents } from "./link.js";
 import { Wait } from "./pacing.js";
 import type { Message, Play } from "./protocol.js";
+import type { Routes } from "./routes.js";
 
 // A successor that is greeting thousands of victims is slow, not dead, and so is a phone's
 // handshake. Hedging covers an edge that is dead.
 const ANSWER_LIMIT_MS = 4000;
+// For an edge that has just failed, and is asked only because the others have too. They may be
+// back, or accept a new token, long before it is.
+const LAST_RESORT_LIMIT_MS = 700;
 const URGENT_HEDGE_MS = 150;
 // Asking two edges parts companions, so a request that no viewer's action waits for holds on.
 const CALM_HEDGE_MS = 700;
+// Just inside the promised 500 ms.
+const LATEST_URGENT_REFUSAL_MS = 470;
+// Leaves a victim time for another round, with a newer route.
+const LATEST_CALM_REFUSAL_MS = 1000;
 
 interface Attempt {
   link: Link;
   asked: number;
   wait: Wait;
+  limit: number;
   /** False for the connection that the viewing already had. */
   dialled: boolean;
 }
@@ -24,6 +33,7 @@ export class Request {
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
   private attempts: Attempt[] = [];
+  private readonly refuseAt: number;
 
   constructor(
     private readonly environment: Environment,
@@ -31,9 +41,14 @@ export class Request {
     readonly play: Play,
     private readonly edges: string[],
     private readonly urgent: boolean,
-  ) {}
+  ) {
+    this.refuseAt =
+      environment.now() + (urgent ? LATEST_URGENT_REFUSAL_MS : LATEST_CALM_REFUSAL_MS);
+  }
 
+  /** No edge is left to answer, or one was full and the rest have had their time. */
   get exhausted(): boolean {
+    if (this.edgeFull && this.environment.now() >= this.refuseAt) return true;
     return this.edges.length === 0 && this.attempts.length === 0;
   }
 
@@ -41,21 +56,26 @@ export class Request {
     return this.attempts.some((attempt) => attempt.link === link);
   }
 
-  advance(present: Link | undefined, events: LinkEvents, handshake: number): void {
+  advance(present: Link | undefined, events: LinkEvents, routes: Routes): void {
+    const { started } = this;
     this.started = true;
-    for (const { link, wait } of this.attempts) {
-      if (wait.exceeds(ANSWER_LIMIT_MS)) this.giveUpOn(link);
+    for (const { link, wait, limit } of this.attempts) {
+      if (wait.exceeds(limit)) this.giveUpOn(link);
     }
     const now = this.environment.now();
+    // A second silent edge has less of the viewer's time to spend.
+    const hedgeAfter = this.hedgeAfter(routes.handshake) / (this.attempts.length > 1 ? 4 : 1);
     // Beats are no answer: an edge that cannot hear still sends them.
-    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + this.hedgeAfter(handshake)) return;
+    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + hedgeAfter) return;
     const edge = this.edges.shift();
     if (edge === undefined) return;
     const message = { type: "play", request: this.id, ...this.play } as const;
     const dialled = present?.edge !== edge;
     const link = dialled ? new Link(this.environment, edge, message, events) : present;
     if (!dialled) link.send(message);
-    this.attempts.push({ link, dialled, asked: now, wait: new Wait(this.environment) });
+    const lastResort = started && routes.suspicion(edge, now) > 0;
+    const limit = lastResort ? LAST_RESORT_LIMIT_MS + routes.handshake : ANSWER_LIMIT_MS;
+    this.attempts.push({ link, dialled, limit, asked: now, wait: new Wait(this.environment) });
   }
 
   giveUpOn(link: Link): void {

@@ -43,15 +43,18 @@ export class Routes {
     this.suspectedAt.set(edge, this.environment.now());
   }
 
+  /** For how much longer the edge is suspected. */
+  suspicion(edge: string, now: number): number {
+    return Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
+  }
+
   /** Any edge serves, so another speed's route will do, then the `present` edge and former ones. */
   choose(frame: number, speed: number, present?: string): string[] {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
-    const suspicion = (edge: string): number =>
-      Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
     const routed = edgesFor(route, frame, now - received);
     const edges = [...new Set(routed.concat(present ?? [], this.former))];
-    return edges.sort((one, other) => suspicion(one) - suspicion(other));
+    return edges.sort((one, other) => this.suspicion(one, now) - this.suspicion(other, now));
   }
 
   all(): string[] {

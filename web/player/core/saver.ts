@@ -5,6 +5,10 @@ import type { Message, Save } from "./protocol.js";
 const SAVE_INTERVAL_MS = 5000;
 const ANSWER_LIMIT_MS = 3000;
 const QUORUM_RETRY_MS = 500;
+// What is promised for a failover.
+const OVERDUE_MS = 3000;
+// After a failure, periodic saves leave the store to the recovery for this long.
+const RECOVERY_MS = 2000;
 
 /** Keeps the latest position until the store has acknowledged it. */
 export class Saver {
@@ -17,6 +21,8 @@ export class Saver {
   private readonly backoff: Backoff;
   private readonly limit = new RateLimit(10, 100);
   private wantedAt = 0;
+  /** The oldest wish that no acknowledgement has followed. */
+  private waitingSince = Infinity;
   private sendAt = 0;
   private sequence = 0;
   private awaited = 0;
@@ -34,11 +40,26 @@ export class Saver {
     return this.unsettled !== undefined && this.environment.now() >= this.sendAt;
   }
 
+  get overdue(): boolean {
+    return this.environment.now() > this.waitingSince + OVERDUE_MS;
+  }
+
+  /** Whether a screen that has stalled at `position` may go on. */
+  covers(position: number): boolean {
+    return this.superseded || (this.acknowledged ?? 0) >= position;
+  }
+
   want(position: number): void {
     if (this.superseded) return;
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
+    this.waitingSince = Math.min(this.waitingSince, this.wantedAt);
     this.awaited = 0;
+  }
+
+  /** A failure makes all its victims save at once, and they would stay in step for good. */
+  fallOutOfStep(): void {
+    this.wantedAt -= this.environment.random() * (SAVE_INTERVAL_MS - RECOVERY_MS);
   }
 
   /** The save to send now, if there is one and saves have not come too thickly. */
@@ -52,8 +73,10 @@ export class Saver {
     return { sequence, position, interrupted };
   }
 
-  sendAgain(): void {
-    this.sendAt = this.environment.now();
+  /** The answer to a save that is on its way will not come. */
+  onLinkChanged(connected: boolean): void {
+    if (this.unsettled === undefined) return;
+    this.sendAt = connected ? this.environment.now() : this.backoff.afterFailure(0);
   }
 
   onAnswer(answer: Message<"saved" | "unsaved">): void {
@@ -63,6 +86,7 @@ export class Saver {
       this.acknowledged = answer.position;
       this.epoch = answer.epoch;
       if (answer.sequence === this.awaited) this.unsettled = undefined;
+      this.waitingSince = this.unsettled === undefined ? Infinity : this.environment.now();
     } else if (answer.reason === "superseded") {
       this.superseded = true;
       this.unsettled = undefined;

@@ -8,16 +8,21 @@ import type { Routes } from "./routes.js";
 import { Saver } from "./saver.js";
 import { afterAction, afterProgress, type BufferState, LEAST_PATIENCE_MS } from "./timeshift.js";
 
-// With less video than this and no stream, the screen would stall before a request could help.
-const LEAST_USEFUL_VIDEO_MS = 500;
+// An action that leaves less video than this goes to the cluster, which can refuse it outright.
+// Started from the buffer, the screen would stall if no slot were free.
+const LEAST_VIDEO_WITH_NO_STREAM_MS = 3000;
+const LEAST_VIDEO_IN_AN_OUTAGE_MS = 500;
+// Admission alone does not reset the back-off, or an edge that admits and then drops its viewers
+// would start a storm.
+const PROVEN_SERVICE_MS = 500;
 const STANDING_REACH_MS = 1000;
-const LAST_SAVE_LIMIT_MS = 10_000;
+const LAST_SAVE_LIMIT_MS = 30_000;
 
 /** What the viewer may need to be told. */
-export type Trouble =
-  | { kind: "refused"; reason: Refusal; retrying: boolean }
-  | { kind: "rewound" }
-  | { kind: "superseded" };
+export type Trouble = { kind: "refused"; reason: Refusal; retrying: boolean };
+
+/** What is wrong with the viewer's place, for as long as it is. */
+export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "superseded" };
 
 export interface ViewingOptions {
   lecture: { id: number; frames: number; key_interval: number };
@@ -57,11 +62,14 @@ export class Viewing implements FeedListener {
   onScreen?: number;
   /** Where the present run of frames began. A new object marks each break. */
   cut = { frame: 0 };
+  /** Where the viewer stood before a rewind, until they go somewhere or get there again. */
+  rewoundFrom?: number;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   private jump?: Jump;
   /** No request of the player's own accord before this. */
   private askAt = -Infinity;
+  private admittedAt = 0;
   private stoppedAt?: number;
   private saveFirstFrame = false;
   /** The edge may be holding the first frame back. */
@@ -103,6 +111,17 @@ export class Viewing implements FeedListener {
     return this.stoppedAt !== undefined;
   }
 
+  get lecture(): number {
+    return this.options.lecture.id;
+  }
+
+  get placeTrouble(): PlaceTrouble | undefined {
+    const from = this.rewoundFrom ?? 0;
+    if (from > this.position) return { kind: "rewound", from };
+    if (this.saver.superseded) return { kind: "superseded" };
+    return this.saver.overdue ? { kind: "unsaved" } : undefined;
+  }
+
   /** The next tick closes its connections, and is its last. */
   get finished(): boolean {
     if (this.stoppedAt === undefined) return false;
@@ -113,7 +132,8 @@ export class Viewing implements FeedListener {
   pause(): void {
     if (this.paused) return;
     this.paused = true;
-    if (this.jump) return this.savePlace();
+    const awaitsAnswer = this.jump && (this.id === 0 || this.jump.retryAt === undefined);
+    if (awaitsAnswer) return this.savePlace();
     this.move(this.position, this.speed, true);
   }
 
@@ -121,6 +141,7 @@ export class Viewing implements FeedListener {
     if (!this.paused) return;
     this.paused = false;
     if (!this.jump) this.move(this.position, this.speed, false);
+    else if (this.jump.retryAt !== undefined) this.askJump(this.jump);
   }
 
   seek(frame: number): void {
@@ -166,7 +187,7 @@ export class Viewing implements FeedListener {
   tick(): void {
     if (this.finished) return this.feed.close();
     const now = this.environment.now();
-    if (this.gated && this.isPlaceSettled()) {
+    if (this.gated && this.saver.covers(this.playhead.position)) {
       this.gated = false;
       if (!this.jump) this.runScreen();
     }
@@ -183,15 +204,17 @@ export class Viewing implements FeedListener {
   }
 
   identity(): Play {
-    const play = { lecture: this.options.lecture.id, speed: this.playingSpeed };
+    const play = { lecture: this.lecture, speed: this.playingSpeed };
     if (this.id === 0) return { ...play, reason: "start", viewing: this.options.previous };
-    return { ...play, reason: "seek", viewing: this.id, epoch: this.saver.epoch };
+    const { epoch, acknowledged } = this.saver;
+    return { ...play, reason: "seek", viewing: this.id, epoch, acknowledged };
   }
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
     this.id ||= admitted.viewing;
     if (play.feed === false) return;
     this.lost = false;
+    this.admittedAt = this.environment.now();
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     this.jump = undefined;
@@ -199,8 +222,9 @@ export class Viewing implements FeedListener {
     this.playingSpeed = play.speed;
     this.placeScreen(admitted.frame);
     if (this.ended) this.paused = true;
-    if (this.paused) this.onScreen ??= admitted.frame;
-    else this.runScreen();
+    if (!this.paused) return this.runScreen();
+    this.onScreen ??= admitted.frame;
+    this.save(admitted.frame);
   }
 
   onRefused(reason: Refusal, retry: number): void {
@@ -213,6 +237,10 @@ export class Viewing implements FeedListener {
     if (!this.jump) {
       this.patient = false;
       this.askAt = retryAt;
+    } else if (this.paused && this.id !== 0) {
+      // The place must still be saved. The picture can wait for the resume.
+      this.askAt = retryAt;
+      this.move(this.position, this.speed, false);
     } else if (retrying) {
       this.jump.retryAt = retryAt;
       // The screen will not go back to whatever is still flowing.
@@ -228,8 +256,10 @@ export class Viewing implements FeedListener {
     if (frames.leadIn) return this.buffer.prepend(frames.first, frames.payloads);
     this.advanceScreen();
     const { playhead } = this;
-    const stalled = playhead.running && playhead.position >= this.buffer.end;
-    if (this.interrupted && stalled && !this.isPlaceSettled()) {
+    if (!this.jump && playhead.position < this.buffer.oldest) return this.restartForKeyFrame();
+    if (this.environment.now() >= this.admittedAt + PROVEN_SERVICE_MS) this.backoff.reset();
+    const stalled = this.shownAny && playhead.running && playhead.position >= this.buffer.end;
+    if (this.interrupted && stalled && !this.saver.covers(playhead.position)) {
       this.gated = true;
       playhead.hold();
       this.save(playhead.position);
@@ -254,32 +284,35 @@ export class Viewing implements FeedListener {
     if (notice.type === "interrupted") {
       this.interrupted = true;
       this.saver.interrupted = notice.frame;
-      // The edge waits for this answer, even from a viewer who has seen nothing yet.
-      return this.saver.want(this.standingPlace());
+      return this.saveAsVictim();
     }
-    if (notice.type === "rewound") {
-      this.buffer.continueFrom(notice.frame);
-      return this.rewind(notice.frame);
-    }
-    const { superseded } = this.saver;
+    if (notice.type === "rewound") return this.onRewound(notice.frame);
     this.saver.onAnswer(notice);
-    if (this.saver.superseded && !superseded) this.options.onTrouble({ kind: "superseded" });
-    if (notice.type === "unsaved" && this.gated && !this.isPlaceSettled()) {
-      this.rewind(this.saver.acknowledged ?? 0);
-    }
+    if (notice.type === "saved" || !this.gated || this.saver.covers(this.playhead.position)) return;
+    this.rewind(this.saver.acknowledged ?? 0);
+    if (!this.canShow(this.playhead.position)) this.leaveStream();
   }
 
   onLinkChanged(): void {
-    this.saver.sendAgain();
+    this.saver.onLinkChanged(this.feed.edge !== undefined);
+  }
+
+  private onRewound(frame: number): void {
+    // The edge may not know of an acknowledgement that came from another.
+    const { acknowledged = 0 } = this.saver;
+    this.buffer.continueFrom(frame);
+    this.rewind(Math.min(frame, acknowledged));
+    if (frame > acknowledged) this.leaveStream();
+  }
+
+  /** Unlike a seek, a recovery finds companions and is not refused for newcomers. */
+  private leaveStream(): void {
+    this.feed.abandonFrames();
+    this.lost = true;
   }
 
   private canShow(frame: number): boolean {
     return frame >= this.buffer.oldest && frame < this.buffer.end;
-  }
-
-  private isPlaceSettled(): boolean {
-    const { superseded, acknowledged = Infinity } = this.saver;
-    return superseded || acknowledged >= this.playhead.position;
   }
 
   private move(target: number, speed: number, wasPlaying: boolean): void {
@@ -291,11 +324,14 @@ export class Viewing implements FeedListener {
     if (this.patient) this.halt();
     const state = this.bufferState(target, speed);
     if (speed !== this.playingSpeed || (this.jump && this.feed.askedPresentEdge)) state.fed = false;
-    const useful = target + LEAST_USEFUL_VIDEO_MS / nominalPeriod(speed);
+    const needed = state.fed ? LEAST_VIDEO_IN_AN_OUTAGE_MS : LEAST_VIDEO_WITH_NO_STREAM_MS;
+    const useful = target + needed / nominalPeriod(speed);
     const tooLittle =
       (!state.fed || this.interrupted) && state.end < Math.min(useful, state.lectureFrames);
     const order = afterAction(state);
-    if (!this.paused && (order.kind === "restart" || tooLittle)) return this.askJump(jump);
+    // A frame that is only expected may never come, and silence takes longer to notice than a
+    // start may last.
+    if (!this.paused && (!this.canShow(target) || tooLittle)) return this.askJump(jump);
     if (this.jump) this.feed.withdraw();
     if (!state.fed || order.kind !== "keep") this.halt();
     this.jump = undefined;
@@ -320,7 +356,7 @@ export class Viewing implements FeedListener {
   private placeScreen(frame: number): void {
     if (frame === this.playhead.position) return;
     this.playhead.position = frame;
-    this.onScreen = undefined;
+    this.onScreen = this.rewoundFrom = undefined;
     this.cut = { frame };
   }
 
@@ -342,6 +378,11 @@ export class Viewing implements FeedListener {
   private save(position: number): void {
     // Someone who leaves before the first frame must not disturb the saved position.
     if (this.shownAny) this.saver.want(position);
+  }
+
+  private saveAsVictim(): void {
+    this.save(this.standingPlace());
+    this.saver.fallOutOfStep();
   }
 
   private standingPlace(): number {
@@ -381,33 +422,34 @@ export class Viewing implements FeedListener {
     this.feed.ask(play, end, order.patience === LEAST_PATIENCE_MS);
   }
 
-  /** Only a new request brings a lead-in, so make one if the screen's key frame is missing. */
-  private restartForKeyFrame(): boolean {
-    const { position } = this.playhead;
-    if (position >= this.buffer.oldest) return false;
+  /** Frames have come that cannot be decoded. A seek is sure to bring a lead-in. */
+  private restartForKeyFrame(): void {
     this.halt();
     this.playhead.hold();
-    if (!this.paused) this.askJump({ target: position, speed: this.speed, optional: false });
-    return true;
+    if (this.paused) return;
+    const retryAt = this.backoff.afterFailure(0);
+    this.jump = { target: this.position, speed: this.speed, optional: false, retryAt };
   }
 
   private recover(): void {
-    if (this.restartForKeyFrame()) return;
-    this.save(this.standingPlace());
+    // Only a request that names no stream brings a lead-in.
+    const lacksKeyFrame = this.playhead.position < this.buffer.oldest;
+    if (lacksKeyFrame) this.buffer.continueFrom(this.playhead.position);
+    const stream = lacksKeyFrame ? undefined : this.feed.stream;
+    this.saveAsVictim();
     const { end } = this.buffer;
-    const evidence = { stream: this.feed.stream, acknowledged: this.saver.acknowledged };
-    const play = { ...this.identity(), ...evidence, frame: end, save: this.saver.take() };
+    const play = { ...this.identity(), frame: end, stream, save: this.saver.take() };
     this.feed.ask({ ...play, reason: "recover" }, end, false);
   }
 
   private rewind(frame: number): void {
     if (frame < this.playhead.position) {
+      const from = Math.max(this.playhead.position, this.rewoundFrom ?? 0);
       this.placeScreen(frame);
+      this.rewoundFrom = from;
       if (this.playhead.running) this.runScreen();
-      this.options.onTrouble({ kind: "rewound" });
     }
     this.save(this.playhead.position);
-    if (!this.jump) this.restartForKeyFrame();
   }
 
   private sendSave(): void {

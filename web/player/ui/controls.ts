@@ -3,6 +3,7 @@ import type { Session } from "../session.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
 import { Notice } from "./notice.js";
+import { PlaceNotice } from "./place-notice.js";
 import styles from "./player.css";
 import markup from "./player.html";
 import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
@@ -29,6 +30,7 @@ function setText(element: Element, text: string): void {
 export class Controls implements Commands {
   readonly notice: Notice;
   readonly preferences = loadPreferences();
+  private readonly placeNotice: PlaceNotice;
   private readonly frame: HTMLElement;
   private readonly scrub: HTMLInputElement;
   private readonly volume: HTMLInputElement;
@@ -49,7 +51,10 @@ export class Controls implements Commands {
     this.scrub = this.part("scrub");
     this.volume = this.part("volume");
     this.speed = this.part("speed");
-    this.notice = new Notice(this.part("notice"));
+    const line = root.querySelector<HTMLElement>(".notice")!;
+    const placeLine = this.part("notices").appendChild(line.cloneNode(true) as HTMLElement);
+    this.notice = new Notice(line);
+    this.placeNotice = new PlaceNotice(placeLine);
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
     this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;
@@ -83,6 +88,7 @@ export class Controls implements Commands {
     setAttribute(this.part("cc"), "aria-pressed", String(captions));
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
+    this.placeNotice.render(session);
     if (session) this.renderLecture(session);
   }
 

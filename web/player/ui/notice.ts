@@ -6,7 +6,7 @@ export interface NoticeOptions {
   action?: { label: string; run: () => void };
 }
 
-/** The one line in which the player speaks. Screen readers announce it. */
+/** A line in which the player speaks. Screen readers announce it. */
 export class Notice {
   private readonly text: HTMLElement;
   private readonly action: HTMLButtonElement;
@@ -15,8 +15,8 @@ export class Notice {
 
   constructor(private readonly box: HTMLElement) {
     this.text = box.querySelector("p")!;
-    this.action = box.querySelector("#notice-action")!;
-    box.querySelector<HTMLElement>("#dismiss")!.onclick = () => this.hide();
+    this.action = box.querySelector(".action")!;
+    box.querySelector<HTMLElement>(".dismiss")!.onclick = () => this.hide();
     this.action.onclick = () => {
       const { action } = this.options;
       this.hide();

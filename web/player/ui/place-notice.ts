@@ -1,0 +1,40 @@
+import type { PlaceTrouble } from "../core/viewing.js";
+import type { Session } from "../session.js";
+import { MESSAGES } from "./messages.js";
+import { Notice, type NoticeOptions } from "./notice.js";
+import { formatTime } from "./time.js";
+
+function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
+  switch (trouble.kind) {
+    case "rewound":
+      return {
+        label: `Return to ${formatTime(trouble.from)}`,
+        run: () => session.seek(trouble.from),
+      };
+    case "superseded":
+      return { label: "Save it here", run: () => session.beginViewing() };
+    case "unsaved":
+      return undefined;
+  }
+}
+
+/** Says what is wrong with the student's place, on a line that other messages cannot take. */
+export class PlaceNotice {
+  private readonly notice: Notice;
+  /** What it last said. Once dismissed, that is not said again until something changes. */
+  private said = "";
+
+  constructor(private readonly box: HTMLElement) {
+    this.notice = new Notice(box);
+  }
+
+  render(session: Session | undefined): void {
+    const trouble = session?.viewing?.placeTrouble;
+    const saying = trouble ? JSON.stringify(trouble) : "";
+    if (saying === this.said) return;
+    this.said = saying;
+    this.box.classList.toggle("quiet", trouble?.kind !== "rewound");
+    if (!trouble) return this.notice.hide();
+    this.notice.show(MESSAGES[trouble.kind], { action: remedy(trouble, session) });
+  }
+}

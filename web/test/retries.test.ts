@@ -1,0 +1,184 @@
+// How soon, and how often, the player asks again.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { LECTURE } from "./support/network.js";
+import { assertUnbroken, playing, Rig } from "./support/rig.js";
+
+/** For a minute, edges hang up on the player just after they have admitted it. */
+function admitAndDrop(rig: Rig): void {
+  for (const end = rig.now() + 60_000; rig.now() < end;) {
+    rig.heard.length = 0;
+    rig.run(5);
+    if (rig.heard.some(({ type }) => type === "admitted")) rig.openConnections[0]?.hangUp();
+  }
+}
+
+const TROUBLES: Record<string, (rig: Rig) => void> = {
+  "a start that is refused": (rig) => {
+    rig.viewing.pause();
+    rig.viewing.seek(50_000);
+    rig.viewing.resume();
+    rig.a.refusal = rig.b.refusal = "no_slot";
+    rig.run(60_000);
+  },
+  "a recovery that is refused": (rig) => {
+    rig.a.state = "dead";
+    rig.b.refusal = "edge_full";
+    rig.run(60_000);
+  },
+  "a recovery that is admitted and dropped": (rig) => {
+    rig.openConnections[0]!.hangUp();
+    admitAndDrop(rig);
+  },
+  "a recovery that is admitted and detached": (rig) => {
+    for (let step = 0; step < 12_000; step++) {
+      rig.openConnections.find(({ flowing }) => flowing)?.detach("slow_reader");
+      rig.run(5);
+    }
+  },
+  "a save with no quorum": (rig) => {
+    rig.a.saveFailure = "no_quorum";
+    rig.viewing.pause();
+    rig.run(60_000);
+  },
+  "a connection for saving that is admitted and dropped": (rig) => {
+    rig.viewing.seek(LECTURE.frames);
+    rig.run(1000);
+    rig.openConnections[0]!.hangUp();
+    rig.viewing.savePlace();
+    rig.a.saveFailure = rig.b.saveFailure = "no_quorum";
+    admitAndDrop(rig);
+  },
+};
+
+for (const [trouble, endure] of Object.entries(TROUBLES)) {
+  test(`backs off with jitter after ${trouble}`, () => {
+    const [rig] = playing();
+    endure(rig);
+    const late = (rig.plays.length > 5 ? rig.plays : rig.saves)
+      .map(({ at }) => at)
+      .filter((at) => at > rig.now() - 40_000);
+    const pauses = late.map((at, index) => at - late[index - 1]!).filter((pause) => pause > 100);
+    assert(late.length < 50, `${late.length} attempts in 40 s`);
+    assert(pauses.length >= 8 && Math.min(...pauses) >= 1000, pauses.join());
+    assert(Math.max(...pauses) - Math.min(...pauses) > 1000, pauses.join());
+  });
+}
+
+test("a failure soon after an outage is not made to wait for the outage's back-off", () => {
+  const [rig] = playing();
+  rig.a.state = rig.b.state = "dead";
+  rig.run(30_000);
+  rig.a.state = rig.b.state = "well";
+  while (!rig.viewing.playhead.moving) rig.run(5);
+  rig.run(2000);
+  rig.painted.length = 0;
+  rig.openConnections[0]!.edge.state = "dead";
+  rig.run(5000);
+  assert(rig.longestGap() <= 200, `a gap of ${rig.longestGap()} ms`);
+});
+
+test("a seek is refused within 500 ms when one edge is full and the other frozen", () => {
+  const [rig] = playing();
+  rig.a.refusal = "edge_full";
+  rig.b.state = "frozen";
+  rig.viewing.seek(50_000);
+  rig.run(500);
+  assert.deepEqual(rig.troubles, [{ kind: "refused", reason: "edge_full", retrying: false }]);
+  rig.run(1000);
+  assertUnbroken(rig, 650);
+});
+
+test("a victim asks a full successor again without waiting for the frozen edge", () => {
+  const [rig] = playing();
+  rig.a.state = "frozen";
+  rig.b.refusal = "edge_full";
+  rig.run(1000);
+  rig.b.refusal = undefined;
+  rig.run(2500);
+  assertUnbroken(rig, 3000);
+});
+
+test("a second silent edge gets less of the viewer's time than the first", () => {
+  const rig = new Rig(1010, { edges: ["a", "b", "c"] });
+  rig.a.state = rig.b.state = "frozen";
+  rig.run(1000);
+  assert.deepEqual(
+    rig.plays.map(({ edge, at }) => [edge, at - rig.plays[0]!.at]),
+    [
+      ["a", 0],
+      ["b", 170],
+      ["c", 215],
+    ],
+  );
+  assertUnbroken(rig, 45);
+});
+
+test("a resume asks at once, whatever the back-off of the start before it", () => {
+  const rig = new Rig(1010);
+  rig.a.refusal = "no_slot";
+  rig.run(20_000);
+  for (const asked = rig.plays.length; rig.plays.length === asked;) rig.run(50);
+  rig.run(50);
+  rig.viewing.pause();
+  rig.a.refusal = undefined;
+  rig.viewing.resume();
+  rig.run(500);
+  assertUnbroken(rig, 45);
+});
+
+test("a resume with a second of video and no stream goes to the cluster, which may refuse", () => {
+  const rig = new Rig(1010);
+  rig.a.shared = false;
+  rig.run(2000);
+  rig.viewing.seek(rig.viewing.position - 25);
+  rig.viewing.pause();
+  rig.run(1000);
+  rig.painted.length = 0;
+  rig.a.refusal = "no_slot";
+  rig.viewing.setSpeed(150);
+  rig.viewing.resume();
+  rig.run(2000);
+  assert.deepEqual(rig.painted, []);
+});
+
+test("packets that vanish without a close are noticed while playing", () => {
+  const [rig, connection] = playing({ edges: ["a"] });
+  connection.severed = true;
+  rig.run(3000);
+  assertUnbroken(rig, 900);
+});
+
+for (const edges of [["a"], ["a", "b"]]) {
+  test(`a connection that died in standby is replaced, with ${edges.length} in the route`, () => {
+    const [rig, connection] = playing({ edges });
+    rig.viewing.pause();
+    rig.run(3000);
+    connection.severed = true;
+    rig.freeze(3_600_000);
+    rig.viewing.seek(50_000);
+    rig.viewing.resume();
+    rig.run(500);
+    assert.deepEqual(rig.starts(), [1010, 50_000]);
+    assert.equal(rig.stored, 50_001);
+  });
+}
+
+test("a pause is saved though its connection has died unnoticed", () => {
+  const [rig, connection] = playing();
+  rig.a.shared = connection.severed = true;
+  rig.viewing.pause();
+  rig.run(5000);
+  assert.equal(rig.stored, rig.viewing.position);
+});
+
+test("a seek to a frame that is only expected does not wait for a frozen edge", () => {
+  const [rig] = playing();
+  rig.a.state = "frozen";
+  rig.run(20);
+  const { end } = rig.viewing.buffer;
+  rig.viewing.seek(end);
+  rig.run(500);
+  assert.deepEqual(rig.starts(), [1010, end]);
+});

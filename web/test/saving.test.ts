@@ -1,0 +1,192 @@
+// The saved position when the store, or the way to it, is in trouble.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertUnbroken, playing, Rig } from "./support/rig.js";
+
+function withNoQuorumFromTheStart(): Rig {
+  const rig = new Rig(1010);
+  rig.a.saveFailure = rig.b.saveFailure = "no_quorum";
+  rig.run(8000);
+  return rig;
+}
+
+test("every request of a viewing names its acknowledged position", () => {
+  const [rig, connection] = playing();
+  const acknowledged = rig.stored;
+  connection.offerHandover("b");
+  rig.run(2000);
+  rig.viewing.seek(50_000);
+  rig.run(50);
+  assert.deepEqual(
+    rig.plays.slice(1).map((play) => [play.reason, play.acknowledged]),
+    [
+      ["handover", acknowledged],
+      ["seek", acknowledged],
+    ],
+  );
+});
+
+test("after a stall the screen waits for its first acknowledgement too", () => {
+  const rig = withNoQuorumFromTheStart();
+  rig.a.state = "frozen";
+  Object.assign(rig.b, { hasty: true, saveFailure: undefined, storeDelay: 1000 });
+  rig.run(500);
+  const painted = rig.painted.length;
+  while (!rig.heard.some(({ type }) => type === "saved")) rig.run(5);
+  assert.equal(rig.painted.length, painted);
+  rig.run(1000);
+  assertUnbroken(rig, 2000);
+});
+
+for (const hasty of [false, true]) {
+  const who = hasty ? "the player" : "the edge";
+  test(`with nothing acknowledged ${who} goes back to frame 0, and a seek returns`, () => {
+    const rig = withNoQuorumFromTheStart();
+    rig.a.state = "frozen";
+    Object.assign(rig.b, { hasty, storeDelay: 200 });
+    rig.run(3000);
+    assert.deepEqual(rig.starts(), [1010, 0]);
+    const stoodAt = rig.runs()[0]![1] + 1;
+    assert.deepEqual(rig.viewing.placeTrouble, { kind: "rewound", from: stoodAt });
+    // A seek would ask for a stream of its own, and could be refused.
+    assert(rig.plays.slice(1).every(({ reason }) => reason === "recover"));
+    rig.viewing.seek(stoodAt);
+    rig.run(1000);
+    assert.deepEqual(rig.starts(), [1010, 0, stoodAt]);
+    assert.deepEqual(rig.viewing.placeTrouble, { kind: "unsaved" });
+  });
+}
+
+test("the way back outlasts a second rewind and a refused seek", () => {
+  const rig = withNoQuorumFromTheStart();
+  for (let failure = 0; failure < 2; failure++) {
+    rig.openConnections[0]!.interrupt();
+    rig.run(3000);
+  }
+  assert.deepEqual(rig.starts(), [1010, 0, 0]);
+  const place = rig.viewing.placeTrouble;
+  assert(place?.kind === "rewound" && place.from > 1200);
+  rig.a.refusal = "no_slot";
+  rig.viewing.seek(place.from);
+  rig.run(1000);
+  assert.deepEqual(rig.viewing.placeTrouble, place);
+});
+
+test("the way back is dropped once the lecture has got there", () => {
+  const [rig, connection] = playing();
+  rig.a.saveFailure = "no_quorum";
+  connection.interrupt();
+  rig.run(1000);
+  assert.equal(rig.viewing.placeTrouble?.kind, "rewound");
+  rig.run(3000);
+  assert.deepEqual(rig.viewing.placeTrouble, { kind: "unsaved" });
+});
+
+test("saves that fail for long are owned up to, and a failover is not", () => {
+  const [rig] = playing();
+  rig.a.state = "frozen";
+  for (let step = 0; step < 100; step++) {
+    rig.run(100);
+    assert.equal(rig.viewing.placeTrouble, undefined);
+  }
+  rig.b.saveFailure = "no_quorum";
+  rig.run(9000);
+  assert.deepEqual(rig.viewing.placeTrouble, { kind: "unsaved" });
+  rig.b.saveFailure = undefined;
+  rig.run(5000);
+  assert.equal(rig.viewing.placeTrouble, undefined);
+  assertUnbroken(rig, 900);
+});
+
+test("a stream server that fails before the first frame leaves the position alone", () => {
+  const rig = new Rig(500);
+  rig.stored = 9000;
+  rig.run(20);
+  rig.openConnections[0]!.interrupt();
+  rig.run(100);
+  rig.viewing.stop();
+  rig.run(1000);
+  assert.deepEqual([rig.painted, rig.stored], [[], 9000]);
+});
+
+test("a seek while paused is saved, though the old stream fails meanwhile", () => {
+  const [rig, connection] = playing();
+  rig.viewing.pause();
+  connection.interrupt();
+  rig.viewing.seek(50_000);
+  rig.run(3000);
+  assert.equal(rig.stored, 50_000);
+});
+
+for (const order of ["before", "after"]) {
+  test(`a pause ${order} a seek in an outage is saved when an edge is back`, () => {
+    const [rig] = playing();
+    rig.a.state = rig.b.state = "dead";
+    rig.viewing.pause();
+    rig.run(100);
+    rig.viewing.seek(50_000);
+    if (order === "after") {
+      rig.viewing.resume();
+      rig.run(2000);
+      rig.viewing.pause();
+    }
+    rig.run(5000);
+    rig.b.state = "well";
+    rig.run(5000);
+    assert.equal(rig.stored, 50_000);
+    rig.viewing.resume();
+    rig.run(500);
+    assert.deepEqual(rig.starts(), [1010, 50_000]);
+  });
+}
+
+test("a last save outlasts a store that is away for 20 s", () => {
+  const [rig] = playing();
+  rig.a.saveFailure = "no_quorum";
+  rig.viewing.stop();
+  rig.run(20_000);
+  rig.a.saveFailure = undefined;
+  rig.run(5000);
+  assert.equal(rig.stored, rig.viewing.position);
+});
+
+for (const victim of ["edge", "stream server"]) {
+  test(`the victims of one ${victim} do not go on saving in step`, () => {
+    const seconds = new Set<number>();
+    for (let seed = 1; seed <= 20; seed++) {
+      const [rig, connection] = playing({ seed: seed * 7919 });
+      if (victim === "edge") rig.a.state = "dead";
+      else connection.interrupt();
+      rig.run(1000);
+      rig.sent.length = 0;
+      rig.run(5000);
+      seconds.add(Math.floor(rig.saves[0]!.at / 1000));
+    }
+    assert(seconds.size >= 3);
+  });
+}
+
+test("a superseded viewing goes on after a failure, and never saves again", () => {
+  const [rig, connection] = playing();
+  rig.a.saveFailure = rig.b.saveFailure = "superseded";
+  rig.run(5000);
+  rig.sent.length = 0;
+  connection.interrupt();
+  rig.run(2000);
+  rig.a.state = "frozen";
+  rig.run(3000);
+  assert.deepEqual([...rig.saves, ...rig.plays.filter(({ save }) => save)], []);
+  assert.deepEqual(rig.viewing.placeTrouble, { kind: "superseded" });
+  assertUnbroken(rig, 900);
+});
+
+test("a `rewound` that is later than the acknowledged position is not believed", () => {
+  const [rig, connection] = playing();
+  const acknowledged = rig.stored!;
+  rig.a.saveFailure = "no_quorum";
+  connection.rewind(acknowledged + 30);
+  rig.run(6000);
+  assert.deepEqual(rig.starts(), [1010, acknowledged]);
+  assert(rig.now() - rig.painted.at(-1)!.at < 50);
+});
