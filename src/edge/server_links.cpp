@@ -11,6 +11,9 @@ using namespace stream_link;
 
 constexpr Duration kRound = 20ms;
 constexpr Duration kSuspectAfter = 3 * kTick;
+// A server that speaks and does not echo is not merely stalled, so it gets less time than a silent
+// one. Deafness also shows only at the next beat.
+constexpr Duration kLongestDeafness = kServerSilence - kEdgeBeat;
 constexpr Duration kDialDeadline = 2s;
 constexpr Duration kFirstBackOff = 100ms;
 constexpr Duration kLongestBackOff = 1s;
@@ -84,16 +87,16 @@ void ServerLinks::follow_directory() {
 void ServerLinks::tend(Time now, Server& server) {
   // Orders leave at the end of the turn that stamps them, which on a starved edge is much later.
   if (server.awaited < now) server.owes_since = std::min(server.owes_since, now);
+  const Duration out_of_touch = network_.read_until(now) - server.in_touch();
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
     server.link = network_.dial_node(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
-  } else if (network_.read_until(now) - server.in_touch() >
-             (server.answering ? kServerSilence : kDialDeadline)) {
-    lose(now, server,
-         server.heard - server.in_touch() > kSuspectAfter ? "it cannot hear this edge"
-                                                          : "it fell silent");
+  } else if (out_of_touch > (server.answering ? kServerSilence : kDialDeadline)) {
+    lose(now, server, "it fell silent");
+  } else if (out_of_touch > kLongestDeafness && server.heard - server.in_touch() > kSuspectAfter) {
+    lose(now, server, "it cannot hear this edge");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;
     lose(now, server, "it left the map");

@@ -17,6 +17,8 @@ struct Context {
   Random random;
   // The quickest recent handshake with an edge: the time in which a new link can get an answer.
   std::optional<Duration> handshake;
+  // How far this process is behind with its reading. Every wait for an edge is that much longer.
+  Duration reading_lag{};
   wire::RequestId last_request = 0;
   std::uint64_t last_sequence = 0;
   std::uint64_t last_viewing = 0;

@@ -311,7 +311,8 @@ Time Feed::silence_deadline() const {
   if (predecessor_) return kNever;
   const Time silent = flowing_ || asked_present_edge() ? link_->silence_deadline()
                                                        : link_->heard() + kIdleSilenceLimit;
-  return save_sent_ == kNever ? silent : std::min(silent, save_sent_ + kSaveAnswerLimit);
+  if (save_sent_ == kNever) return silent;
+  return std::min(silent, save_sent_ + kSaveAnswerLimit + context_.reading_lag);
 }
 
 void Feed::advance(Time now) {

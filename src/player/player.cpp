@@ -24,6 +24,7 @@ Player::~Player() = default;
 
 template <typename Action>
 Time Player::step(Time now, Action action) {
+  context_->reading_lag = now - context_->network.read_until(now);
   if (watching()) viewings_.back()->advance(now);
   if (due_ < now - kSuspension) {
     for (const auto& viewing : viewings_) viewing->feed().excuse_silence(now);

@@ -25,8 +25,7 @@ EdgeLink* Request::find(LinkId link) const {
 }
 
 void Request::advance(Time now, EdgeLink* present) {
-  std::erase_if(attempts_,
-                [now](const Attempt& attempt) { return attempt.asked + kAnswerLimit <= now; });
+  std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
   if (hedge_time() > now) return;
   const Address& edge = edges_[next_edge_++];
   if (present != nullptr && present->address() == edge) {
@@ -42,12 +41,16 @@ Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
   // A second silent edge has less of the viewer's time to spend.
-  return attempts_.back().asked + (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 4);
+  return attempts_.back().asked + context_.reading_lag +
+         (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 4);
+}
+
+Time Request::expiry(const Attempt& attempt) const {
+  return attempt.asked + kAnswerLimit + context_.reading_lag;
 }
 
 Time Request::deadline() const {
-  return attempts_.empty() ? hedge_time()
-                           : std::min(hedge_time(), attempts_.front().asked + kAnswerLimit);
+  return attempts_.empty() ? hedge_time() : std::min(hedge_time(), expiry(attempts_.front()));
 }
 
 void Request::start_waiting(Time now) {

@@ -38,6 +38,7 @@ class Request {
   };
 
   Time hedge_time() const;
+  Time expiry(const Attempt& attempt) const;
 
   Context& context_;
   wire::Play play_;

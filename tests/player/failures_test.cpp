@@ -76,6 +76,31 @@ TEST_F(Failures, AVictimNamesItsStreamAndPlaceToTheSuccessor) {
   EXPECT_EQ(play.acknowledged, 1);
 }
 
+TEST_F(Failures, APlayerThatIsBehindWithItsReadingKeepsItsEdge) {
+  watch(0, 10);
+  client.set_behind(true);
+  stream(a, 30);
+  client.set_behind(false);
+  stream(a, 5);
+  EXPECT_EQ(received, range(0, 45));
+  EXPECT_THAT(b.plays, IsEmpty());
+  wait(700ms);
+  EXPECT_EQ(b.plays.size(), 1);
+}
+
+TEST_F(Failures, APlayerThatIsBehindWithItsReadingAsksNoSecondEdge) {
+  make_player();
+  player->play(now(), 7, 0);
+  wait();
+  client.set_behind(true);
+  a.admit();
+  stream(a, 60);
+  client.set_behind(false);
+  wait();
+  EXPECT_EQ(received, range(0, 60));
+  EXPECT_EQ(dials.size(), 1);
+}
+
 TEST_F(Failures, AfterAStallNoFrameIsShownPastTheAcknowledgedPosition) {
   watch(0, 50);
   a.acknowledges = false;

@@ -48,6 +48,11 @@ void Host::set_reading(bool reading) {
   world_.retry_held();
 }
 
+void Host::set_behind(bool behind) {
+  behind_since_ = behind ? now() : kNever;
+  set_reading(!behind);
+}
+
 LinkId Host::dial_node(const Address& address, LinkHandler& handler) {
   return world_.dial(*this, address, handler, {World::Packet::Kind::kNodeDial});
 }

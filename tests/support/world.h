@@ -41,6 +41,8 @@ class Host : public Network {
   void wake();
   // The process runs on, but what is sent to it piles up at the senders.
   void set_reading(bool reading);
+  // Likewise, but the process knows that it is behind with its reading.
+  void set_behind(bool behind);
 
   // Adds to the time that every message to or from this host takes.
   void set_distance(Duration one_way) { distance_ = one_way; }
@@ -51,6 +53,7 @@ class Host : public Network {
   void send(LinkId link, Encoding encoding, Bytes message) override;
   std::size_t backlog_bytes(LinkId link) const override;
   void close(LinkId link) override;
+  Time read_until(Time now) const override { return std::min(now, behind_since_); }
 
  private:
   friend class World;
@@ -67,6 +70,7 @@ class Host : public Network {
   std::map<LinkId, LinkHandler*> links_;
   std::vector<std::function<void(Time)>> frozen_tasks_;
   Time next_poll_ = kNever;
+  Time behind_since_ = kNever;
   std::uint64_t life_ = 0;
   std::uint64_t bytes_sent_ = 0;
   bool frozen_ = false;
