@@ -12,7 +12,7 @@ const STALL_MS = 100;
 
 class Trial {
   readonly rig: Rig;
-  /** Where the viewer has asked a run to begin, since the last one did. */
+  /** Where the viewer has asked a run to begin. */
   private readonly targets = new Set([1010]);
   private actedAt = 0;
   private acknowledged = { sequence: 0, position: 0 };
@@ -91,7 +91,7 @@ class Trial {
   }
 
   assertSaved(): void {
-    if (this.superseded || !this.rig.viewing.shownAny) return;
+    if (this.superseded || !this.rig.viewing.place.shownAny) return;
     assert.equal(this.rig.stored, this.rig.viewing.position, "the place was not saved");
   }
 

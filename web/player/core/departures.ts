@@ -18,14 +18,14 @@ export class Departures {
 
   /** Where the student left off, if the store may not know it yet. */
   unsavedPosition(lecture: number): number | undefined {
-    const shown = this.viewings.filter((each) => each.lecture === lecture && each.shownAny);
+    const shown = this.viewings.filter((each) => each.lecture === lecture && each.place.shownAny);
     return shown.at(-1)?.saver.unsettled;
   }
 
   tick(present: Viewing | undefined): void {
     this.viewings = this.viewings.filter((viewing) => {
       // A late first save of the old viewing would take the position from the new one.
-      if (present?.shownAny && present.lecture === viewing.lecture) viewing.abandon();
+      if (present?.place.shownAny && present.lecture === viewing.lecture) viewing.abandon();
       const { finished } = viewing;
       viewing.tick();
       return !finished;

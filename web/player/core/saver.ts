@@ -44,11 +44,6 @@ export class Saver {
     return this.environment.now() > this.waitingSince + OVERDUE_MS;
   }
 
-  /** Whether a screen that has stalled at `position` may go on. */
-  covers(position: number): boolean {
-    return this.superseded || (this.acknowledged ?? 0) >= position;
-  }
-
   want(position: number): void {
     if (this.superseded) return;
     this.unsettled = position;

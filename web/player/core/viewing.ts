@@ -2,7 +2,8 @@ import type { Environment } from "./environment.js";
 import { Feed, type FeedListener, type Notice, type Refusal } from "./feed.js";
 import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
 import { Backoff } from "./pacing.js";
-import { Playhead } from "./playhead.js";
+import { Place, type PlaceTrouble } from "./place.js";
+import type { Playhead } from "./playhead.js";
 import { type Frames, type Message, nominalPeriod, type Play } from "./protocol.js";
 import type { Routes } from "./routes.js";
 import { Saver } from "./saver.js";
@@ -20,9 +21,6 @@ const LAST_SAVE_LIMIT_MS = 30_000;
 
 /** What the viewer may need to be told. */
 export type Trouble = { kind: "refused"; reason: Refusal; retrying: boolean };
-
-/** What is wrong with the viewer's place, for as long as it is. */
-export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "superseded" };
 
 export interface ViewingOptions {
   lecture: { id: number; frames: number; key_interval: number };
@@ -51,19 +49,13 @@ interface Jump {
  */
 export class Viewing implements FeedListener {
   readonly buffer: FrameBuffer;
-  readonly playhead = new Playhead();
+  readonly place: Place;
+  readonly playhead: Playhead;
   readonly feed: Feed;
   readonly saver: Saver;
   /** 0 until it is admitted. */
   id = 0;
   paused = false;
-  shownAny = false;
-  /** The frame that belongs on the screen. */
-  onScreen?: number;
-  /** Where the present run of frames began. A new object marks each break. */
-  cut = { frame: 0 };
-  /** Where the viewer stood before a rewind, until they go somewhere or get there again. */
-  rewoundFrom?: number;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   private jump?: Jump;
@@ -78,8 +70,6 @@ export class Viewing implements FeedListener {
   private lost = false;
   /** No frame has come since a failure. */
   private interrupted = false;
-  /** After a stall, the screen waits for its place to be acknowledged. */
-  private gated = false;
 
   constructor(
     private readonly environment: Environment,
@@ -90,6 +80,8 @@ export class Viewing implements FeedListener {
     this.buffer = new FrameBuffer(lecture.key_interval, limits);
     this.feed = new Feed(environment, routes, lecture.frames, this);
     this.saver = new Saver(environment);
+    this.place = new Place(this.saver);
+    this.playhead = this.place.playhead;
     this.backoff = new Backoff(environment);
     this.playingSpeed = speed;
     this.askJump({ target: frame, speed, optional: false });
@@ -116,10 +108,7 @@ export class Viewing implements FeedListener {
   }
 
   get placeTrouble(): PlaceTrouble | undefined {
-    const from = this.rewoundFrom ?? 0;
-    if (from > this.position) return { kind: "rewound", from };
-    if (this.saver.superseded) return { kind: "superseded" };
-    return this.saver.overdue ? { kind: "unsaved" } : undefined;
+    return this.place.trouble(this.position);
   }
 
   /** The next tick closes its connections, and is its last. */
@@ -152,7 +141,7 @@ export class Viewing implements FeedListener {
       return this.savePlace();
     }
     this.move(target, this.speed, !this.paused);
-    if (this.paused && !this.ended) this.onScreen = target;
+    if (this.paused && !this.ended) this.place.onScreen = target;
   }
 
   setSpeed(speed: number): void {
@@ -163,7 +152,7 @@ export class Viewing implements FeedListener {
 
   /** For a page that may be about to vanish. */
   savePlace(): void {
-    this.save(this.position);
+    this.place.save(this.position);
   }
 
   stop(): void {
@@ -173,7 +162,7 @@ export class Viewing implements FeedListener {
     this.playhead.hold();
     this.halt();
     this.jump = undefined;
-    this.gated = false;
+    this.place.gated = false;
     this.paused = true;
     this.stoppedAt = this.environment.now();
   }
@@ -187,13 +176,13 @@ export class Viewing implements FeedListener {
   tick(): void {
     if (this.finished) return this.feed.close();
     const now = this.environment.now();
-    if (this.gated && this.saver.covers(this.playhead.position)) {
-      this.gated = false;
+    if (this.place.gated && this.place.settled) {
+      this.place.gated = false;
       if (!this.jump) this.runScreen();
     }
     this.advanceScreen();
     this.feed.advance();
-    if (this.playhead.moving && this.saver.periodicDue) this.save(this.standingPlace());
+    if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
     } else if (!this.paused && now >= (this.jump.retryAt ?? Infinity)) {
@@ -218,13 +207,13 @@ export class Viewing implements FeedListener {
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     this.jump = undefined;
-    this.patient = this.interrupted = this.gated = false;
+    this.patient = this.interrupted = this.place.gated = false;
     this.playingSpeed = play.speed;
-    this.placeScreen(admitted.frame);
+    this.place.moveTo(admitted.frame);
     if (this.ended) this.paused = true;
     if (!this.paused) return this.runScreen();
-    this.onScreen ??= admitted.frame;
-    this.save(admitted.frame);
+    this.place.onScreen ??= admitted.frame;
+    this.place.save(admitted.frame);
   }
 
   onRefused(reason: Refusal, retry: number): void {
@@ -247,7 +236,7 @@ export class Viewing implements FeedListener {
       this.halt();
     } else {
       this.jump = undefined;
-      if (!this.gated) this.runScreen();
+      if (!this.place.gated) this.runScreen();
     }
     this.options.onTrouble({ kind: "refused", reason, retrying });
   }
@@ -258,12 +247,7 @@ export class Viewing implements FeedListener {
     const { playhead } = this;
     if (!this.jump && playhead.position < this.buffer.oldest) return this.restartForKeyFrame();
     if (this.environment.now() >= this.admittedAt + PROVEN_SERVICE_MS) this.backoff.reset();
-    const stalled = this.shownAny && playhead.running && playhead.position >= this.buffer.end;
-    if (this.interrupted && stalled && !this.saver.covers(playhead.position)) {
-      this.gated = true;
-      playhead.hold();
-      this.save(playhead.position);
-    }
+    if (this.interrupted) this.place.gateIfStalled(this.buffer.end);
     this.patient = this.interrupted = false;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
     this.buffer.append(frames.payloads, playhead.position);
@@ -288,7 +272,7 @@ export class Viewing implements FeedListener {
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     this.saver.onAnswer(notice);
-    if (notice.type === "saved" || !this.gated || this.saver.covers(this.playhead.position)) return;
+    if (notice.type === "saved" || !this.place.gated || this.place.settled) return;
     this.rewind(this.saver.acknowledged ?? 0);
     if (!this.canShow(this.playhead.position)) this.leaveStream();
   }
@@ -335,10 +319,10 @@ export class Viewing implements FeedListener {
     if (this.jump) this.feed.withdraw();
     if (!state.fed || order.kind !== "keep") this.halt();
     this.jump = undefined;
-    this.gated = false;
+    this.place.gated = false;
     this.playingSpeed = speed;
-    this.placeScreen(target);
-    if (this.paused) this.save(target);
+    this.place.moveTo(target);
+    if (this.paused) this.place.save(target);
     else this.runScreen();
   }
 
@@ -353,13 +337,6 @@ export class Viewing implements FeedListener {
     this.patient = this.lost = this.interrupted = false;
   }
 
-  private placeScreen(frame: number): void {
-    if (frame === this.playhead.position) return;
-    this.playhead.position = frame;
-    this.onScreen = this.rewoundFrom = undefined;
-    this.cut = { frame };
-  }
-
   private runScreen(): void {
     this.saveFirstFrame = true;
     this.playhead.run(this.playingSpeed);
@@ -367,21 +344,14 @@ export class Viewing implements FeedListener {
 
   private advanceScreen(): void {
     if (!this.feed.flowing) this.playhead.relax();
-    if (!this.playhead.advance(this.environment.now(), this.buffer.end)) return;
-    this.shownAny = true;
-    this.onScreen = this.playhead.position - 1;
+    if (!this.place.advance(this.environment.now(), this.buffer.end)) return;
     if (this.ended) return this.pause();
-    if (this.saveFirstFrame) this.save(this.standingPlace());
+    if (this.saveFirstFrame) this.place.save(this.standingPlace());
     this.saveFirstFrame = false;
   }
 
-  private save(position: number): void {
-    // Someone who leaves before the first frame must not disturb the saved position.
-    if (this.shownAny) this.saver.want(position);
-  }
-
   private saveAsVictim(): void {
-    this.save(this.standingPlace());
+    this.place.save(this.standingPlace());
     this.saver.fallOutOfStep();
   }
 
@@ -396,18 +366,9 @@ export class Viewing implements FeedListener {
     const { capacity, oldest, end } = this.buffer;
     const fed = this.feed.flowing || this.lost || this.patient;
     const lectureFrames = this.options.lecture.frames;
+    const { shared } = this.feed;
     const { paused } = this;
-    return {
-      capacity,
-      oldest,
-      end,
-      screen,
-      lectureFrames,
-      speed,
-      paused,
-      fed,
-      shared: this.feed.shared,
-    };
+    return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared };
   }
 
   private keepFed(): void {
@@ -443,13 +404,7 @@ export class Viewing implements FeedListener {
   }
 
   private rewind(frame: number): void {
-    if (frame < this.playhead.position) {
-      const from = Math.max(this.playhead.position, this.rewoundFrom ?? 0);
-      this.placeScreen(frame);
-      this.rewoundFrom = from;
-      if (this.playhead.running) this.runScreen();
-    }
-    this.save(this.playhead.position);
+    if (this.place.rewind(frame) && this.playhead.running) this.runScreen();
   }
 
   private sendSave(): void {

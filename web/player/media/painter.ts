@@ -1,4 +1,5 @@
 import type { FrameBuffer } from "../core/frame-buffer.js";
+import type { Place } from "../core/place.js";
 import type { Viewing } from "../core/viewing.js";
 
 // Up to here, late frames get a refresh of the display each, and so catch up unseen.
@@ -16,7 +17,7 @@ export interface PictureSource {
 
 /** Paints every frame that the playhead passes, in order. */
 export class Painter {
-  private cut?: Viewing["cut"];
+  private cut?: Place["cut"];
   private next = 0;
 
   constructor(
@@ -25,7 +26,7 @@ export class Painter {
   ) {}
 
   /** Call at each refresh of the display. */
-  refresh({ buffer, cut, onScreen = -1 }: Viewing): void {
+  refresh({ buffer, place: { cut, onScreen = -1 } }: Viewing): void {
     if (cut !== this.cut) this.next = cut.frame;
     this.cut = cut;
     if (onScreen - this.next > MOST_MISSED_FRAMES) this.next = onScreen;

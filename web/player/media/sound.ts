@@ -1,4 +1,5 @@
 import type { FrameBuffer } from "../core/frame-buffer.js";
+import type { Place } from "../core/place.js";
 import { nominalPeriod, NORMAL_SPEED } from "../core/protocol.js";
 import type { Viewing } from "../core/viewing.js";
 import type { SoundMessage, Timeline } from "../sound-worklet.js";
@@ -18,7 +19,7 @@ export class Sound {
   private readonly gain = new GainNode(this.context);
   private node?: AudioWorkletNode;
   private decoder?: AudioDecoder;
-  private cut?: Viewing["cut"];
+  private cut?: Place["cut"];
   private unfed = 0;
   private sounding = false;
 
@@ -43,7 +44,7 @@ export class Sound {
     this.gain.gain.setTargetAtTime(volume ** 2, this.context.currentTime, 0.01);
   }
 
-  follow({ playhead, buffer, cut }: Viewing): void {
+  follow({ playhead, buffer, place: { cut } }: Viewing): void {
     if (!this.node) return;
     const speakerDelay = 1000 * (this.context.baseLatency + (this.context.outputLatency || 0));
     playhead.cushion = CUSHION_MS + Math.min(speakerDelay, MOST_SPEAKER_DELAY_MS);

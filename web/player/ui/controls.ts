@@ -104,7 +104,7 @@ export class Controls implements Commands {
   stepFrame(direction: 1 | -1): void {
     const { session } = this.owner;
     session?.pause();
-    session?.seek((session.viewing?.onScreen ?? session.position) + direction);
+    session?.seek((session.viewing?.place.onScreen ?? session.position) + direction);
   }
 
   seekToShare(share: number): void {

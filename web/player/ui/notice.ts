@@ -16,10 +16,10 @@ export class Notice {
   constructor(private readonly box: HTMLElement) {
     this.text = box.querySelector("p")!;
     this.action = box.querySelector(".action")!;
-    box.querySelector<HTMLElement>(".dismiss")!.onclick = () => this.hide();
+    box.querySelector<HTMLElement>(".dismiss")!.onclick = () => this.close();
     this.action.onclick = () => {
       const { action } = this.options;
-      this.hide();
+      this.close();
       action?.run();
     };
   }
@@ -43,5 +43,11 @@ export class Notice {
 
   onPlaying(): void {
     if (this.options.until === "playing") this.hide();
+  }
+
+  /** The button that has the focus is about to vanish, and the keys must go on working. */
+  private close(): void {
+    this.box.closest<HTMLElement>("#frame")!.focus();
+    this.hide();
   }
 }

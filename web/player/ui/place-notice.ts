@@ -1,4 +1,4 @@
-import type { PlaceTrouble } from "../core/viewing.js";
+import type { PlaceTrouble } from "../core/place.js";
 import type { Session } from "../session.js";
 import { MESSAGES } from "./messages.js";
 import { Notice, type NoticeOptions } from "./notice.js";
@@ -35,6 +35,12 @@ export class PlaceNotice {
     this.said = saying;
     this.box.classList.toggle("quiet", trouble?.kind !== "rewound");
     if (!trouble) return this.notice.hide();
-    this.notice.show(MESSAGES[trouble.kind], { action: remedy(trouble, session) });
+    const action = remedy(trouble, session);
+    const run = (): void => {
+      // If the remedy is refused, it must be on offer again.
+      this.said = "";
+      action?.run();
+    };
+    this.notice.show(MESSAGES[trouble.kind], { action: action && { ...action, run } });
   }
 }

@@ -102,10 +102,10 @@ export class Cluster {
     return table.slice(0, table.indexOf("]"));
   }
 
-  async kill(node: string): Promise<void> {
+  async kill(node: string, signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     const { stdout } = await run("ps", ["--ppid", String(this.up.pid), "-o", "pid=,args="]);
     const line = stdout.split("\n").find((text) => text.split(" ").includes(node));
     assert(line, `${node} is not running`);
-    process.kill(parseInt(line), "SIGKILL");
+    process.kill(parseInt(line), signal);
   }
 }

@@ -142,6 +142,14 @@ export class Viewer {
       .map(({ frame }) => frame);
   }
 
+  /** In milliseconds, between two frames, from the painted one with this index on. */
+  longestWait(from = 0): Promise<number> {
+    return this.page.evaluate((index) => {
+      const times = painted.slice(Math.max(index - 1, 0)).map(({ at }) => at);
+      return Math.round(Math.max(...times.map((at, next) => at - (times[next - 1] ?? at))));
+    }, from);
+  }
+
   /** The loudest pitch on the left. */
   pitch(): Promise<number> {
     return this.page.evaluate(() => {

@@ -273,9 +273,6 @@ test("two viewers merge, and stay together through a drain and two crashes", asy
   await assertSoundIsRight(t, second);
   for (const viewer of viewers) {
     assert.deepEqual(await viewer.runStarts(), [0]);
-    const gap = await viewer.page.evaluate(() =>
-      Math.max(...painted.map(({ at }, index) => at - (painted[index - 1]?.at ?? at))),
-    );
-    t.diagnostic(`the longest wait between two frames was ${gap.toFixed(0)} ms`);
+    t.diagnostic(`the longest wait between two frames was ${await viewer.longestWait()} ms`);
   }
 });
