@@ -10,126 +10,108 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from queue import SimpleQueue
 
-from clients import Broken, read_position
+import report
+from checks import check_admissions, check_clients, check_nodes, read_back
 from cluster import Cluster
-from judge import Findings, Violation
+from judge import judge_records
+from report import Result
 from scenarios import SCENARIOS
-from stage import PREFIX, Stage
-from traffic import Traffic
-from verdict import check_caps, judge_record, sum_up
+from stage import Stage
+from traffic import SETTLED, Traffic, write_trace
 
 
-def check_nodes(stage: Stage) -> list[Violation]:
-    """Every viewer has left by now. Slots are the one thing that only the servers can show."""
-    cluster, end = stage.cluster, stage.history.end
-    broken = [Violation("crash", end, f"{node} exited by itself") for node in cluster.crashed()]
-    broken += [Violation("cap", end, f"{node} counted too many streams") for node in stage.over_cap]
-    time.sleep(1)
-    for node in set(cluster.nodes) - cluster.down - {"etcd"}:
-        stats = cluster.stats(node)
-        if not stats.get("ready"):
-            broken.append(Violation("healing", end, f"{node} is not ready"))
-        if stats.get("used_slots"):
-            broken.append(Violation("leak", end, f"{node} still uses {stats['used_slots']} slots"))
-    return broken
+def conditions(stage: Stage) -> Result:
+    """How full the cluster was, and whether the machine kept up."""
+    samples = stage.watch.between(SETTLED - 2, stage.history.end)
+    slots = statistics.median(sample.used_slots for sample in samples) / stage.traffic.slots
+    reports = [json.loads(record.with_suffix(".json").read_text()) for record in stage.records]
+    lags = ("lag_ms", "read_lag_ms", "action_lag_ms")
+    return {
+        "slots_used_percent": round(100 * slots),
+        "largest_edge_mib": max(sample.largest_edge_mib for sample in samples),
+        "load_average": round(os.getloadavg()[0], 1),
+        "generator": {lag: max(part["generator"][lag]["max"] for part in reports) for lag in lags},
+        "machine_stalls": stage.watch.stalls,
+    }
 
 
-def check_clients(stage: Stage) -> list[Violation]:
-    broken = []
-    for name, client in stage.clients.items():
-        try:
-            stage.note(f"{name}: {client.result()}")
-        except (Broken, OSError) as error:
-            broken.append(Violation("protocol", 0, f"{name}: {error}"))
-    return broken
-
-
-def read_back(cluster: Cluster, viewers: list[Findings], end: float) -> list[Violation]:
-    """Kills whatever still runs, starts it all again, and has every student continue."""
-    cluster.kill(*cluster.nodes)
-    cluster.reap(*cluster.nodes)
-    cluster.start(*cluster.nodes)
-    cluster.await_ready(*cluster.nodes)
-    broken = []
-    for viewer in viewers:
-        for lecture, readable in viewer.readable.items():
-            if (frame := read_position(cluster, PREFIX + viewer.student, lecture)) not in readable:
-                text = f"{viewer.student} continues at {frame}, not in {sorted(readable)}"
-                broken.append(Violation("resume", end, text))
-    return broken
-
-
-def run_scenario(name: str, options: argparse.Namespace) -> dict[str, Any]:
+def run_scenario(name: str, folder: Path, options: argparse.Namespace) -> Result:
     scenario = SCENARIOS[name]
-    folder = Path(tempfile.mkdtemp(prefix=f"convoy-audit-{name}-"))
-    traffic = Traffic(options.scale, scenario.seconds, options.seed, scenario.tls)
-    scenario.more_traffic(traffic)
-    traffic.write(folder / "trace.csv", scenario.seconds)
+    traffic = Traffic(options.scale, scenario.seconds, options.seed, scenario.class_size)
+    scenario.adapt(traffic)
+    write_trace(folder / "trace.csv", traffic.rows_in_time())
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    # libfaketime names files there after process ids, which other scenarios use too.
+    subprocess.run(["mount", "-t", "tmpfs", "none", "/dev/shm"], check=True)
     cluster = Cluster(options.program.resolve(), folder, traffic.shape)
+    scenario.prepare(cluster)
     cluster.start(*cluster.nodes)
     cluster.await_ready(*cluster.nodes)
-    stage = Stage(cluster, scenario.seconds)
+    stage = Stage(cluster, traffic)
     stage.perform(scenario.script)
-    load_average, end = os.getloadavg()[0], stage.history.end
+    stage.history.write(folder / "history.json")
+    result = conditions(stage)
     broken = check_clients(stage) + check_nodes(stage)
     cluster.kill(*cluster.nodes)
-    viewers = judge_record(stage.record, stage.history)
-    broken += check_caps(viewers, traffic.shape.slots, end) + read_back(cluster, viewers, end)
-    if not any(asked > end - 5 for viewer in viewers for asked, _ in viewer.starts):
-        broken.append(Violation("healing", end, "nobody was admitted in the last 5 s"))
-    cluster.kill(*cluster.nodes)
-    generator = json.loads((folder / "load.json").read_text())["generator"]
-    result: dict[str, Any] = {
-        "scenario": name,
-        **sum_up(viewers, stage.history, broken, stage.stalls),
-    }
-    result |= {
-        "slots_used_percent": round(100 * statistics.median(stage.slot_use)),
-        "largest_edge_mib": stage.edge_mib,
-        "load_average": round(load_average, 1),
-        "generator_lag_ms": {kind: generator[kind]["max"] for kind in ("lag_ms", "read_lag_ms")},
-        "machine_stalls": stage.stalls,
-        "notes": stage.notes,
-    }
-    if result["violations"]:
+    viewers = judge_records(stage.records, stage.history)
+    broken += check_admissions(stage, viewers) + scenario.check(stage, viewers)
+    broken += read_back(stage, viewers)
+    return report.sum_up(viewers, stage.history, broken) | result | {"notes": stage.notes}
+
+
+def run_isolated(name: str, cores: list[int], options: argparse.Namespace) -> Result:
+    """Its own network and mounts keep the faults from all else, and no node outlives it."""
+    folder, began = Path(tempfile.mkdtemp(prefix=f"convoy-audit-{name}-")), time.monotonic()
+    command = ["taskset", "-c", ",".join(map(str, cores))]
+    command += ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+    command += [sys.executable, "-B", __file__, name, f"--inside={folder}"]
+    command += [
+        f"--scale={options.scale}",
+        f"--seed={options.seed}",
+        f"--program={options.program}",
+    ]
+    # These could point the nodes at a real cluster's store.
+    environment = {key: text for key, text in os.environ.items() if not key.startswith("CONVOY_")}
+    done = subprocess.run(command, stdout=subprocess.PIPE, env=environment, check=False)
+    result = {"scenario": name, "seconds": round(time.monotonic() - began)}
+    result |= json.loads(done.stdout) if done.returncode == 0 else {}
+    if options.keep or result.get("violations") != {}:
         return result | {"evidence": str(folder)}
-    cluster.reap(*cluster.nodes)
     shutil.rmtree(folder)
     return result
 
 
-def run_isolated(name: str, options: argparse.Namespace) -> dict[str, Any]:
-    """Its own network keeps the cuts from all else, and no node outlives its own process table."""
-    command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B"]
-    command += [__file__, name, "--inside", f"--scale={options.scale}", f"--seed={options.seed}"]
-    command += [f"--program={options.program}"]
-    # These could point the nodes at a real cluster's store.
-    environment = {key: text for key, text in os.environ.items() if not key.startswith("CONVOY_")}
-    done = subprocess.run(command, stdout=subprocess.PIPE, env=environment, check=False)
-    return dict(json.loads(done.stdout)) if done.returncode == 0 else {"scenario": name}
+def run_all(names: list[str], options: argparse.Namespace) -> Iterator[Result]:
+    cores = sorted(os.sched_getaffinity(0))
+    free: SimpleQueue[list[int]] = SimpleQueue()
+    for job in range(options.jobs):
+        free.put(cores[job :: options.jobs])
+
+    def run_on_own_cores(name: str) -> Result:
+        own = free.get()
+        try:
+            return run_isolated(name, own, options)
+        finally:
+            free.put(own)
+
+    with ThreadPoolExecutor(options.jobs) as pool:
+        yield from pool.map(run_on_own_cores, [n for n in names if not SCENARIOS[n].alone])
+    yield from (run_isolated(name, cores, options) for name in names if SCENARIOS[name].alone)
 
 
-def describe(result: dict[str, Any]) -> str:
-    if "violations" not in result:
-        return f"{result['scenario']}: NO RESULT"
-    lines = [
-        "{scenario}: {verdict}. {viewers} viewers, {frames} frames, {slots_used_percent}% of slots. "
-        "Worst rate {worst_rate_percent}%, start {start_ms[max]} ms, save {save_ms[max]} ms. "
-        "{refused} refused. Load average {load_average}, generator lag {generator_lag_ms[lag_ms]} ms".format(
-            verdict=f"BROKEN {result['violations']}" if result["violations"] else "kept", **result
-        )
-    ]
-    lines += [
-        "  {fault:<34}{victims:>5} victims, socket {socket_ms[max]:>4} ms, screen {screen_ms[max]:>4} "
-        "ms, streams {streams[0]} to {streams[1]}".format(**fault)
-        for fault in result["faults"]
-    ]
-    lines += [f"  {kind} {text}" for kind, texts in result["examples"].items() for text in texts]
+def describe(result: Result) -> str:
+    lines = [f"{result['scenario']}: NO RESULT"]
+    if "violations" in result:
+        lines = [
+            f"{result['scenario']}: {report.describe(result)}",
+            "  {slots_used_percent}% of slots, load average {load_average}, generator lag "
+            "{generator[lag_ms]:.0f} ms, {seconds} s".format(**result),
+        ]
     lines += [f"  See {result['evidence']}"] if "evidence" in result else []
     return "\n".join(lines)
 
@@ -142,20 +124,22 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=1, help="scenarios side by side")
     parser.add_argument("--json", action="store_true", help="one object a line")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--keep", action="store_true", help="the records of clean runs too")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if unknown := set(options.scenarios) - set(SCENARIOS):
         parser.error(f"no such scenario: {', '.join(unknown)}")
     if not 0.2 <= options.scale <= 2:
         parser.error("--scale must be from 0.2 to 2")
+    if not 1 <= options.jobs <= len(os.sched_getaffinity(0)):
+        parser.error("--jobs must be from 1 to the number of cores")
     if options.inside:
-        print(json.dumps(run_scenario(options.scenarios[0], options)))
+        print(json.dumps(run_scenario(options.scenarios[0], options.inside, options)))
         return 0
     status = 0
-    with ThreadPoolExecutor(options.jobs) as pool:
-        for result in pool.map(lambda n: run_isolated(n, options), options.scenarios or SCENARIOS):
-            print(json.dumps(result) if options.json else describe(result), flush=True)
-            status = max(status, int(bool(result["violations"])) if "violations" in result else 2)
+    for result in run_all(options.scenarios or list(SCENARIOS), options):
+        print(json.dumps(result) if options.json else describe(result), flush=True)
+        status = max(status, int(bool(result["violations"])) if "violations" in result else 2)
     return status
 
 

@@ -1,4 +1,4 @@
-"""Real nodes on the loopback interface of the audit's own network namespace, and their faults."""
+"""Real nodes on the loopback interface of the audit's own network namespace."""
 
 import base64
 import hmac
@@ -24,7 +24,9 @@ class Shape:
     stream_servers: int
     slots: int
     edge_capacity: int
-    tls: bool
+    edges: int = 4
+    directors: int = 1
+    tls: bool = False
 
 
 def port_of(node: str) -> int:
@@ -40,11 +42,13 @@ class Cluster:
     def __init__(self, program: Path, folder: Path, shape: Shape) -> None:
         self.program, self.folder, self.shape = program, folder, shape
         self.config = folder / "convoy.toml"
-        counts = {"store": 3, "director": 1, "stream": shape.stream_servers, "edge": 4}
+        counts = {"store": 3, "director": shape.directors}
+        counts |= {"stream": shape.stream_servers, "edge": shape.edges}
         self.roles = {r: [f"{r}-{n + 1}" for n in range(count)] for r, count in counts.items()}
         self.nodes = ["etcd", *(node for nodes in self.roles.values() for node in nodes)]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.down: set[str] = set()
+        self.environments: dict[str, dict[str, str]] = {}
         self.config.write_text(self.settings())
         (folder / "library").mkdir()
         create: list[str | Path] = [program, "keys", "create", "--config", self.config]
@@ -76,14 +80,14 @@ class Cluster:
                 lines += [f'data = "{node}"'] if role == "store" else []
         return "\n".join(lines) + "\n"
 
-    def token(self, name: str, admin: bool = False) -> str:
+    def token(self, name: str, admin: bool = False, lasts: float = 3600, **more: object) -> str:
         def encode(data: bytes) -> str:
             return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
         keys = [line.split() for line in self.keys if line and not line.startswith("#")]
         key_id, secret = [key for key in keys if key[0].startswith("admin-") == admin][-1]
         audience = "convoy-admin" if admin else "convoy"
-        claims = {"aud": audience, "sub": name, "exp": int(time.time()) + 3600}
+        claims = {"aud": audience, "sub": name, "exp": int(time.time() + lasts), **more}
         parts = ({"alg": "HS256", "kid": key_id}, claims)
         signed = ".".join(encode(json.dumps(part).encode()) for part in parts)
         return f"{signed}.{encode(hmac.digest(secret.encode(), signed.encode(), 'sha256'))}"
@@ -93,11 +97,11 @@ class Cluster:
         with self.opener.open(request, timeout=1) as response:
             return dict(json.load(response))
 
-    def stats(self, node: str) -> dict[str, Any]:
+    def stats(self, node: str, token_lasts: float = 3600) -> dict[str, Any]:
         """Empty if the node does not answer."""
         url = f"http://127.0.0.1:{port_of(node) + ADMIN_OFFSET}/v1/stats"
         try:
-            return self.get(url, self.token("audit", admin=True))
+            return self.get(url, self.token("audit", admin=True, lasts=token_lasts))
         except OSError:
             return {}
 
@@ -122,7 +126,7 @@ class Cluster:
             group = None if node == "etcd" else port_of(node)
             with (self.folder / f"{node}.log").open("a") as log:
                 self.processes[node] = subprocess.Popen(
-                    command, stdout=log, stderr=log, group=group
+                    command, stdout=log, stderr=log, group=group, env=self.environments.get(node)
                 )
             self.down.discard(node)
 
@@ -158,39 +162,16 @@ class Cluster:
         if old_copy:
             old_copy.rename(self.folder / node)
 
+    def copy_disk(self, node: str) -> Path:
+        """Of a node that is frozen or dead."""
+        return Path(shutil.copytree(self.folder / node, self.folder / f"{node}.old"))
+
+    def up(self, role: str) -> list[str]:
+        return [node for node in self.roles[role] if node not in self.down]
+
     def crashed(self) -> list[str]:
         return [n for n, p in self.processes.items() if n not in self.down and p.poll() is not None]
 
     def resident_mib(self, node: str) -> int:
         pages = Path(f"/proc/{self.processes[node].pid}/statm").read_text().split()[1]
         return int(pages) * os.sysconf("SC_PAGESIZE") >> 20
-
-    def prepare_cut(self, node: str) -> None:
-        """Starts to learn the node's connections, which a cut needs to drop what it is sent."""
-        nft(
-            f"""table ip cut {{
-            set flows {{ type inet_service . inet_service; flags dynamic; size 262144; }}
-            chain output {{
-              type filter hook output priority 0;
-              meta skgid {port_of(node)} add @flows {{ tcp sport . tcp dport }}
-            }}
-            chain input {{ type filter hook input priority 0; }}
-        }}"""
-        )
-
-    def cut(self, node: str, sending: bool, receiving: bool) -> None:
-        self.down.add(node)
-        rules = []
-        if sending:
-            rules += [f"tcp sport {port_of(node)}", "tcp sport . tcp dport @flows"]
-        if receiving:
-            rules += [f"tcp dport {port_of(node)}", "tcp dport . tcp sport @flows"]
-        nft("\n".join(f"add rule ip cut input {rule} drop" for rule in rules))
-
-    def heal(self, node: str) -> None:
-        nft("delete table ip cut")
-        self.down.discard(node)
-
-
-def nft(script: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)

@@ -1,15 +1,18 @@
-"""The raw events of `convoy load --record`, and what the audit itself did to the cluster."""
+"""The raw events of `convoy load --record`."""
 
+import gzip
 import struct
 import zlib
 from collections import defaultdict
-from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
+HEADER = "micros,student,event,a,b,c,d\n"
 FRAME_RATE = 25
 FRAME_BYTES = 128
+LECTURE_FRAMES = 3600 * FRAME_RATE
+ACTIONS = {"play", "seek", "speed", "pause", "resume", "stop", "ended"}
 
 
 class Event(NamedTuple):
@@ -18,26 +21,13 @@ class Event(NamedTuple):
     values: list[str]
 
 
-@dataclass(frozen=True)
-class Fault:
-    """Edges and stream servers that failed together, named as the record names them."""
-
-    time: float
-    label: str
-    nodes: tuple[str, ...]
-    stream_servers_only: bool
+def is_new_feed(event: Event) -> bool:
+    """As opposed to a recovery, which goes on with the old one."""
+    return event.kind == "feed_started" and event.values[3] == "false"
 
 
-@dataclass
-class History:
-    """Everything that the judge knows besides the record."""
-
-    end: float
-    faults: list[Fault] = field(default_factory=list)
-    without_quorum: list[tuple[float, float]] = field(default_factory=list)
-
-    def lacks_quorum(self, start: float, end: float) -> bool:
-        return any(start <= back and lost <= end for lost, back in self.without_quorum)
+def frames_a_second(speed: str) -> float:
+    return FRAME_RATE * int(speed) / 100
 
 
 def payload(lecture: int, frame: int) -> bytes:
@@ -54,15 +44,17 @@ def checksum(lecture: int, frame: int) -> int:
 def rows_by_student(path: Path, share: int, shares: int) -> dict[str, list[str]]:
     """One share of the students, so that several processes can judge one record."""
     rows: dict[str, list[str]] = defaultdict(list)
-    with path.open() as lines:
-        next(lines)
+    is_ours = cache(lambda student: zlib.crc32(student.encode()) % shares == share)
+    with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
+        if lines.readline() != HEADER:
+            raise ValueError(f"{path} was not written by `convoy load --record`")
         for line in lines:
             student = line.split(",", 2)[1]
-            if int(student[-4:]) % shares == share:
+            if is_ours(student):
                 rows[student].append(line)
     return rows
 
 
 def parse(rows: list[str]) -> list[Event]:
-    split = (row.rstrip("\n").split(",") for row in rows)
-    return [Event(int(cells[0]) / 1e6, cells[2], cells[3:]) for cells in split]
+    split = (row[:-1].split(",") for row in rows)
+    return [Event(int(micros) / 1e6, kind, [a, b, c, d]) for micros, _, kind, a, b, c, d in split]

@@ -1,175 +1,111 @@
-"""What is done to the cluster, and when. Faults are far enough apart for a rate window between."""
+"""Each scenario: its cluster, its traffic, its script, and what it checks of its own."""
 
-import shutil
-import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
+from typing import Any
 
-from clients import AWKWARD
+import checks
+import scripts
+from cluster import Cluster
+from faults import CUTS, GAP, fail_carrier, fail_carriers, fault_times
+from findings import Findings, Violation
 from stage import Stage
 from traffic import SETTLED, Traffic
 
-GAP = 12
-OUTAGE = 4
+RUSH_PAUSES = 44
 
 
 @dataclass(frozen=True)
 class Scenario:
     seconds: float
-    script: Callable[[Stage], None]
-    more_traffic: Callable[[Traffic], None] = lambda traffic: None
-    tls: bool = False
+    script: Callable[[Stage], None] = lambda stage: None
+    adapt: Callable[[Traffic], None] = lambda traffic: None
+    prepare: Callable[[Cluster], None] = lambda cluster: None
+    check: Callable[[Stage, list[Findings]], list[Violation]] = lambda stage, viewers: []
+    class_size: int = 3000
+    alone: bool = False  # It needs all the cores.
 
 
-def kill(stage: Stage, label: str, *nodes: str) -> None:
-    since = stage.now()
-    stage.cluster.kill(*nodes)
-    stage.failed(label, *nodes, since=since)
+def reshape(traffic: Traffic, **changes: Any) -> None:
+    traffic.shape = replace(traffic.shape, **changes)
 
 
-def restart(stage: Stage, second: float, *nodes: str) -> None:
-    stage.at(second)
-    stage.cluster.reap(*nodes)
-    stage.cluster.start(*nodes)
+def with_tls(traffic: Traffic) -> None:
+    reshape(traffic, tls=True)
 
 
-def kill_carrier(role: str, stage: Stage, second: float = SETTLED, remark: str = "") -> None:
-    stage.at(second)
-    node = stage.carrier(role)
-    kill(stage, f"kill {role}{remark}", node)
-    restart(stage, second + OUTAGE, node)
-
-
-def kill_and_freeze(role: str, stage: Stage) -> None:
-    kill_carrier(role, stage)
-    stage.at(SETTLED + GAP)
-    node, since = stage.carrier(role), stage.now()
-    stage.cluster.freeze(node)
-    stage.failed(f"freeze {role}", node, since=since)
-    stage.at(since + OUTAGE)
-    stage.cluster.wake(node)
-
-
-def cuts(role: str, stage: Stage) -> None:
-    kinds = [("cut off", True, True), ("mute", True, False), ("deafen", False, True)]
-    for number, (label, sending, receiving) in enumerate(kinds):
-        second = SETTLED + number * GAP
-        stage.at(second - 1)
-        node = stage.carrier(role)
-        stage.cluster.prepare_cut(node)
-        stage.at(second)
-        stage.cluster.cut(node, sending, receiving)
-        stage.failed(f"{label} {role}", node, since=second)
-        stage.at(second + OUTAGE)
-        stage.cluster.heal(node)
-
-
-def compound(stage: Stage) -> None:
-    stage.at(SETTLED)
-    first = stage.carrier("stream")
-    second = next(node for node in stage.cluster.roles["stream"] if node != first)
-    kill(stage, "kill 10% of stream servers", first, second)
-    restart(stage, SETTLED + OUTAGE, first, second)
-
-    stage.at(SETTLED + GAP)
-    # Edges turn to the least loaded server first. A frozen one takes their requests and fails them.
-    first = stage.carrier("stream")
-    others = (node for node in stage.cluster.roles["stream"] if node != first)
-    second = min(others, key=lambda node: float(stage.cluster.stats(node)["used_slots"]))
-    since = stage.now()
-    stage.cluster.freeze(second)
-    stage.cluster.kill(first)
-    stage.failed("kill stream, freeze its successor", first, second, since=since)
-    stage.at(since + 1)
-    stage.cluster.kill(second)
-    restart(stage, since + OUTAGE, first, second)
-
-    stage.at(SETTLED + 2 * GAP)
-    first = stage.carrier("edge")
-    second = stage.successor(first)
-    kill(stage, "kill edge, whose successor dies", first)
-    time.sleep(0.1)
-    kill(stage, "kill that successor edge", second)
-    restart(stage, SETTLED + 2 * GAP + OUTAGE, first, second)
-
-
-def store(stage: Stage) -> None:
-    cluster, old_disk = stage.cluster, stage.cluster.folder / "old-disk"
-    stage.at(14)
-    cluster.freeze("store-2")
-    stage.note("store-2 frozen, and its disk copied")
-    shutil.copytree(cluster.folder / "store-2", old_disk)
-    stage.at(18)
-    cluster.wake("store-2")
-    for second, node, disk in ((20, "store-1", None), (26, "store-2", old_disk)):
-        stage.at(second)
-        cluster.kill(node)
-        cluster.swap_disk(node, disk)
-        restart(stage, second + 3, node)
-        cluster.await_ready(node)
-        stage.note(
-            f"{node}, killed at {second}, serves again from an {'old' if disk else 'empty'} disk"
-        )
-    # Now only the two replicas that lost their disks are left to answer.
-    stage.at(32)
-    cluster.kill("store-3")
-    restart(stage, 38, "store-3")
-    stage.at(stage.history.end - 0.5)
-    stage.history.end = stage.now()
-    cluster.kill(*cluster.nodes)
-    stage.note("every process killed")
-
-
-def quorum(stage: Stage) -> None:
-    stage.at(SETTLED)
-    stage.cluster.kill("store-1", "store-2")
-    stage.cluster.reap("store-1", "store-2")
-    lost = stage.now()
-    stage.note("two replicas killed")
-    kill_carrier("stream", stage, SETTLED + 3, " without a quorum")
-    stage.at(SETTLED + 10)
-    stage.history.without_quorum.append((lost, stage.now()))
-    stage.cluster.start("store-1", "store-2")
-    stage.cluster.await_ready("store-1", "store-2")
-    stage.note("the quorum is back")
-
-
-def control(stage: Stage) -> None:
-    stage.at(SETTLED - 2)
-    stage.cluster.kill("director-1", "etcd")
-    stage.note("the director and etcd killed")
-    kill_carrier("edge", stage, SETTLED + 2, " without a director")
-    stage.cluster.swap_disk("etcd", None)
-    restart(stage, SETTLED + 10, "etcd", "director-1")
-    stage.cluster.await_ready("director-1")
-    stage.note("the director is back, with an empty etcd")
-
-
-def awkward_clients(stage: Stage) -> None:
-    stage.at(10)
-    for client in AWKWARD:
-        started = stage.threads.submit(client, stage.cluster, stage.carrier("edge"))
-        stage.clients[client.__name__] = started
-
-
-def overload_traffic(traffic: Traffic) -> None:
+def overload(traffic: Traffic) -> None:
     traffic.add_surge(SETTLED, SETTLED + 15)
     traffic.add_class_action(SETTLED + 5, "pause")
     traffic.add_class_action(SETTLED + 7, "resume")
     traffic.add_class_action(SETTLED + 9, "seek", 2000)
 
 
+def burst(traffic: Traffic) -> None:
+    reshape(traffic, edges=12, edge_capacity=round(2500 * traffic.scale))
+    traffic.parts = 4
+    traffic.add_rush_action(14, "play", 0)
+    traffic.add_rush_action(RUSH_PAUSES, "pause")
+    traffic.add_rush_action(RUSH_PAUSES + 4, "resume")
+    traffic.add_rush_action(RUSH_PAUSES + 8, "seek", 2000)
+
+
+def full_edges(traffic: Traffic) -> None:
+    reshape(traffic, edge_capacity=round(1050 * traffic.scale))
+    traffic.add_latecomers(SETTLED - 2, SETTLED + 16)
+
+
+def restless(faults: int, traffic: Traffic, buffer: int = 600) -> None:
+    traffic.buffer = buffer
+    traffic.add_buffers()
+    traffic.add_speeds()
+    for second in fault_times(faults):
+        traffic.add_actions_around(second)
+
+
+def in_turn(*faults: tuple[str, str], **more: Any) -> Scenario:
+    return Scenario(SETTLED + len(faults) * GAP, partial(fail_carriers, list(faults)), **more)
+
+
 SCENARIOS = {
-    "stream": Scenario(SETTLED + 2 * GAP, partial(kill_and_freeze, "stream")),
-    "edge": Scenario(SETTLED + 2 * GAP, partial(kill_and_freeze, "edge")),
-    "stream-cuts": Scenario(SETTLED + 3 * GAP, partial(cuts, "stream")),
-    "edge-cuts": Scenario(SETTLED + 3 * GAP, partial(cuts, "edge")),
-    "compound": Scenario(SETTLED + 3 * GAP, compound),
-    "store": Scenario(41, store),
-    "quorum": Scenario(36, quorum),
-    "control": Scenario(40, control),
-    "overload": Scenario(42, lambda stage: None, overload_traffic),
-    "clients": Scenario(43, awkward_clients),
-    "tls": Scenario(SETTLED + GAP + 2, partial(kill_carrier, "edge"), tls=True),
+    "stream": in_turn(("kill", "stream"), ("freeze", "stream")),
+    "edge": in_turn(("kill", "edge"), ("freeze", "edge")),
+    "stream-cuts": in_turn(*((how, "stream") for how in CUTS)),
+    "edge-cuts": in_turn(*((how, "edge") for how in CUTS)),
+    "compound": Scenario(SETTLED + 3 * GAP, scripts.compound),
+    "tls": Scenario(SETTLED + GAP + 2, partial(fail_carriers, [("kill", "edge")]), with_tls),
+    "tls-cuts": in_turn(*((how, "edge") for how in ("freeze", *CUTS)), adapt=with_tls),
+    "restless": in_turn(
+        *((how, role) for how in ("kill", "freeze") for role in ("stream", "edge")),
+        adapt=partial(restless, 4),
+    ),
+    "no-buffer": in_turn(
+        ("freeze", "stream"), ("kill", "edge"), adapt=partial(restless, 2, buffer=0)
+    ),
+    "capacity": Scenario(46, scripts.capacity, check=checks.capacity_was_gone),
+    "full-edges": Scenario(
+        42,
+        partial(fail_carrier, how="kill", role="edge", second=SETTLED + 4),
+        full_edges,
+        check=partial(checks.were_refused, "edge_full"),
+    ),
+    "store": Scenario(41, scripts.store),
+    "store-cuts": Scenario(42, scripts.store_cuts),
+    "full-disk": Scenario(35, scripts.full_disk, prepare=scripts.give_a_small_disk),
+    "quorum": Scenario(36, partial(scripts.without_quorum, role="stream")),
+    "devices": Scenario(40, scripts.devices),
+    "control": Scenario(40, scripts.control),
+    "old-control": Scenario(42, scripts.old_control, partial(reshape, directors=2)),
+    "clocks": Scenario(43, scripts.clocks, prepare=scripts.give_own_clocks),
+    "resume": Scenario(41, scripts.resume, check=checks.expired_players_backed_off),
+    "clients": Scenario(43, scripts.awkward_clients, check=checks.memory_stayed_bounded),
+    "overload": Scenario(42, adapt=overload, check=partial(checks.were_refused, "no_slot")),
+    "burst": Scenario(
+        RUSH_PAUSES + 23,
+        adapt=burst,
+        check=partial(checks.rush_was_admitted, RUSH_PAUSES),
+        class_size=0,
+        alone=True,
+    ),
 }

@@ -1,156 +1,203 @@
-"""The judge passes an honest record, and fails each doctored one for the right promise."""
+"""The judge passes honest records, and fails each doctored one for the right promise."""
 
+import gzip
+import json
+import subprocess
+import sys
+import tempfile
 import unittest
-from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 
-from judge import judge
-from record import Event, Fault, History, checksum
-from verdict import check_caps, sum_up_fault
+import stories as s
+from crowd import check_caps, check_crowd, check_fault, check_jitter
+from history import Fault, History
+from record import HEADER, checksum
+from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
+from stories import added, changed, delayed, event, honest, without
+from viewer import judge_viewer
 
-FAULT = Fault(15.0, "kill stream", ("stream-1",), True)
-HISTORY = History(end=31.0, faults=[FAULT])
-Record = list[Event]
+SCARCITY = replace(HISTORY, without_capacity=[(15, 21)])
+BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
+DEAF_EDGE = History(31, [Fault(14, "deafen edge", edges=["deaf"])])
+HANDED_OVER = added(s.reconnecting(), event(14.98, "served_by", "deaf", "stream-1"))
+UNSAVED = without(s.rewinding(0), "saved", 0, 15)
 
-
-def event(time: float, kind: str, *values: object) -> Event:
-    return Event(time, kind, [str(value) for value in values] + [""] * (4 - len(values)))
-
-
-def watch(start: float, frames: range, stream: int, period: float) -> Record:
-    events = []
-    for count, frame in enumerate(frames):
-        time = start + count * period
-        events += [event(time, "received", frame, stream, 128, checksum(7, frame))]
-        events += [event(time, "shown", frame)]
-        if count % 125 == 0:
-            events += [event(time, "save_sent", frame + 1, frame + 1)]
-            events += [event(time + 0.01, "saved", frame + 1, frame + 1)]
-    return events
-
-
-def honest(outage: float = 0.5, period: float = 0.04, stream: int = 2) -> Record:
-    """Plays, loses a stream server at 15 s, recovers, stops at 30 s, and continues."""
-    back = 15 + outage
-    frames = range(475, 475 + int((30 - back) / period))
-    return [
-        event(0, "play", 7, 100, 100),
-        event(0, "feed_started", 100, 100, 90000, "false"),
-        event(0, "served_by", "edge", "stream-1"),
-        *watch(0.01, range(100, 475), 1, 0.04),
-        event(15.1, "feed_lost", "interrupted"),
-        event(15.1, "save_sent", 475, 475),
-        event(15.2, "saved", 475, 475),
-        event(back, "served_by", "edge", "stream-2"),
-        *watch(back, frames, stream, period),
-        event(30, "stop"),
-        event(30, "feed_halted"),
-        event(30, "save_sent", 999, 2000),
-        event(30.1, "saved", 999, 2000),
-        event(30.2, "play", 7, "", 100),
-        event(30.3, "feed_started", "", 100, 90000, "false"),
-        *watch(30.3, range(2000, 2010), 3, 0.04),
-    ]
-
-
-def without(doomed: Callable[[Event], bool]) -> Record:
-    return [entry for entry in honest() if not doomed(entry)]
-
-
-def changed(kind: str, time: float, *values: object) -> Record:
-    """With other values in the first such event from that time on."""
-    events = honest()
-    index = next(i for i, entry in enumerate(events) if entry.kind == kind and entry.time >= time)
-    events[index] = event(events[index].time, kind, *values)
-    return events
-
-
-def delayed(kind: str, start: float, end: float, by: float) -> Record:
-    moved = [
-        e._replace(time=e.time + by) if e.kind == kind and start <= e.time < end else e
-        for e in honest()
-    ]
-    return sorted(moved, key=lambda entry: entry.time)
-
-
-def added(extra: Event) -> Record:
-    return sorted([*honest(), extra], key=lambda entry: entry.time)
-
-
-DOCTORED: list[tuple[Record, str, str]] = [
-    (
-        without(lambda e: e.kind == "received" and e.values[0] == "200"),
-        "order",
-        "socket: frame 201",
+HONEST: dict[str, tuple[Record, History]] = {
+    "a recovery": (honest(), HISTORY),
+    "a slow recovery": (honest(outage=2.9), HISTORY),
+    "4% fast": (honest(period=0.0385), HISTORY),
+    "nearly 5% slow": (honest(period=0.042), HISTORY),
+    "a hiccup after the first frame": (
+        delayed(delayed(s.stalling(16), "shown", 16.01, 99, 0.07), "save", 16.1, 99, 0.07),
+        HISTORY,
     ),
-    (without(lambda e: e.kind == "shown" and e.values[0] == "475"), "order", "screen: frame 476"),
-    (without(lambda e: e.kind == "shown" and e.values[0] == "100"), "order", "in place of [100]"),
-    (added(event(15.3, "shown", 474)), "order", "in place of 475"),
-    (added(event(30.15, "shown", 837)), "order", "not playing"),
-    (added(event(15.3, "rewound", 400)), "order", "had a quorum"),
-    (changed("received", 0, 100, 1, 128, checksum(8, 100)), "order", "wrong content"),
-    (honest(period=0.0380), "rate", "socket: +5."),
-    (honest(period=0.0422), "rate", "screen: -5."),
-    (delayed("received", 27, 30, 0.6), "rate", "socket: -6."),
-    (without(lambda e: e.kind == "shown" and 27 < e.time < 30), "rate", "screen: silent"),
-    (delayed("shown", 30.3, 31, 0.41), "start", "first frame after 0.510"),
-    (without(lambda e: e.time > 30.2), "start", "nothing after"),
-    (added(event(30.25, "refused", "no_slot", 0)), "start", "no time to retry"),
-    (honest(outage=3.1), "resume", "nothing for 3.10 s"),
-    (without(lambda e: e.time > 15), "resume", "nothing for 16.00 s"),
-    (delayed("saved", 15.2, 15.3, 0.4), "resume", "went on from 475, acknowledged 351"),
-    (changed("saved", 30, 999, 2001), "resume", "never sent"),
-    (changed("shown", 30.3, 726), "order", "in place of [2000]"),
-    (without(lambda e: e.kind == "saved" and 5 < e.time < 6), "resume", "no acknowledgement"),
-    (without(lambda e: "save" in e.kind and 5 < e.time < 6), "resume", "with no save"),
-    (without(lambda e: "save" in e.kind and e.time >= 30), "resume", "no save at a stop"),
-    (changed("served_by", 15, "another", "stream-2"), "reconnect", "another edge"),
+    "a reconnect": (s.reconnecting(), EDGE_FAILURE),
+    "a rewind": (s.rewinding(), NO_QUORUM),
+    "a rewind to the start": (UNSAVED, replace(NO_QUORUM, without_quorum=[(-1, 16)])),
+    "a buffer that lasts": (s.buffered(), HISTORY),
+    "a stall after a halt": (s.stalling(17), HISTORY),
+    "a handover in flight": (HANDED_OVER, DEAF_EDGE),
+    "a seek while paused": (s.seeking_while_paused(), CALM),
+    "a retry": (s.retrying(), CALM),
+    "a refused seek": (s.refused_seek(), CALM),
+    "twice the speed": (s.faster(), CALM),
+    "left out": (s.left_out([16.5, 18, 21.5]), SCARCITY),
+}
+
+# Each is a record, its history, and a violation that must be among those found.
+DOCTORED: list[tuple[Record, History, str]] = [
+    (without(honest(), "received", 4, 4.02), HISTORY, "order: socket: frame 201"),
+    (without(honest(), "shown", 15.5, 15.51), HISTORY, "order: screen: frame 476"),
+    (without(honest(), "shown", 0, 0.02), HISTORY, "order: screen: frame 101 in place of 100"),
+    (added(honest(), event(15.3, "shown", 474)), HISTORY, "order: screen: frame 474 in place"),
+    (added(honest(), event(30.15, "shown", 837)), HISTORY, "while not playing"),
+    (changed(honest(), "received", 0, 100, 1, 128, checksum(8, 100)), HISTORY, "wrong content"),
+    (changed(honest(), "shown", 30.3, 726), HISTORY, "order: screen: frame 726 in place of 838"),
+    (delayed(honest(), "received", 15.5, 30, 0.2), HISTORY, "was never received"),
+    (added(honest(), event(30.8, "ended")), HISTORY, "ended at frame"),
+    (s.seeking_while_paused(475), CALM, "order: screen: frame 475 in place of 5000"),
+    (s.refused_seek(5000), CALM, "order: screen: frame 5000 in place of 475"),
+    # Rate
+    (honest(period=0.0380), HISTORY, "rate: socket: +5."),
+    (honest(period=0.0422), HISTORY, "rate: screen: -5."),
+    (s.faster(period=0.04), CALM, "rate: screen: -50"),
+    (delayed(honest(), "received", 27, 30, 0.6), HISTORY, "rate: socket: -6."),
+    (without(honest(), "shown", 27, 30), HISTORY, "rate: screen: silent"),
+    (without(honest(), "shown", 15.51, 17.5), HISTORY, "rate: screen: silent"),
+    (without(s.refused_seek(), "shown", 15), CALM, "rate: screen: silent"),
+    (without(s.buffered(), "shown", 16), HISTORY, "rate: screen: silent"),
+    (honest(outage=0.6), History(31, [Fault(15, "", [], ["stream-9"])]), "rate: socket"),
+    (delayed(HANDED_OVER, "received", 13.9, 14.9, 1.06), DEAF_EDGE, "rate: socket: silent"),
+    (delayed(HANDED_OVER, "received", 14.1, 14.9, 0.8), DEAF_EDGE, "rate: socket: -"),
+    # Start
+    (delayed(honest(), "shown", 30.3, 31, 0.41), HISTORY, "start: the first frame after 0.510"),
+    (without(honest(), "", 30.25), HISTORY, "start: nothing after"),
+    (s.retrying(frames=18.8), CALM, "start: the first frame after 0.600"),
+    (delayed(s.retrying(), "refused", 17, 18, 0.5), CALM, "start: a refusal after 0.510"),
+    (delayed(s.faster(), "shown", 15.1, 99, 0.5), CALM, "start: the first frame after 0.600"),
+    (changed(s.retrying(), "refused", 0, "no_slot", 0), CALM, "start: a refusal with no time"),
+    (changed(s.retrying(), "refused", 0, "unreachable", 200), CALM, "start: neither a frame"),
+    # Retries
+    (s.retrying(retry=17.5), CALM, "retry: told 1.00 s, and waited 0.49 s"),
+    (without(s.retrying(), "", 18), CALM, "retry: told 1.00 s, and waited 13.99 s"),
+    (s.left_out([16 + n / 10 for n in range(9)]), SCARCITY, "retry: "),
+    # Recovery
+    (honest(outage=3.1), HISTORY, "resume: kill stream: nothing for 3.10 s"),
+    (without(honest(), "", 15.001), HISTORY, "nothing for 16.00 s"),
+    (without(honest(), "shown", 15, 30), HISTORY, "nothing for 15.00 s"),
+    (without(s.stalling(17), "shown", 15.5), HISTORY, "nothing for 16.00 s"),
+    (s.stalling(25), HISTORY, "nothing for 10.00 s"),
+    (s.left_out([]), HISTORY, "nothing for 7.00 s"),
+    (s.left_out([], told=18.5), SCARCITY, "nothing for 7.00 s"),
+    (without(s.left_out([]), "", 21), replace(SCARCITY, end=32), "nothing for 17.00 s"),
+    (delayed(honest(), "saved", 15.1, 15.3, 0.4), HISTORY, "went on from 475, acknowledged 351"),
+    (delayed(s.stalling(16), "saved", 15.1, 15.3, 0.95), HISTORY, "went on from 475"),
+    (without(s.buffered(), "save", 15, 20), HISTORY, "frames flowed at 353, acknowledged 326"),
+    (without(without(honest(), "feed_lost", 0), "save", 15, 15.3), HISTORY, "went on from 475"),
+    (without(honest(), "saved", 15, 15.6), NO_QUORUM, "went on from 475"),
+    (s.rewinding(), HISTORY, "order: rewound although the store had a quorum"),
+    (s.rewinding(), replace(NO_QUORUM, faults=[]), "order: rewound although no failure"),
+    (
+        added(s.buffered(), event(15.3, "rewound", 326)),
+        NO_QUORUM,
+        "although no failure had stalled",
+    ),
+    (s.rewinding(400), NO_QUORUM, "resume: rewound to 400, acknowledged 351"),
+    (without(s.rewinding(100), "saved", 0, 15), NO_QUORUM, "rewound to 100, acknowledged None"),
+    (changed(honest(), "served_by", 15, "other", "stream-2"), HISTORY, "moved to another edge"),
+    (s.reconnecting(edge="edge"), HISTORY, "reconnect: closed"),
+    (s.reconnecting(), CALM, "reconnect: closed"),
+    # Saves
+    (changed(honest(), "saved", 30, 30000, 2001), HISTORY, "which was never sent"),
+    (honest(), replace(HISTORY, without_quorum=[(4, 6)]), "acknowledged 226 without a quorum"),
+    (honest(), replace(HISTORY, without_quorum=[(30.15, 31)]), "continued without a quorum"),
+    (without(honest(), "saved", 5, 6), HISTORY, "resume: no acknowledgement"),
+    (without(honest(), "saved", 5, 6), BYSTANDER, "resume: no acknowledgement"),
+    (without(s.reconnecting(), "saved", 15, 20), EDGE_FAILURE, "resume: no acknowledgement"),
+    (without(s.rewinding(), "saved", 15), NO_QUORUM, "no acknowledgement for 15.90 s"),
+    (added(honest(), event(6, "unsaved", 5010, "true")), HISTORY, "resume: superseded"),
+    (added(honest(), event(6, "unsaved", 5010, "false")), HISTORY, "resume: told of no quorum"),
+    (changed(s.retrying(), "refused", 0, "no_quorum", 1), CALM, "resume: told of no quorum"),
+    (without(honest(), "save", 5, 6), HISTORY, "resume: over 5 s of play with no save"),
+    (added(without(honest(), "save", 5, 6), *s.save(5, 101)), HISTORY, "over 5 s of play"),
+    (added(honest(), *s.save(6, 400)), HISTORY, "resume: saved 400, where the screen never stood"),
+    (without(honest(), "save", 30), HISTORY, "resume: no save at a stop"),
+    (added(without(honest(), "save", 30), *s.save(30, 800)), HISTORY, "resume: no save at a stop"),
+    (without(s.retrying(), "save", 15, 16), CALM, "resume: no save at a pause"),
+    (without(s.seeking_while_paused(), "save", 16, 17), CALM, "resume: no save at a seek"),
 ]
 
 
-class JudgeTest(unittest.TestCase):
-    def expect(self, events: Record, history: History, promise: str, text: str) -> None:
-        found = judge("ada", events, history).violations
-        self.assertTrue(any(v.promise == promise and text in v.text for v in found), found)
+def verdicts(events: Record, history: History) -> list[str]:
+    return [f"{v.promise}: {v.text}" for v in judge_viewer("ada", events, history).violations]
 
+
+class ViewerTest(unittest.TestCase):
     def test_honest_records_pass_up_to_the_limits(self) -> None:
-        for events in (honest(), honest(outage=2.9), honest(period=0.0385), honest(period=0.042)):
-            self.assertEqual(judge("ada", events, HISTORY).violations, [])
-
-    def test_a_hiccup_after_the_first_frame_is_not_where_they_went_on(self) -> None:
-        events = delayed("shown", 15.51, 29.8, 0.07)
-        events = [
-            entry for entry in events if not (entry.kind == "shown" and 29.8 < entry.time < 30)
-        ]
-        self.assertEqual(judge("ada", events, HISTORY).violations, [])
+        for name, (events, history) in HONEST.items():
+            with self.subTest(name):
+                self.assertEqual(verdicts(events, history), [])
 
     def test_doctored_records_fail(self) -> None:
-        for events, promise, text in DOCTORED:
-            with self.subTest(text):
-                self.expect(events, HISTORY, promise, text)
+        for number, (events, history, text) in enumerate(DOCTORED):
+            with self.subTest(text, number=number):
+                self.assertIn(text, "\n".join(verdicts(events, history)))
 
-    def test_somebody_elses_failure_excuses_nothing(self) -> None:
-        other = History(31, [replace(FAULT, nodes=("stream-9",))])
-        self.expect(honest(outage=0.6), other, "rate", "socket")
-
-    def test_a_handover_in_flight_to_the_failed_node_makes_a_victim(self) -> None:
-        history = History(31, [Fault(14.9, "deafen edge", ("deaf",), False)])
-        for time, victims in ((15.05, 1), (16, 0)):
-            found = judge("ada", added(event(time, "served_by", "deaf", "stream-1")), history)
-            self.assertEqual(len(found.hits), victims)
-
-    def test_an_acknowledgement_needs_a_quorum(self) -> None:
-        self.expect(honest(), History(31, [FAULT], [(4, 6)]), "resume", "without a quorum")
+    def test_a_handover_long_after_the_failure_makes_no_victim(self) -> None:
+        events = added(honest(), event(15.1, "served_by", "deaf", "stream-1"))
+        self.assertEqual(judge_viewer("ada", events, DEAF_EDGE).hits, [])
 
     def test_only_the_last_acknowledged_position_may_be_read_back(self) -> None:
-        self.assertEqual(judge("ada", honest(), HISTORY).readable, {7: {2001}})
+        late_answer = added(honest(), event(30.9, "saved", 30000, 838))
+        for events in (honest(), late_answer):
+            self.assertEqual(judge_viewer("ada", events, HISTORY).readable, {7: {839}})
 
+
+class CrowdTest(unittest.TestCase):
     def test_a_stream_for_each_victim_is_a_stampede_and_breaks_the_cap(self) -> None:
-        together = [judge("ada", honest(), HISTORY) for _ in range(3)]
-        apart = [judge("ada", honest(stream=10 + n), HISTORY) for n in range(3)]
-        self.assertEqual(sum_up_fault(FAULT, together)[1] + check_caps(together, 2, 31), [])
-        broken = sum_up_fault(FAULT, apart)[1] + check_caps(apart, 2, 31)
+        together = [judge_viewer("ada", honest(), HISTORY) for _ in range(3)]
+        apart = [judge_viewer("ada", honest(stream=10 + n), HISTORY) for n in range(3)]
+        self.assertEqual(check_fault(FAULT, together) + check_caps(together, 2, 31), [])
+        broken = check_fault(FAULT, apart) + check_caps(apart, 2, 31)
         self.assertEqual([violation.promise for violation in broken], ["stampede", "cap"])
+
+    def test_a_stream_at_twice_the_speed_takes_two_slots(self) -> None:
+        viewers = [judge_viewer("ada", changed(s.faster(), "served_by", 15, "e", "fast"), CALM)]
+        self.assertEqual([v.text for v in check_caps(viewers, 1, 31)], ["fast fed 2 streams"])
+
+    def test_companions_go_back_to_one_frame(self) -> None:
+        for frames, broken in (((300, 300), 0), ((300, 351), 1)):
+            viewers = [judge_viewer("ada", s.rewinding(frame), NO_QUORUM) for frame in frames]
+            self.assertEqual(len(check_fault(FAULT, viewers)), broken)
+
+    def test_retries_need_jitter(self) -> None:
+        self.assertEqual(check_jitter("they", [1 + n / 100 for n in range(30)]), [])
+        self.assertEqual(len(check_jitter("they", [1 + n / 1000 for n in range(30)])), 1)
+
+    def test_an_empty_record_proves_nothing(self) -> None:
+        texts = [violation.text for violation in check_crowd([], HISTORY)]
+        self.assertEqual(texts, ["kill stream hit nobody", "nobody received a frame"])
+
+
+class CommandTest(unittest.TestCase):
+    def test_it_judges_the_parts_of_a_load(self) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            HISTORY.write(folder / "history.json")
+            for student, events in (("ada", honest()), ("bob", honest(outage=3.1))):
+                rows = (
+                    f"{e.time * 1e6:.0f},{student},{e.kind},{','.join(e.values)}\n" for e in events
+                )
+                (folder / f"{student}.gz").write_bytes(
+                    gzip.compress("".join([HEADER, *rows]).encode())
+                )
+            command = [sys.executable, str(Path(__file__).with_name("judge.py")), "--json"]
+            command += ["history.json", "ada.gz", "bob.gz"]
+            done = subprocess.run(command, cwd=folder, capture_output=True, check=False)
+        result = json.loads(done.stdout)
+        self.assertEqual((done.returncode, result["viewers"]), (1, 2))
+        self.assertEqual(result["violations"], {"resume": 1})
 
 
 if __name__ == "__main__":

@@ -1,0 +1,138 @@
+"""What a scenario checks beyond its record, and that it really did what it set out to do."""
+
+import time
+from bisect import bisect_left
+from concurrent.futures import ThreadPoolExecutor
+
+from bare import Broken, read_position
+from crowd import check_jitter
+from findings import RECOVERY_LIMIT, Findings, Violation
+from record import parse, rows_by_student
+from recovery import FREE_ATTEMPTS, check_attempts
+from stage import PREFIX, Stage
+from traffic import SETTLED
+
+SCARCE_SLOTS = 0.8  # New plays are refused from 88% of each server, and samples are 0.5 s apart.
+FULL_EDGE = 0.9
+MEMORY_GROWTH_MIB = 16
+
+
+def unless(condition: object, promise: str, text: str) -> list[Violation]:
+    return [] if condition else [Violation(promise, 0, text)]
+
+
+def check_nodes(stage: Stage) -> list[Violation]:
+    """Every viewer has left by now. Slots are the one thing that only the servers can show."""
+    cluster, end = stage.cluster, stage.history.end
+    broken = [Violation("crash", end, f"{node} exited by itself") for node in cluster.crashed()]
+    broken += [Violation("cap", end, f"{node} passed its cap") for node in stage.watch.over_cap]
+    time.sleep(1)
+    stats = {node: cluster.stats(node) for node in set(cluster.nodes) - cluster.down - {"etcd"}}
+    for node, counts in stats.items():
+        broken += unless(counts.get("ready"), "healing", f"{node} is not ready")
+        for name in ("used_slots", "viewers"):
+            broken += unless(
+                not counts.get(name), "leak", f"{node} counts {counts.get(name)} {name}"
+            )
+    if directors := cluster.up("director"):
+        elected = sum(stats[node].get("elected", 0) for node in directors)
+        broken += unless(elected == 1, "healing", f"{elected} directors are elected")
+    return broken
+
+
+def check_clients(stage: Stage) -> list[Violation]:
+    broken = []
+    for name, client in stage.clients.items():
+        try:
+            stage.note(f"{name}: {client.result()}")
+        except (Broken, OSError) as error:
+            broken.append(Violation("protocol", 0, f"{name}: {error}"))
+    return broken
+
+
+def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """A cluster that refuses everyone would keep every other promise."""
+    end, samples = stage.history.end, stage.watch.samples
+    missing = {row[1] for row in stage.traffic.rows_in_time()} - {v.student for v in viewers}
+    broken = unless(not missing, "audit", f"{len(missing)} students are not in the record")
+    late = any(asked > end - 5 for viewer in viewers for asked, _ in viewer.starts)
+    broken += unless(late, "healing", "nobody was admitted in the last 5 s")
+    full = FULL_EDGE * stage.cluster.shape.edge_capacity
+    scarce = {
+        "no_slot": [s.time for s in samples if s.used_slots >= SCARCE_SLOTS * s.live_slots],
+        "edge_full": [s.time for s in samples if s.fullest_edge >= full],
+    }
+    for viewer in viewers:
+        for at, reason, _ in viewer.refusals:
+            times = scarce.get(reason)
+            if times is not None and bisect_left(times, at - 1.5) == bisect_left(times, at + 1.5):
+                broken.append(Violation("admission", at, f"{viewer.student}: {reason}, with room"))
+    return broken
+
+
+def read_back(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """Kills whatever still runs, starts it all again, and has every student continue."""
+    cluster = stage.cluster
+    cluster.kill(*cluster.nodes)
+    cluster.reap(*cluster.nodes)
+    cluster.start(*cluster.nodes)
+    cluster.await_ready(*cluster.nodes)
+
+    def read(viewer: Findings) -> list[Violation]:
+        return [
+            Violation("resume", 0, f"{viewer.student} continues at {frame}, not {sorted(readable)}")
+            for lecture, readable in viewer.readable.items()
+            if (frame := read_position(cluster, PREFIX + viewer.student, lecture)) not in readable
+        ]
+
+    with ThreadPoolExecutor(8) as pool:
+        return [violation for broken in pool.map(read, viewers) for violation in broken]
+
+
+def were_refused(reason: str, _: Stage, viewers: list[Findings]) -> list[Violation]:
+    refused = any(refusal.reason == reason for viewer in viewers for refusal in viewer.refusals)
+    return unless(refused, "audit", f"nobody was refused with {reason}")
+
+
+def capacity_was_gone(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    lost, _ = stage.history.without_capacity[0]
+    fullest = max(
+        s.used_slots / s.live_slots for s in stage.watch.between(lost, lost + RECOVERY_LIMIT)
+    )
+    left_out = sum(hit.left_out for viewer in viewers for hit in viewer.hits)
+    broken = unless(left_out, "audit", "nobody was left out")
+    return broken + unless(fullest >= 0.98, "resume", f"left out with {fullest:.0%} of slots used")
+
+
+def memory_stayed_bounded(stage: Stage, _: list[Findings]) -> list[Violation]:
+    sizes = [s.largest_edge_mib for s in stage.watch.between(SETTLED - 3, stage.history.end)]
+    growth = max(sizes) - sizes[0]
+    return unless(growth <= MEMORY_GROWTH_MIB, "memory", f"an edge grew by {growth} MiB")
+
+
+def rush_was_admitted(deadline: float, stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """Nobody leaves meanwhile, so only merges can have made room for those who were refused."""
+    rush = [viewer for viewer in viewers if viewer.student.startswith("r")]
+    starts = sorted(viewer.starts[0][0] for viewer in rush if viewer.starts)
+    waiting = len(rush) - bisect_left(starts, deadline)
+    stage.note(
+        f"half of the rush was playing at {starts[len(starts) // 2]:.1f}, the last at {starts[-1]:.1f}"
+    )
+    broken = unless(not waiting, "admission", f"{waiting} of the rush waited until {deadline}")
+    return broken + were_refused("no_slot", stage, rush)
+
+
+def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:
+    found, failed = Findings("expired"), stage.history.faults[0].time
+    players = rows_by_student(stage.cluster.folder / "expiring.csv", 0, 1)
+    for student, rows in players.items():
+        events = [event for event in parse(rows) if event.time < stage.history.end]
+        last = max((event.time for event in events if event.kind == "received"), default=0)
+        saves = [event for event in events if event.kind == "save_sent" and event.time > failed]
+        if abs(last - failed) > 1 or len(saves) <= FREE_ATTEMPTS:
+            found.broke(
+                "retry", last, f"{student}: frames ended, and {len(saves)} attempts followed"
+            )
+        check_attempts(saves, found)
+    found.violations += unless(players, "audit", "nobody played with an expiring token")
+    return found.violations + check_jitter("players with expired tokens", found.recovery_waits)

@@ -1,0 +1,90 @@
+"""Judges what no single viewer can show: caps, stampedes, and retries that come in step."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from findings import Findings, Hit, Stream, Violation
+from history import Fault, History
+
+STREAM_GROWTH_LIMIT = 1.2
+AFTERMATH = 10.0
+LEAST_JITTER = 0.1  # Of the median wait, between the shortest tenth and the longest.
+ENOUGH_WAITS = 20
+
+
+def stream_spans(viewers: Iterable[Findings]) -> dict[Stream, list[float]]:
+    spans: dict[Stream, list[float]] = {}
+    for viewer in viewers:
+        for stream, (first, last, slots) in viewer.streams.items():
+            span = spans.setdefault(stream, [first, last, slots])
+            span[:2] = min(span[0], first), max(span[1], last)
+    return spans
+
+
+def most_at_once(spans: Iterable[list[float]], start: float, end: float) -> float:
+    """In slots, of which a faster stream takes more."""
+    inside = [(max(a, start), b, slots) for a, b, slots in spans if a <= end and b >= start]
+    steps = [(a, -slots) for a, _, slots in inside] + [(b, slots) for _, b, slots in inside]
+    most = open_now = 0.0
+    for _, step in sorted(steps):
+        open_now -= step
+        most = max(most, open_now)
+    return most
+
+
+def hits_of(fault: Fault, viewers: list[Findings]) -> list[tuple[Findings, Hit]]:
+    return [(viewer, hit) for viewer in viewers for hit in viewer.hits if hit.fault == fault]
+
+
+def streams_around(fault: Fault, victims: list[Findings]) -> tuple[float, float]:
+    """A victim who moves elsewhere needs a stream anyway, so counts neither before nor after."""
+    start, end = fault.time - 1, fault.time + AFTERMATH
+    staying = (v for v in victims if not any(fault.time < moved <= end for moved in v.moves))
+    spans = stream_spans(staying).values()
+    return most_at_once(spans, start, fault.time), most_at_once(spans, fault.time, end)
+
+
+def check_fault(fault: Fault, viewers: list[Findings]) -> list[Violation]:
+    hits = hits_of(fault, viewers)
+    broken = [] if hits else [Violation("audit", fault.time, f"{fault.label} hit nobody")]
+    before, after = streams_around(fault, [viewer for viewer, _ in hits])
+    if after > STREAM_GROWTH_LIMIT * before:
+        broken.append(Violation("stampede", fault.time, f"{before:g} streams became {after:g}"))
+    rewinds = defaultdict(set)
+    for _, hit in hits:
+        if hit.rewound is not None and hit.stream:
+            rewinds[hit.stream].add(hit.rewound)
+    return broken + [
+        Violation("stampede", fault.time, f"companions were rewound to {len(frames)} frames")
+        for frames in rewinds.values()
+        if len(frames) > 1
+    ]
+
+
+def check_caps(viewers: list[Findings], slots: int, end: float) -> list[Violation]:
+    by_server = defaultdict(list)
+    for (_, server), span in stream_spans(viewers).items():
+        by_server[server].append(span)
+    peaks = {server: most_at_once(spans, 0, end) for server, spans in by_server.items() if server}
+    return [Violation("cap", 0, f"{s} fed {n:g} streams") for s, n in peaks.items() if n > slots]
+
+
+def check_jitter(who: str, waits: Iterable[float]) -> list[Violation]:
+    ordered = sorted(waits)
+    if len(ordered) < ENOUGH_WAITS:
+        return []
+    low, median, high = (ordered[len(ordered) * tenths // 10] for tenths in (1, 5, 9))
+    if high - low >= LEAST_JITTER * median:
+        return []
+    return [Violation("retry", 0, f"{who} retry in step, after {low:.3f} to {high:.3f} s")]
+
+
+def check_crowd(viewers: list[Findings], history: History) -> list[Violation]:
+    broken = [violation for fault in history.faults for violation in check_fault(fault, viewers)]
+    broken += check_jitter("the refused", (w for viewer in viewers for w in viewer.retry_waits))
+    broken += check_jitter("victims", (w for viewer in viewers for w in viewer.recovery_waits))
+    if history.slots:
+        broken += check_caps(viewers, history.slots, history.end)
+    if not any(viewer.frames for viewer in viewers):
+        broken.append(Violation("audit", 0, "nobody received a frame"))
+    return broken

@@ -1,0 +1,57 @@
+"""Order and content at the socket."""
+
+from findings import Findings, Run
+from record import (
+    ACTIONS,
+    FRAME_BYTES,
+    FRAME_RATE,
+    LECTURE_FRAMES,
+    Event,
+    checksum,
+    frames_a_second,
+)
+
+
+def follow_socket(events: list[Event], end: float, found: Findings) -> list[Run]:
+    lecture, server, acted = -1, "", False
+    due: int | None = None
+    runs = [run := Run(FRAME_RATE, end=end)]
+    for time, kind, values in events:
+        if kind == "shown":
+            if due is None or int(values[0]) >= due and not any_holds(runs, int(values[0])):
+                found.broke("order", time, f"screen: frame {values[0]} was never received")
+        elif kind == "received":
+            frame = int(values[0])
+            if due is not None and frame != due:
+                found.broke("order", time, f"socket: frame {frame} in place of {due}")
+            if (int(values[2]), int(values[3])) != (FRAME_BYTES, checksum(lecture, frame)):
+                found.broke("order", time, f"socket: frame {frame} has the wrong content")
+            due = frame + 1
+            run.times.append(time)
+            run.frames.append(frame)
+            if due == LECTURE_FRAMES:
+                run.end = time
+            slots = run.nominal / FRAME_RATE
+            found.streams.setdefault((values[1], server), [time, time, slots])[1] = time
+        elif kind in ACTIONS:
+            lecture, acted = int(values[0]) if kind == "play" else lecture, True
+        elif kind in ("absorbed", "refused"):
+            acted = False
+        elif kind == "served_by":
+            server = values[1]
+        elif kind == "rewound":
+            due = int(values[0])
+        elif kind == "feed_halted" or (kind == "feed_started" and values[3] == "false"):
+            run.end = min(run.end, time)
+            runs.append(run := Run(run.nominal, end=end))
+            if kind == "feed_started":
+                run.nominal = frames_a_second(values[1])
+                due = int(values[0]) if values[0] else None
+                found.moves += [time] if acted else []
+                acted = False
+    found.frames = sum(len(run.times) for run in runs)
+    return runs
+
+
+def any_holds(runs: list[Run], frame: int) -> bool:
+    return any(run.frames and run.frames[0] <= frame <= run.frames[-1] for run in runs)

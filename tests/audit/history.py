@@ -1,0 +1,51 @@
+"""What was done to the cluster: everything that the judge knows besides the record."""
+
+import json
+import math
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+Span = tuple[float, float]
+
+
+@dataclass
+class Fault:
+    """Edges and stream servers that failed together, named as the record names them."""
+
+    time: float
+    label: str
+    edges: list[str] = field(default_factory=list)
+    stream_servers: list[str] = field(default_factory=list)
+    until: float | None = None
+
+    def holds(self, edge: str, server: str, time: float) -> bool:
+        """Whether one of the two is still down."""
+        back = math.inf if self.until is None else self.until
+        return time < back and (edge in self.edges or server in self.stream_servers)
+
+
+@dataclass
+class History:
+    end: float
+    faults: list[Fault] = field(default_factory=list)
+    without_quorum: list[Span] = field(default_factory=list)
+    without_capacity: list[Span] = field(default_factory=list)
+    slots: int | None = None  # Of each stream server.
+
+    def lacks_quorum(self, start: float, end: float) -> bool:
+        return end_of_overlap(self.without_quorum, start, end) is not None
+
+    def never_had_quorum(self, start: float, end: float) -> bool:
+        return any(lost < start and end < back for lost, back in self.without_quorum)
+
+    def write(self, path: Path) -> None:
+        path.write_text(json.dumps(asdict(self), indent=1))
+
+    @staticmethod
+    def read(path: Path) -> "History":
+        fields = json.loads(path.read_text())
+        return History(**fields | {"faults": [Fault(**each) for each in fields.get("faults", [])]})
+
+
+def end_of_overlap(spans: list[Span], start: float, end: float) -> float | None:
+    return max((last for first, last in spans if start <= last and first <= end), default=None)

@@ -1,0 +1,88 @@
+"""A scenario's own packet filter, disks and wall clocks. None of it leaves its namespaces."""
+
+import errno
+import os
+import subprocess
+import sysconfig
+import time
+from pathlib import Path
+
+from cluster import Cluster, port_of
+
+FAKETIME = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "faketime/libfaketimeMT.so.1")
+
+
+def nft(script: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def prepare_cut(node: str) -> None:
+    """Starts to learn the node's connections, which a cut needs to drop what it is sent."""
+    nft(
+        f"""table ip cut {{
+        set flows {{ type inet_service . inet_service; flags dynamic; size 262144; }}
+        chain output {{
+          type filter hook output priority 0;
+          meta skgid {port_of(node)} add @flows {{ tcp sport . tcp dport }}
+        }}
+        chain input {{ type filter hook input priority 0; }}
+    }}"""
+    )
+
+
+def cut(node: str, sending: bool, receiving: bool) -> None:
+    rules = []
+    if sending:
+        rules += [f"tcp sport {port_of(node)}", "tcp sport . tcp dport @flows"]
+    if receiving:
+        rules += [f"tcp dport {port_of(node)}", "tcp dport . tcp sport @flows"]
+    nft("\n".join(f"add rule ip cut input {rule} drop" for rule in rules))
+
+
+def heal() -> None:
+    nft("delete table ip cut")
+
+
+def mount_small_disk(folder: Path) -> None:
+    """Too small for RocksDB to reserve room for its log, so that the next write feels it fill."""
+    folder.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", folder], check=True)
+
+
+def fill_disk(ballast: Path) -> None:
+    try:
+        with ballast.open("wb", buffering=0) as file:
+            while True:
+                file.write(bytes(1 << 20))
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
+
+
+def with_wall_clock(offset_file: Path) -> dict[str, str]:
+    """An environment in which the wall clock follows the file, and the monotonic clock is real."""
+    if not FAKETIME.exists():
+        raise FileNotFoundError(f"{FAKETIME} is missing: install libfaketime")
+    return os.environ | {
+        "LD_PRELOAD": str(FAKETIME),
+        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        "NO_FAKE_STAT": "1",
+    }
+
+
+def set_wall_clock(offset_file: Path, seconds: int) -> None:
+    draft = offset_file.with_suffix(".new")
+    draft.write_text(f"{seconds:+}\n")
+    draft.rename(offset_file)
+
+
+def await_wall_clock(cluster: Cluster, node: str, seconds: int) -> None:
+    """A node shows its wall clock in which tokens it takes for expired."""
+    deadline = time.monotonic() + 5
+    while cluster.stats(node, seconds - 300) or not cluster.stats(node, seconds + 300):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{node}'s wall clock has not jumped")
+        time.sleep(0.1)

@@ -1,0 +1,145 @@
+"""How a victim went on: how soon, from where, and over which connection."""
+
+import math
+from bisect import bisect_left
+from itertools import pairwise
+from typing import NamedTuple
+
+from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Hit, Run
+from history import History, end_of_overlap
+from record import ACTIONS, Event
+from saving import REACH
+
+STALL = 0.1  # A screen that holds a frame this long has run out of video.
+HICCUP = 0.3  # A healthy edge may be this late.
+FREE_ATTEMPTS = 4
+ATTEMPTS_A_SECOND = 2
+
+
+class Stall(NamedTuple):
+    start: float
+    end: float
+    frame: int | None  # The one shown next, unless the run ended first.
+
+    def is_hiccup(self, lost: float | None) -> bool:
+        """Short, and over before the feed was lost."""
+        return self.end - self.start <= HICCUP and (lost is None or self.end <= lost)
+
+
+class Place(NamedTuple):
+    frame: int
+    spare: float  # Seconds of video from there on that the player had.
+
+
+class Recovery:
+    def __init__(
+        self, notes: list[Event], socket: list[Run], screen: list[Run], history: History
+    ) -> None:
+        self.notes, self.socket, self.screen, self.history = notes, socket, screen, history
+
+    def between(self, start: float, end: float, *kinds: str) -> list[Event]:
+        return [note for note in self.notes if start <= note.time <= end and note.kind in kinds]
+
+    def check(self, hit: Hit, found: Findings) -> None:
+        failed, label = hit.fault.time, hit.fault.label
+        losses = self.between(hit.since, hit.socket, "feed_lost")
+        stall = self.last_stall(hit)
+        hit.screen = stall.end if stall else hit.since
+        deadline = failed + RECOVERY_LIMIT
+        back = end_of_overlap(self.history.without_capacity, failed, failed)
+        if back is not None and any(e.values[0] == "no_slot" and e.time < deadline for e in losses):
+            hit.left_out, deadline = True, back + BACK_OFF_LIMIT
+        if (resumed := max(hit.socket, hit.screen)) > deadline:
+            found.broke("resume", failed, f"{label}: nothing for {resumed - failed:.2f} s")
+        if losses:
+            check_attempts(self.between(losses[0].time, hit.socket, "save_sent"), found)
+        if problem := self.unsaved_place(hit, losses[0].time if losses else None, stall):
+            found.broke("resume", failed, f"{label}: {problem}")
+
+    def last_stall(self, hit: Hit) -> Stall | None:
+        """Of those that began while the socket was without frames. A later one has no excuse."""
+        stalls = []
+        for run in self.screen:
+            first = max(0, bisect_left(run.times, hit.since) - 1)
+            last = bisect_left(run.times, hit.socket)
+            for i in range(first, last):
+                going = i + 1 < len(run.times)
+                end = run.times[i + 1] if going else run.end
+                if end - run.times[i] > STALL and end > hit.since:
+                    stalls.append(Stall(run.times[i], end, run.frames[i + 1] if going else None))
+        return stalls[-1] if stalls else None
+
+    def unsaved_place(self, hit: Hit, lost: float | None, stall: Stall | None) -> str | None:
+        flowing = next((t for run in self.socket for t in run.times if t >= hit.socket), math.inf)
+        actions = self.between(hit.since, flowing, *ACTIONS)
+        noticed = self.place_at(hit.since if lost is None else lost)
+        if stall and stall.frame is not None and not stall.is_hiccup(lost):
+            # Whoever had video to show stands somewhere new when it runs out, and saves again.
+            moved_on = actions or (noticed and noticed.spare > REACH) or not hit.recovered
+            acknowledged = self.acknowledged(stall.end if moved_on else min(flowing, stall.end))
+            if stall.frame > (acknowledged or 0):
+                return f"went on from {stall.frame}, acknowledged {acknowledged}"
+        if lost is None or not noticed or flowing == math.inf or (actions and not hit.recovered):
+            return None
+        if self.history.lacks_quorum(hit.fault.time, flowing):
+            return None
+        acknowledged = self.acknowledged(flowing)
+        if actions and self.between(lost, flowing, "saved"):
+            return None
+        if acknowledged is None or acknowledged < noticed.frame:
+            return f"frames flowed at {noticed.frame}, acknowledged {acknowledged}"
+        return None
+
+    def place_at(self, time: float) -> Place | None:
+        """None unless the screen was playing."""
+        for run in self.screen:
+            if run.times[0] < time <= run.end:
+                frame = run.frames[bisect_left(run.times, time) - 1] + 1
+                feed = [feed for feed in self.socket if feed.times and feed.times[0] < time][-1:]
+                missing = feed[0].frames[bisect_left(feed[0].times, time) - 1] + 1 if feed else 0
+                return Place(frame, (missing - frame) / run.nominal)
+        return None
+
+    def acknowledged(self, time: float) -> int | None:
+        answers = self.between(0, time, "saved")
+        return int(answers[-1].values[1]) if answers else None
+
+    def check_rewinds(self, found: Findings) -> None:
+        for time, _, values in self.between(0, math.inf, "rewound"):
+            frame, acknowledged = int(values[0]), self.acknowledged(time)
+            hits = [hit for hit in found.hits if hit.since <= time <= max(hit.socket, hit.screen)]
+            place = self.place_at(time)
+            if not self.history.lacks_quorum(time - RECOVERY_LIMIT, time):
+                found.broke("order", time, "rewound although the store had a quorum")
+            elif not hits or (place and place.spare > REACH):
+                found.broke("order", time, "rewound although no failure had stalled them")
+            elif frame > (acknowledged or 0):
+                found.broke("resume", time, f"rewound to {frame}, acknowledged {acknowledged}")
+            for hit in hits:
+                hit.rewound = frame
+
+    def check_connection(self, found: Findings) -> None:
+        """Only the failure of their own edge, or a true lack of slots, may make a viewer ask anew."""
+        spans = [(h.since, h.socket) for h in found.hits if h.fault.edges or h.left_out]
+        for time, kind, values in self.between(0, math.inf, "feed_lost", "feed_started"):
+            dropped = values[0] != "interrupted" if kind == "feed_lost" else values[3] == "true"
+            if dropped and end_of_overlap(spans, time, time) is None:
+                cause = values[0] if kind == "feed_lost" else "a recovery"
+                return found.broke("reconnect", time, f"{cause}, although their edge was healthy")
+        for hit in found.hits:
+            if hit.recovered and not hit.fault.edges and not hit.left_out:
+                sources = self.between(0, hit.since, "served_by")[-1:]
+                sources += self.between(hit.since, hit.socket, "served_by")
+                lost = self.between(hit.since, hit.socket, "feed_lost")
+                if lost and len({source.values[0] for source in sources}) > 1:
+                    found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
+
+
+def check_attempts(saves: list[Event], found: Findings) -> None:
+    """A record has no row for an attempt to recover, but each one carries a save."""
+    times = [save.time for save in saves]
+    found.recovery_waits += [b - a for a, b in pairwise(times[FREE_ATTEMPTS - 1 :])]
+    for first, start in enumerate(times):
+        for count, time in enumerate(times[first:], 1):
+            if count > FREE_ATTEMPTS + ATTEMPTS_A_SECOND * (time - start):
+                return found.broke("retry", start, f"{count} attempts in {time - start:.2f} s")

@@ -1,0 +1,70 @@
+"""What the audit reads off the nodes and the machine during a run. It excuses no broken promise."""
+
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from cluster import Cluster
+
+NOTICEABLE_STALL = 0.04
+
+
+class Sample(NamedTuple):
+    time: float
+    used_slots: float
+    live_slots: int
+    fullest_edge: int  # In viewers.
+    largest_edge_mib: int
+
+
+class Watch:
+    def __init__(self, cluster: Cluster, now: Callable[[], float]) -> None:
+        self.cluster, self.now = cluster, now
+        self.over = threading.Event()
+        self.class_sources: dict[str, tuple[str, str]] = {}
+        self.samples: list[Sample] = []
+        self.over_cap: set[str] = set()
+        self.stalls: list[tuple[float, float]] = []
+
+    def follow_class(self, record: Path, load: int) -> None:
+        follow = ["tail", "-n+1", "-f", "-s0.01", f"--pid={load}", str(record)]
+        pick = ["grep", "--line-buffered", ",c[0-9]*,served_by,"]
+        with subprocess.Popen(follow, stdout=subprocess.PIPE) as tail:
+            with subprocess.Popen(
+                pick, stdin=tail.stdout, stdout=subprocess.PIPE, text=True
+            ) as grep:
+                for line in grep.stdout or ():
+                    _, student, _, edge, server, *_ = line.split(",")
+                    self.class_sources[student] = (edge, server)
+
+    def sample_nodes(self, end: float, slowest_speed: float) -> None:
+        cluster, slots = self.cluster, self.cluster.shape.slots
+        while not self.over.wait(0.5) and self.now() < end:
+            servers = [stats for node in cluster.up("stream") if (stats := cluster.stats(node))]
+            for stats in servers:
+                if max(stats["used_slots"], stats["peak_streams"] * slowest_speed) > slots:
+                    self.over_cap.add(stats["name"])
+            edges = cluster.up("edge")
+            self.samples.append(
+                Sample(
+                    self.now(),
+                    sum(stats["used_slots"] for stats in servers),
+                    len(servers) * slots,
+                    max((cluster.stats(edge).get("viewers", 0) for edge in edges), default=0),
+                    max(map(cluster.resident_mib, edges), default=0),
+                )
+            )
+
+    def time_the_machine(self) -> None:
+        """A timer that fires late suggests that the nodes were kept waiting too."""
+        before = time.monotonic()
+        while not self.over.wait(0.005):
+            if (late := time.monotonic() - before) > NOTICEABLE_STALL:
+                self.stalls.append((round(self.now() - late, 2), round(late, 3)))
+            before = time.monotonic()
+
+    def between(self, start: float, end: float) -> list[Sample]:
+        return [sample for sample in self.samples if start <= sample.time <= end]
