@@ -75,7 +75,8 @@ void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
       save.interrupted != viewer.interrupted_at) {
     return;
   }
-  viewer.standing = Standing::kSaving;
+  // A retry must not hide that the store has refused: the gathering would end before its answer.
+  if (viewer.standing != Standing::kUnsaved) viewer.standing = Standing::kSaving;
   viewer.stands_at = save;
 }
 
