@@ -65,6 +65,10 @@ void ResumeChecker::on_screen_moving() {
   if (owed_) owed_->position.reset();
 }
 
+void ResumeChecker::on_rewound(Frame frame) {
+  if (screen_) screen_ = std::min(*screen_, frame);
+}
+
 void ResumeChecker::on_stop(Duration time, Frame position) {
   owe_save(time, position);
   if (last_places_.size() == kMostLastPlaces) last_places_.erase(last_places_.begin());

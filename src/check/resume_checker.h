@@ -18,6 +18,7 @@ class ResumeChecker {
   // After a pause, seek or stop. With no `position`, any place on the screen from now on will do.
   void owe_save(Duration time, std::optional<Frame> position);
   void on_screen_moving();
+  void on_rewound(Frame frame);
   // Saves of this position may go on after the next play.
   void on_stop(Duration time, Frame position);
 

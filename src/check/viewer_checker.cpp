@@ -112,6 +112,7 @@ void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
 
 void ViewerChecker::on_rewound(Time now, Frame frame) {
   recovery_.on_rewound(now - start_, frame, acknowledged(witness_.lecture));
+  resume_.on_rewound(frame);
   // The socket goes back too, unless the player still has those frames.
   rewound_to_ = frame;
   if (settled_) settled_->position = std::min(frame, settled_->position.value_or(frame));

@@ -150,6 +150,18 @@ TEST_F(Failure, ARewindNeedsAFailureAndNoQuorumAndMayNotPassTheAcknowledgedPosit
   EXPECT_THAT(violations({server}), Contains(broke("resume", "past the acknowledged position")));
 }
 
+TEST_F(Failure, ASaveOfTheRewoundPlaceCountsAndTheNextIsStillOwed) {
+  events.on_feed_lost(now, "interrupted");
+  events.on_rewound(now, next = 480);
+  save();
+  saves = false;
+  flow(5s);
+  EXPECT_EQ(judge(findings, {{server, replica, second_replica}}).violations.total(), 0);
+  flow(1s);
+  EXPECT_THAT(violations({server, replica, second_replica}),
+              ElementsAre(broke("resume", "without a save")));
+}
+
 TEST_F(Failure, ARefusedSeekAfterARewindGoesOnFromTheRewoundFrame) {
   events.on_feed_lost(now, "interrupted");
   events.on_rewound(now, next = 480);
