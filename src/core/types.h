@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string>
 
+#include "core/time.h"
+
 namespace convoy {
 
 using LectureId = std::uint32_t;
@@ -27,6 +29,11 @@ constexpr bool is_offered_speed(std::int64_t percent) {
 
 constexpr double nominal_frames_per_second(SpeedPercent speed) {
   return kFramesPerSecond * speed / 100.0;
+}
+
+// The whole frames that play in that time, or none if it is negative.
+constexpr Frame frames_in(Duration duration, SpeedPercent speed) {
+  return static_cast<Frame>(std::max(to_seconds(duration), 0.0) * nominal_frames_per_second(speed));
 }
 
 // Streams merge only within one lecture at one speed.

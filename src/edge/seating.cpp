@@ -14,6 +14,10 @@ constexpr Duration kLeastTimeToOpen = 50ms;
 // A viewer who is playing from their buffer can wait longer for a slot.
 constexpr Duration kPatientTimeToOpen = 1s;
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kCompanionReach = 2 * kLookEvery;
+// Whoever can wait longer is paused, or has time to be promised a slot later.
+constexpr Duration kLongestPromise = 10min;
+constexpr Duration kCountEvery = 50ms;
 constexpr Duration kLongestHandover = 5s;
 
 }  // namespace
@@ -75,7 +79,7 @@ void Seating::release(Viewer& viewer) {
   table_.unseat(viewer);
   viewer.halt_before.reset();
   viewer.patient_until = {};
-  if (std::exchange(viewer.parked_at, std::nullopt)) parked_.erase(viewer.link);
+  if (viewer.parked_at) unpark(viewer);
 }
 
 void Seating::detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry) {
@@ -89,15 +93,35 @@ void Seating::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   if (SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except)) {
     return table_.seat(now, viewer, *passing, frame);
   }
-  if (patience > 0s) {
-    viewer.parked_at = frame;
-    auto& [parked, look] = parked_[viewer.link] = {&viewer, kNever};
-    return looks_.bring_forward(look, now + std::min(patience, kLookEvery), viewer.link);
-  }
+  if (patience <= 0s) return open_for(now, viewer, frame);
+  viewer.parked_at = frame;
+  Parked& parked = parked_[place_of(viewer)] = {&viewer};
+  looks_.bring_forward(parked.next_look, now + std::min(patience, kLookEvery), place_of(viewer));
+}
+
+Seating::Place Seating::place_of(const Viewer& viewer) {
+  return {*viewer.group, *viewer.parked_at, viewer.link};
+}
+
+Frame Seating::unpark(Viewer& viewer) {
+  parked_.erase(place_of(viewer));
+  return *std::exchange(viewer.parked_at, std::nullopt);
+}
+
+void Seating::open_for(Time now, Viewer& viewer, Frame frame) {
+  const GroupKey group = *viewer.group;
   // A refusal now would stall a screen that is playing, so this may use the recovery reserve.
-  SharedStream& own = table_.create(now, *viewer.group, viewer.lecture, frame);
-  table_.open_source(now, own, false, stream_link::RECOVERY, now + kPatientTimeToOpen);
-  table_.seat(now, viewer, own, frame);
+  SharedStream& stream = table_.create(now, group, viewer.lecture, frame);
+  table_.open_source(now, stream, false, stream_link::RECOVERY, now + kPatientTimeToOpen);
+  table_.seat(now, viewer, stream, frame);
+  // The stream would pass these before their next look.
+  const auto end = parked_.lower_bound({group, frame + frames_in(kCompanionReach, group.speed)});
+  for (auto next = parked_.lower_bound({group, frame}); next != end;) {
+    Viewer& companion = *(next++)->second.viewer;
+    if (*companion.parked_at - frame <= frames_in(companion.patient_until - now, group.speed)) {
+      table_.seat(now, companion, stream, unpark(companion));
+    }
+  }
 }
 
 void Seating::end_patience(Time now, Viewer& viewer) {
@@ -106,8 +130,25 @@ void Seating::end_patience(Time now, Viewer& viewer) {
 }
 
 void Seating::look_again(Time now, Viewer& viewer) {
-  parked_.erase(viewer.link);
-  wait_for(now, viewer, *std::exchange(viewer.parked_at, std::nullopt));
+  const Frame frame = unpark(viewer);
+  wait_for(now, viewer, frame);
+  const Duration patience = viewer.patient_until - now;
+  if (!viewer.parked_at || patience >= kCompanionReach) return;
+  // Companions who would each need a stream in a moment share one, from the rearmost's frame.
+  const Frame reach = std::min(frame, frames_in(patience, viewer.group->speed));
+  Viewer& rearmost = *parked_.lower_bound({*viewer.group, frame - reach})->second.viewer;
+  if (&rearmost != &viewer) open_for(now, rearmost, unpark(rearmost));
+}
+
+std::uint64_t Seating::millislots_promised(Time now) const {
+  std::uint64_t sum = 0;
+  Place covered;
+  for (const auto& [place, parked] : parked_) {
+    if (place < covered || parked.viewer->patient_until - now > kLongestPromise) continue;
+    sum += stream_link::millislots_for(parked.viewer->lecture, place.group.speed);
+    covered = {place.group, place.frame + frames_in(kCompanionReach, place.group.speed)};
+  }
+  return sum;
 }
 
 void Seating::on_running(Time now, SharedStream& stream) {
@@ -151,9 +192,13 @@ void Seating::on_deserted(Time now, SharedStream& stream) {
 void Seating::poll(Time now) {
   while (const auto due = looks_.pop_due(now)) {
     const auto found = parked_.find(due->second);
-    if (found != parked_.end() && found->second.second == due->first) {
-      look_again(now, *found->second.first);
+    if (found != parked_.end() && found->second.next_look == due->first) {
+      look_again(now, *found->second.viewer);
     }
+  }
+  if (now >= next_count_) {
+    next_count_ = now + kCountEvery;
+    table_.set_promised(millislots_promised(now));
   }
   if (now >= next_tidy_) {
     next_tidy_ = now + 1s;

@@ -39,19 +39,35 @@ class Seating {
  private:
   // Requests that agree on all of this share one stream while it has not begun.
   using Meeting = std::tuple<GroupKey, Frame, stream_link::Priority, StreamId>;
+  struct Place {
+    GroupKey group;
+    Frame frame = 0;
+    LinkId link = 0;
+    auto operator<=>(const Place&) const = default;
+  };
+  struct Parked {
+    Viewer* viewer = nullptr;
+    Time next_look = kNever;
+  };
 
+  static Place place_of(const Viewer& viewer);
   void apply(Time now, Viewer& viewer, stream_link::Priority priority);
   void admit_onto(Time now, Viewer& viewer, SharedStream& stream);
   bool join_passing_stream(Time now, Viewer& viewer);
+  Frame unpark(Viewer& viewer);
+  void open_for(Time now, Viewer& viewer, Frame frame);
   void look_again(Time now, Viewer& viewer);
+  // What the parked viewers will need when their video runs out.
+  std::uint64_t millislots_promised(Time now) const;
 
   StreamTable& table_;
   Outbox& outbox_;
   Random& random_;
   Answers& answers_;
   std::map<Meeting, StreamId> meetings_;
-  std::map<LinkId, std::pair<Viewer*, Time>> parked_;  // With the time of the next look.
-  Deadlines<LinkId> looks_;
+  std::map<Place, Parked> parked_;
+  Deadlines<Place> looks_;
+  Time next_count_;
   Time next_tidy_;
 };
 

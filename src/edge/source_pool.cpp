@@ -171,6 +171,7 @@ void SourcePool::on_server_lost(Time now, const std::set<StreamId>& taps) {
 // Rate orders ride on the next message. The wait shifts the server by a few milliseconds at most,
 // and viewers follow the edge's schedule, not the server's.
 void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
+  server.orders.set_promised_millislots(promised_millislots_ / links_.answering());
   int moves = server.retiring() ? kMovesPerBeat : 0;
   for (const StreamId tap : server.streams) {
     const StreamId stream = stream_of_tap_.at(tap);

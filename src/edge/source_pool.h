@@ -39,6 +39,8 @@ class SourcePool : ServerLinks::Listener {
   void open(Time now, StreamId stream, const Request& request);
   void pace(StreamId stream, const Schedule& schedule);
   void close(StreamId stream);
+  // Bandwidth that streams not yet opened will need. The servers keep it from newcomers.
+  void set_promised(std::uint64_t millislots) { promised_millislots_ = millislots; }
   void drop_links(Time now) { links_.drop_all(now); }
   std::size_t servers_answering() const { return links_.answering(); }
   Time servers_last_heard() const { return links_.last_heard(); }
@@ -77,6 +79,7 @@ class SourcePool : ServerLinks::Listener {
   std::unordered_map<StreamId, StreamId> stream_of_tap_;
   std::set<StreamId> opening_;
   StreamId next_tap_ = 1;
+  std::uint64_t promised_millislots_ = 0;
   Time next_opening_round_ = kNever;
 };
 

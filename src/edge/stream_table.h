@@ -49,6 +49,7 @@ class StreamTable : SourcePool::Listener {
   // Runs the stream at nominal rate, outside its merge group, until `until`.
   void hold_steady(Time now, SharedStream& stream, Time until);
 
+  void set_promised(std::uint64_t millislots) { sources_.set_promised(millislots); }
   void drop_sources(Time now) { sources_.drop_links(now); }
   std::size_t servers_answering() const { return sources_.servers_answering(); }
   Time servers_last_heard() const { return sources_.servers_last_heard(); }

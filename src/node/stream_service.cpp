@@ -42,6 +42,8 @@ class StreamService final : public Service {
     out.gauge("streams", stats.streams, "Streams being sent");
     out.gauge("peak_streams", stats.peak_streams, "The most streams at once so far");
     out.gauge("used_slots", used_slots(), "Slots in use");
+    out.gauge("promised_slots", server_.promised_millislots() / kMillislotsPerSlot,
+              "Slots kept for viewers who are playing from their buffers");
     out.gauge("slots", stats.total_millislots / kMillislotsPerSlot, "The cap on slots");
     out.gauge("edges", stats.edges, "Edges connected");
     out.counter("opened", stats.opened, "Streams opened");

@@ -17,10 +17,6 @@ constexpr Duration kLastSaveLimit = 30s;
 // How often a screen that plays from memory alone is looked at.
 constexpr Duration kUnfedCheck = 250ms;
 
-Frame frames_in(Duration duration, SpeedPercent speed) {
-  return static_cast<Frame>(to_seconds(duration) * nominal_frames_per_second(speed));
-}
-
 }  // namespace
 
 Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Frame> frame,

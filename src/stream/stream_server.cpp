@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <numeric>
 
 namespace convoy {
 namespace {
@@ -46,6 +47,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   EdgeLink& edge = found->second;
   edge.heard = now;
   edge.sent_micros = orders_.sent_micros();
+  edge.promised_millislots = orders_.promised_millislots();
   for (const StreamId id : orders_.close()) {
     if (auto closed = edge.streams.extract(id)) release(closed.mapped());
   }
@@ -105,13 +107,29 @@ StreamServer::Edges::iterator StreamServer::drop_edge(Edges::iterator edge) {
   return next;
 }
 
+std::uint64_t StreamServer::promised_millislots() const {
+  std::uint64_t sum = 0;
+  for (const auto& [link, edge] : edges_) sum += edge.promised_millislots;
+  return sum;
+}
+
+bool StreamServer::has_room(std::uint64_t millislots, Priority priority) const {
+  const std::uint64_t needed = stats_.used_millislots + millislots;
+  const std::uint64_t ceiling = ceiling_millislots(stats_.total_millislots, priority);
+  // Promises may lean on half of the reserve. The other half covers those still on their way here.
+  if (getenv("NOPROM")) return needed <= ceiling;
+  return needed <= ceiling &&
+         (priority == RECOVERY ||
+          needed + promised_millislots() <=
+              (getenv("FULL") ? ceiling : std::midpoint(ceiling, stats_.total_millislots)));
+}
+
 void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const std::optional<LectureInfo> lecture = library_.find(request.lecture());
   const bool valid = lecture && request.first() < lecture->frames &&
                      is_offered_speed(request.speed()) && !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
-  if (!valid || stats_.used_millislots + millislots >
-                    ceiling_millislots(stats_.total_millislots, request.priority())) {
+  if (!valid || !has_room(millislots, request.priority())) {
     ++stats_.refused;
     delivery_.add_refused(request.stream());
     return;

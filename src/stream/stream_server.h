@@ -32,6 +32,8 @@ class StreamServer : public LinkHandler, public Actor {
 
   const StreamServerStats& stats() const { return stats_; }
   double stream_seconds_of(LectureId lecture) const;
+  // Kept for viewers who are playing from their buffers.
+  std::uint64_t promised_millislots() const;
 
   void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -54,11 +56,13 @@ class StreamServer : public LinkHandler, public Actor {
     std::map<StreamId, Stream> streams;
     Time heard;
     std::int64_t sent_micros = 0;
+    std::uint64_t promised_millislots = 0;
   };
   using Edges = std::map<LinkId, EdgeLink>;
 
   void drop_edges_after_stall(Time now);
   Edges::iterator drop_edge(Edges::iterator edge);
+  bool has_room(std::uint64_t millislots, stream_link::Priority priority) const;
   void open(Time now, EdgeLink& edge, const stream_link::Open& request);
   void release(const Stream& stream);
   void append_due_frames(Time now, StreamId id, Stream& stream);

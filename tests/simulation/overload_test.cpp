@@ -26,6 +26,42 @@ TEST(Overload, TwiceTheSlotsGetsQuickRefusalsAndAdmissionsAsStreamsMerge) {
   EXPECT_THAT(simulation.findings(rush).outages, IsEmpty());
 }
 
+// A viewer who plays from their buffer holds no stream, and will need one.
+TEST(Overload, NewcomersDoNotTakeTheSlotsOfViewersWhoRewind) {
+  constexpr int kViewers = 160;
+  constexpr Duration kEnd = 70s;
+  Simulation simulation(kSeed, {.stream_servers = 2, .slots = 100});
+  TraceBuilder watching(kSeed, "w");
+  for (int viewer = 0; viewer < kViewers; ++viewer) {
+    const std::uint32_t student = watching.add_student();
+    watching.add(viewer * 1ms, student, Action::kPlay, viewer, 0);
+    watching.add(30s + viewer * 10ms, student, Action::kSkip, viewer, -20 * 25);
+  }
+  const std::size_t early = simulation.add({watching.build(), kEnd});
+  TraceBuilder builder(kSeed);
+  builder.add_loners(240, 25s, 40s, kViewers);
+  const std::size_t rush = simulation.add({builder.build(), kEnd});
+  finish_with_no_harm_to(simulation, {early, rush});
+  EXPECT_THAT(simulation.findings(early).refusals, IsEmpty());
+  EXPECT_GT(simulation.findings(rush).refusals.at("no_slot"), 200);
+}
+
+TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {
+  Simulation simulation(kSeed, {.stream_servers = 2, .slots = 10});
+  TraceBuilder builder(kSeed);
+  Random random(kSeed);
+  for (int viewer = 0; viewer < 300; ++viewer) {
+    const std::uint32_t student = builder.add_student();
+    builder.add(1s, student, Action::kPlay, 0, 0);
+    builder.add(2s, student, Action::kPause, 0);
+    builder.add(random_between(random, 20s, 21s), student, Action::kResume, 0);
+    builder.add(random_between(random, 22s, 23s), student, Action::kSpeed, 0, 150);
+  }
+  const std::size_t audience = simulation.add({builder.build(), 50s});
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_LE(simulation.peak_streams(22s, 50s), 6);
+}
+
 TEST(Overload, TwiceTheEdgesRoomGetsQuickRefusals) {
   Simulation simulation(kSeed, {.edge = {.capacity = 50}});
   const std::size_t early = add_cohort(simulation, "c", 20, 20s);

@@ -1,0 +1,2 @@
+add_executable(promised_slots main.cpp)
+target_link_libraries(promised_slots PRIVATE convoy_simulation convoy_store_support)
