@@ -116,12 +116,10 @@ std::uint64_t StreamServer::promised_millislots() const {
 bool StreamServer::has_room(std::uint64_t millislots, Priority priority) const {
   const std::uint64_t needed = stats_.used_millislots + millislots;
   const std::uint64_t ceiling = ceiling_millislots(stats_.total_millislots, priority);
+  if (needed > ceiling) return false;
   // Promises may lean on half of the reserve. The other half covers those still on their way here.
-  if (getenv("NOPROM")) return needed <= ceiling;
-  return needed <= ceiling &&
-         (priority == RECOVERY ||
-          needed + promised_millislots() <=
-              (getenv("FULL") ? ceiling : std::midpoint(ceiling, stats_.total_millislots)));
+  return priority == RECOVERY ||
+         needed + promised_millislots() <= std::midpoint(ceiling, stats_.total_millislots);
 }
 
 void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
