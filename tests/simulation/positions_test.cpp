@@ -180,19 +180,20 @@ TEST_P(PlantedBug, IsCaughtByASeedThatPassesWithoutIt) {
   constexpr std::uint32_t kMostSeeds = 1000;
   store::planted_bug = GetParam();
   const auto reads_a_lost_position = [](std::uint32_t seed) {
-    return std::ranges::any_of(run_seed(seed).problems, [](const std::string& problem) {
-      return problem.find("but the saved position was") != std::string::npos;
-    });
+    return std::ranges::any_of(
+        run_seed(seed, Weather::kStoreStorm).problems, [](const std::string& problem) {
+          return problem.find("but the saved position was") != std::string::npos;
+        });
   };
   std::uint32_t seed = 0;
   while (seed < kMostSeeds &&
-         (weather_of(seed) != Weather::kStoreStorm || !reads_a_lost_position(seed))) {
+         (weathers_of(seed).front() != Weather::kStoreStorm || !reads_a_lost_position(seed))) {
     ++seed;
   }
   ASSERT_LT(seed, kMostSeeds);
   std::cout << "caught by seed " << seed << "\n";
   store::planted_bug = store::Bug::kNone;
-  EXPECT_THAT(run_seed(seed).problems, IsEmpty());
+  EXPECT_THAT(run_seed(seed, Weather::kStoreStorm).problems, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Store, PlantedBug,

@@ -15,15 +15,15 @@ std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
-void expect_a_good_run(std::uint32_t seed, Clocks clocks) {
-  const RunResult result = run_seed(seed, clocks);
+void expect_a_good_run(std::uint32_t seed, Weather weather, Clocks clocks) {
+  const RunResult result = run_seed(seed, weather, clocks);
   if (result.claims_refused > 0) fmt::print("{} late claims refused\n", result.claims_refused);
   EXPECT_GT(result.frames_shown, 0);
   EXPECT_TRUE(result.problems.empty()) << fmt::format(
       "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
-      "With {} clocks: {}\nProblems:\n{}",
-      seed, clocks == Clocks::kWrong ? "wrong" : "right", fmt::join(result.story, "\n"),
-      fmt::join(result.problems, "\n"));
+      "With {} weather and {} clocks: {}\nProblems:\n{}",
+      seed, name_of(weather), clocks == Clocks::kWrong ? "wrong" : "right",
+      fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));
 }
 
 class Seeds : public ::testing::TestWithParam<std::uint32_t> {};
@@ -36,9 +36,11 @@ TEST_P(Seeds, KeepThePromises) {
     // Before the run, so that a crash names its seed too.
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
-    expect_a_good_run(seed, Clocks::kWrong);
-    // With right clocks, not even a disaster excuses a refused claim.
-    if (weather_of(seed) == Weather::kDisaster) expect_a_good_run(seed, Clocks::kRight);
+    for (const Weather weather : weathers_of(seed)) {
+      expect_a_good_run(seed, weather, Clocks::kWrong);
+      // With right clocks, not even a disaster excuses a refused claim.
+      if (weather == Weather::kDisaster) expect_a_good_run(seed, weather, Clocks::kRight);
+    }
   }
 }
 
@@ -47,8 +49,8 @@ INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {
   std::set<std::uint64_t> fingerprints;
   for (std::uint32_t seed = 0; seed < 10; ++seed) {
-    const RunResult first = run_seed(seed);
-    const RunResult second = run_seed(seed);
+    const RunResult first = run_seed(seed, weathers_of(seed).back());
+    const RunResult second = run_seed(seed, weathers_of(seed).back());
     EXPECT_EQ(first.fingerprint, second.fingerprint) << "seed " << seed;
     EXPECT_EQ(first.frames_shown, second.frames_shown) << "seed " << seed;
     fingerprints.insert(first.fingerprint);

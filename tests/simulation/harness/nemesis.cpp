@@ -18,7 +18,7 @@ Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Cl
       weather_(weather),
       clocks_(clocks),
       to_(to) {
-  if (weather == Weather::kCalm) return;
+  if (weather == Weather::kCalm || weather == Weather::kOverload) return;
   for (StoreNode& replica : cluster_.replicas) {
     replica.disk().latency = random_between(random_, 1ms, 40ms);
   }
@@ -69,7 +69,7 @@ Node* Nemesis::spare(std::deque<Role>& role) {
   };
   Node& node = any(role);
   if (busy(node)) return nullptr;
-  if (weather_ != Weather::kRough || node.role() == NodeRole::kDirector) return &node;
+  if (weather_ >= Weather::kDisaster || node.role() == NodeRole::kDirector) return &node;
   const std::size_t unsound = std::ranges::count_if(
       role, [&](const Node& other) { return &other == &node || !sound(other); });
   return unsound <= std::min<std::size_t>(role.size() / 2, 2) ? &node : nullptr;
@@ -88,6 +88,7 @@ void Nemesis::strike() {
   if (weather_ == Weather::kStoreStorm) {
     return random_below(random_, 6) == 0 ? cut_from_store() : strike_replica();
   }
+  if (weather_ == Weather::kNoQuorum) strike_replica();
   const std::uint64_t choice = random_below(random_, weather_ == Weather::kDisaster ? 16 : 12);
   if (choice < 7) {
     Node* node = choice < 3   ? spare(cluster_.edges)

@@ -9,11 +9,20 @@ enum class Weather : std::uint8_t {
   // Overlapping faults that leave an edge, enough slots and the store's quorum. Every promise
   // holds.
   kRough,
+  // The same, but the store may lose its quorum.
+  kNoQuorum,
+  // No faults, and far too few slots. Requests may be refused, and every promise holds.
+  kOverload,
   // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
   kDisaster,
   // As harsh, for the store alone, and several times as often.
   kStoreStorm,
 };
+
+constexpr const char* name_of(Weather weather) {
+  constexpr std::array kNames{"calm", "rough", "no-quorum", "overload", "disaster", "store-storm"};
+  return kNames.at(static_cast<std::size_t>(weather));
+}
 
 // Whether a machine may come back with its wall clock up to a day wrong.
 enum class Clocks : std::uint8_t { kRight, kWrong };

@@ -14,6 +14,8 @@ constexpr Duration kAudienceLeaves = 48s;
 constexpr Duration kHealedBy = kFaultsTo + 15s;
 constexpr Duration kNewcomersLeave = kHealedBy + 12s;
 constexpr int kLectures = 3;
+// The reserve is a share of the slots, and must be large enough to average over several viewers.
+constexpr int kCrowdedSlots = 100;
 
 template <typename Item>
 Item any_of(Random& random, std::initializer_list<Item> items) {
@@ -35,6 +37,11 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
   shape.edge.capacity = std::max(viewers * room / 2 / shape.edges, 8);
   shape.slots = std::max(viewers * 2 * room / shape.stream_servers / 2, 10);
+  if (weather == Weather::kOverload) {
+    shape.stream_servers = 1;
+    shape.slots = kCrowdedSlots;
+    shape.edge.capacity += kCrowdedSlots;
+  }
   const std::vector<std::string> policies = policy_names();
   if (random_below(random, 4) == 0) {
     shape.edge.planner.policy = policies[random_below(random, policies.size())];
@@ -92,15 +99,16 @@ std::vector<std::string> wrong_answers(const check::Findings& findings) {
 
 }  // namespace
 
-Weather weather_of(std::uint32_t seed) {
-  if (seed % 10 == 0) return Weather::kCalm;
-  if (seed % 10 == 9) return Weather::kStoreStorm;
-  return seed % 10 < 7 ? Weather::kRough : Weather::kDisaster;
+std::vector<Weather> weathers_of(std::uint32_t seed) {
+  const std::uint32_t digit = seed % 10;
+  if (digit == 0) return {Weather::kCalm, Weather::kOverload};
+  if (digit < 3) return {Weather::kRough, Weather::kNoQuorum};
+  if (digit < 7) return {Weather::kRough};
+  return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
 
-RunResult run_seed(std::uint32_t seed, Clocks clocks) {
+RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks) {
   Random random(seed);
-  const Weather weather = weather_of(seed);
   const int viewers = any_of(random, {12, 24, 48});
   const Shape shape = draw_shape(random, weather, viewers + 8);
   Simulation simulation(random(), shape);
@@ -111,6 +119,11 @@ RunResult run_seed(std::uint32_t seed, Clocks clocks) {
     TraceBuilder visitors(random(), "visitor");
     visitors.add_visitors(100, 0s, kAudienceLeaves);
     audiences.push_back(simulation.add({visitors.build(), kAudienceLeaves}));
+  }
+  if (weather == Weather::kOverload) {
+    TraceBuilder loners(random(), "loner");
+    loners.add_loners(kCrowdedSlots * 88 / 100 - viewers / 3, 0s, 1s, kLectures);
+    audiences.push_back(simulation.add({loners.build(), kAudienceLeaves}));
   }
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));

@@ -18,8 +18,9 @@ struct RunResult {
   std::uint64_t victims = 0;
 };
 
-// The seed decides the cluster's size and settings, the viewers, the weather and each fault.
-RunResult run_seed(std::uint32_t seed, Clocks clocks = Clocks::kWrong);
-Weather weather_of(std::uint32_t seed);
+// The seed decides the cluster's size and settings, the viewers and each fault.
+RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks = Clocks::kWrong);
+// Those that the seed is run in.
+std::vector<Weather> weathers_of(std::uint32_t seed);
 
 }  // namespace convoy::testing
