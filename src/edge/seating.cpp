@@ -7,9 +7,6 @@ namespace {
 
 using stream_link::Priority;
 
-// From a request's arrival to its first frame or refusal. The rest of the promised 500 ms is for
-// the way there and back.
-constexpr Duration kAnswerWithin = 300ms;
 constexpr Duration kLeastTimeToOpen = 50ms;
 // A viewer who is playing from their buffer can wait longer for a slot.
 constexpr Duration kPatientTimeToOpen = 1s;
@@ -54,7 +51,7 @@ void Seating::apply(Time now, Viewer& viewer, Priority priority) {
       stream->plan_from = stream->start_time + StreamTable::kSettlingTime;
     }
     table_.open_source(now, *stream, !handover, priority,
-                       std::max(request.arrived + kAnswerWithin, now + kLeastTimeToOpen));
+                       std::max(request.deadline(), now + kLeastTimeToOpen));
   }
   request.stream = stream;
   stream->applicants.push_back(&viewer);
@@ -176,7 +173,7 @@ bool Seating::join_passing_stream(Time now, Viewer& viewer) {
     return false;
   }
   SharedStream* passing =
-      table_.next_to_pass(now, request.group(), frame, request.arrived + kAnswerWithin - now);
+      table_.next_to_pass(now, request.group(), frame, request.deadline() - now);
   if (passing != nullptr) admit_onto(now, viewer, *passing);
   return passing != nullptr;
 }

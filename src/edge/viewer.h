@@ -36,6 +36,10 @@ struct Viewer {
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
 
     GroupKey group() const { return {play.lecture, play.speed}; }
+    // A healthy store or server needs the least of these times.
+    Time deadline() const {
+      return arrived + std::clamp<Duration>(play.within, 50ms, wire::kLongestAnswer);
+    }
   };
   // Where a victim of a failure is in saving the place where they stand.
   enum class Standing : std::uint8_t { kSettled, kAsked, kSaving, kUnsaved };

@@ -47,7 +47,7 @@ void Feed::ask(Time now, const wire::Play& play, Frame near, bool urgent) {
   edge_full_.reset();
   refuse_at_ = now + (urgent ? kLatestRefusal : kLatestCalmRefusal);
   request_.emplace(context_, play, chooser_.edges_for(now, near, play.speed, link_.get()),
-                   hedge_after(context_.handshake_time(), urgent));
+                   hedge_after(context_.handshake_time(), urgent), urgent ? refuse_at_ : kNever);
 }
 
 void Feed::withdraw(Time now) {
@@ -259,7 +259,7 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   handover_due_ = now + offer.due_in;
   play.due_in = offer.due_in - context_.handshake_time();
   edge_full_.reset();
-  request_.emplace(context_, play, std::vector{offer.edge}, kCalmHedge);
+  request_.emplace(context_, play, std::vector{offer.edge}, kCalmHedge, kNever);
   // Not held back by the rate limit: a late handover is no use.
   request_->advance(now, nullptr);
 }

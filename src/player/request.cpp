@@ -12,8 +12,12 @@ constexpr Duration kAnswerLimit = 2s;
 }  // namespace
 
 Request::Request(Context& context, const wire::Play& play, std::vector<Address> edges,
-                 Duration hedge_after)
-    : context_(context), play_(play), edges_(std::move(edges)), hedge_after_(hedge_after) {
+                 Duration hedge_after, Time answer_by)
+    : context_(context),
+      play_(play),
+      edges_(std::move(edges)),
+      hedge_after_(hedge_after),
+      answer_by_(answer_by) {
   play_.request = ++context.last_request;
 }
 
@@ -28,6 +32,8 @@ void Request::advance(Time now, EdgeLink* present) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
   if (hedge_time() > now) return;
   const Address& edge = edges_[next_edge_++];
+  play_.within =
+      std::clamp<Duration>(answer_by_ - now - context_.handshake_time(), 0s, wire::kLongestAnswer);
   if (present != nullptr && present->address() == edge) {
     present->send(now, play_);
     attempts_.push_back({present, nullptr, now});

@@ -14,7 +14,7 @@ class Request {
  public:
   // `hedge_after` is how long the first edge has before the next is asked too.
   Request(Context& context, const wire::Play& play, std::vector<Address> edges,
-          Duration hedge_after);
+          Duration hedge_after, Time answer_by);
 
   const wire::Play& play() const { return play_; }
   bool started() const { return next_edge_ > 0; }
@@ -44,6 +44,7 @@ class Request {
   wire::Play play_;
   std::vector<Address> edges_;
   Duration hedge_after_;
+  Time answer_by_;
   std::size_t next_edge_ = 0;
   std::vector<Attempt> attempts_;
 };

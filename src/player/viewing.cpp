@@ -189,7 +189,11 @@ Frame Viewing::standing_place() const {
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
   if (id_ == 0) id_ = context_.last_viewing = admitted.viewing;
-  if (!play.feed) return;
+  if (!play.feed) {
+    // Losing this link loses no frames, so nothing else would slow the next attempt.
+    ask_at_ = backoff_.after_failure(now, {}, context_.random);
+    return;
+  }
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
   lost_ = false;

@@ -28,6 +28,10 @@ struct Save {
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
 
+// From a request's arrival to its first frame or refusal. The rest of the promised 500 ms is for
+// the way there and back.
+inline constexpr Duration kLongestAnswer = 300ms;
+
 struct Play {
   RequestId request = 0;
   LectureId lecture = 0;
@@ -37,6 +41,7 @@ struct Play {
   std::uint64_t viewing = 0;
   std::uint64_t epoch = 0;
   bool feed = true;
+  Duration within = kLongestAnswer;
   Duration patience{};
   StreamId stream = 0;
   Duration due_in{};

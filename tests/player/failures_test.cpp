@@ -173,6 +173,30 @@ TEST_F(Failures, AnEdgeThatAdmitsAndDropsStartsNoStorm) {
   EXPECT_LT(a.plays.size(), 25);
 }
 
+TEST_F(Failures, AnEdgeThatDropsALinkForSavingStartsNoStorm) {
+  watch(0, 10);
+  b.host.kill();
+  a.acknowledges = false;
+  player->stop(now());
+  a.host.close(a.link);
+  for (std::size_t answered = 1; now() < shown_at.front() + 25s; wait()) {
+    if (std::exchange(answered, a.plays.size()) == a.plays.size()) continue;
+    a.admit();
+    a.host.close(a.link);
+  }
+  EXPECT_GT(a.plays.size(), 5);
+  EXPECT_LT(a.plays.size(), 25);
+}
+
+TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
+  make_player();
+  client.set_distance(40ms);
+  player->play(now(), 7, std::nullopt);
+  wait(300ms);
+  EXPECT_EQ(a.plays.back().within, 300ms);
+  EXPECT_LT(b.plays.back().within, 250ms);
+}
+
 TEST_F(Failures, ASupersededViewingPlaysOnAndSavesNoMore) {
   watch(0, 10);
   a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded});
