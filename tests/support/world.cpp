@@ -67,6 +67,10 @@ void World::push(LinkId sender, Packet packet) {
   pipe.closed = packet.kind == Packet::Kind::kClose;
   packet.arrival = now_ + random_between(random_, latency_, latency_ + jitter_) +
                    pipe.from->distance_ + pipe.to->distance_;
+  if (packet.kind == Packet::Kind::kViewerDial && pipe.from->tls_ &&
+      pipe.to->viewer_handler_ != nullptr) {
+    packet.arrival += 4 * pipe.from->distance_;
+  }
   if (packet.bytes) pipe.bytes += packet.bytes->size();
   if (pipe.packets.empty()) at(packet.arrival, [this, sender] { pump(sender); });
   pipe.packets.push_back(std::move(packet));

@@ -47,6 +47,9 @@ class Host : public Network {
   // Adds to the time that every message to or from this host takes.
   void set_distance(Duration one_way) { distance_ = one_way; }
 
+  // A player's dial spends two round trips of that distance on TCP and TLS before it can ask.
+  void use_tls() { tls_ = true; }
+
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
   LinkId dial_edge(const Address& address, const std::string& token,
                    const std::string& first_message, LinkHandler& handler) override;
@@ -73,6 +76,7 @@ class Host : public Network {
   Time behind_since_ = kNever;
   std::uint64_t life_ = 0;
   std::uint64_t bytes_sent_ = 0;
+  bool tls_ = false;
   bool frozen_ = false;
   bool reading_ = true;
 };

@@ -26,6 +26,7 @@ struct Shape {
   Duration latency = 200us;  // One way, between any two hosts.
   Duration jitter = 800us;
   Duration viewer_distance{};  // One way, on top of that.
+  bool tls = false;
 };
 
 // Synthetic frames that need a lead-in, as real video does.

@@ -33,6 +33,9 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.latency = any_of<Duration>(random, {100us, 1ms, 3ms, 10ms});
   shape.viewer_distance = any_of<Duration>(random, {0ms, 10ms, 40ms});
   shape.jitter = any_of<Duration>(random, {200us, 2ms, 10ms});
+  // With TLS, a start can spare no more than the round trip of 80 ms that it is designed for.
+  shape.tls =
+      random_below(random, 2) == 0 && shape.viewer_distance + shape.latency + shape.jitter < 45ms;
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
   const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
   shape.edge.capacity = std::max(viewers * room / 2 / shape.edges, 8);
@@ -135,10 +138,11 @@ RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks) {
                    .fingerprint = simulation.world().fingerprint()};
   result.story.push_back(fmt::format(
       "{} viewers, {} edges of {}, {} stream servers of {}, {} frames, policy {}, lead {} us, "
-      "delay {} + {} us, viewers {} us away",
+      "delay {} + {} us, viewers {} us away{}",
       viewers, shape.edges, shape.edge.capacity, shape.stream_servers, shape.slots,
       shape.lecture_frames, shape.edge.planner.policy, shape.edge.planner.max_lead.count(),
-      shape.latency.count(), shape.jitter.count(), shape.viewer_distance.count()));
+      shape.latency.count(), shape.jitter.count(), shape.viewer_distance.count(),
+      shape.tls ? " with TLS" : ""));
   append(result.story, nemesis.diary());
   for (const std::size_t audience : audiences) {
     const check::Findings& findings = simulation.findings(audience);

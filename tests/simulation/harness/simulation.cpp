@@ -42,16 +42,18 @@ Host& Simulation::machine_of(std::size_t audience) {
 }
 
 std::size_t Simulation::add(Audience audience) {
+  const Shape& shape = cluster_.shape();
   const std::size_t number = crowds_.size();
   Host& machine = machine_of(number);
-  machine.set_distance(cluster_.shape().viewer_distance);
+  machine.set_distance(shape.viewer_distance);
+  if (shape.tls) machine.use_tls();
   Crowd& crowd = crowds_.emplace_back(std::move(audience.trace));
   load::SwarmSettings settings;
   settings.start = start_;
   settings.end = audience.end;
   settings.timeshift = audience.timeshift;
-  settings.round_trip = 2 * cluster_.shape().latency + cluster_.shape().viewer_distance;
-  settings.rules.frame_bytes = cluster_.shape().frame_bytes;
+  settings.round_trip = 2 * shape.latency + (shape.tls ? 2 : 1) * shape.viewer_distance;
+  settings.rules.frame_bytes = shape.frame_bytes;
   settings.rules.other_devices = audience.other_devices;
   settings.seed = world_.random()();
   settings.record = record();
