@@ -19,7 +19,10 @@ Audience::Audience(const AudienceSettings& settings, const auth::TokenKeys& keys
       keys_(keys),
       arrivals_(std::move(arrivals)),
       rules_{.frame_bytes = settings.feed.frame_bytes},
-      loop_({.edge_tls = settings.tls, .handshake_timeout = 30s, .gather_time = 1ms}) {
+      loop_({.edge_tls = settings.certificate ? net::make_unshared_client_tls(*settings.certificate)
+                                              : nullptr,
+             .handshake_timeout = 30s,
+             .gather_time = 1ms}) {
   loop_.add(*this);
 }
 

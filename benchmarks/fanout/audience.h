@@ -18,7 +18,7 @@ struct AudienceSettings {
   bool is_edge = false;    // Viewers then have tokens, ask to play, and save every 5 s.
   bool scattered = false;  // At random places in their lectures, so that the edge has to steer.
   FeedShape feed;
-  net::Tls tls;
+  std::optional<std::filesystem::path> certificate;  // The one to trust, for TLS.
   Time start;
 };
 

@@ -7,6 +7,7 @@
 
 #include "check/verdict.h"
 #include "fanout/audience.h"
+#include "fanout/flood.h"
 #include "fanout/servers.h"
 #include "local/scratch_folder.h"
 
@@ -22,6 +23,7 @@ struct Options {
   ServerSettings server{.viewers = 4000};
   std::size_t threads = 3;
   std::size_t burst = 0;
+  std::size_t flood = 0;
   bool scattered = false;
   double seconds = 15;
 };
@@ -95,7 +97,7 @@ bool measure(const Options& options) {
       .is_edge = sized.name == "edge",
       .scattered = options.scattered,
       .feed = sized.feed,
-      .tls = sized.tls ? net::make_client_tls(sized.keys().certificate()) : nullptr,
+      .certificate = sized.tls ? std::optional(sized.keys().certificate()) : std::nullopt,
       .start = times.start};
 
   // They outlive their threads, so that no viewer leaves while others are being judged.
@@ -108,14 +110,19 @@ bool measure(const Options& options) {
   }
   std::this_thread::sleep_until(times.measure_from);
   const local::ResourceUsage before = server->usage();
+  const std::size_t flooded =
+      options.flood == 0 ? 0
+                         : flood(settings.server, net::make_client_tls(sized.keys().certificate()),
+                                 options.flood, times.end);
   std::this_thread::sleep_until(times.end);
   const local::ResourceUsage after = server->usage();
 
   Tally total;
   for (auto& tally : tallies) total.add(tally.get());
-  const auto result =
-      describe(options, total, (after.cpu_seconds - before.cpu_seconds) / options.seconds,
-               static_cast<double>(after.peak_memory_bytes - idle.peak_memory_bytes));
+  auto result = describe(options, total, (after.cpu_seconds - before.cpu_seconds) / options.seconds,
+                         static_cast<double>(after.peak_memory_bytes - idle.peak_memory_bytes));
+  if (flooded > 0)
+    result["flood_per_second"] = std::lround(static_cast<double>(flooded) / options.seconds);
   std::cout << result << std::endl;
   return result["violations"] == 0 && result["unserved"] == 0;
 }
@@ -132,11 +139,18 @@ void define_options(CLI::App& app, Options& options) {
   app.add_option("--batch", server.feed.frames_per_message,
                  "Frames in a message. The edge decides for itself")
       ->check(CLI::PositiveNumber);
-  app.add_flag("--tls", server.tls);
+  auto* tls = app.add_flag("--tls", server.tls);
+  auto* key = app.add_option("--private-key", server.private_key)->check(CLI::ExistingFile);
+  app.add_option("--certificate", server.certificate,
+                 "Self-signed for 127.0.0.1. Default: a new P-256 one")
+      ->check(CLI::ExistingFile)
+      ->needs(tls, key);
+  app.add_option("--flood", options.flood, "TLS handshakes a second that stop halfway")->needs(tls);
   app.add_flag("--scattered", options.scattered, "For the edge: start at random positions");
   app.add_option("--burst", options.burst, "More viewers, who all connect in one instant");
   app.add_option("--seconds", options.seconds)->check(CLI::Range(11, 300));
-  app.add_option("--core", server.core, "The server's core");
+  app.add_option("--core", server.core, "The server's first core");
+  app.add_option("--cores", server.cores, "How many it gets")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads, "For the viewers")->check(CLI::PositiveNumber);
   app.add_option("--convoy", server.convoy, "The program that runs the edge's cluster");
 }

@@ -14,13 +14,18 @@ namespace {
 
 constexpr Duration kTimeToListen = 500ms;
 
+cpu_set_t cores_of(const ServerSettings& settings) {
+  cpu_set_t cores{};
+  for (int index = 0; index < settings.cores; ++index) CPU_SET(settings.core + index, &cores);
+  return cores;
+}
+
 // Processes inherit the cores of the thread that starts them.
-void on_core(int core, const std::function<void()>& start) {
+void on_cores(const ServerSettings& settings, const std::function<void()>& start) {
   cpu_set_t others;
   sched_getaffinity(0, sizeof others, &others);
-  cpu_set_t one{};
-  CPU_SET(core, &one);
-  if (sched_setaffinity(0, sizeof one, &one) != 0) throw std::runtime_error("no such core");
+  const cpu_set_t own = cores_of(settings);
+  if (sched_setaffinity(0, sizeof own, &own) != 0) throw std::runtime_error("no such core");
   start();
   sched_setaffinity(0, sizeof others, &others);
 }
@@ -39,7 +44,7 @@ class EdgeServer final : public Server {
     cluster_.start_all();
     const std::string edge = cluster_.add_node("edge");
     address_ = config.nodes.at(edge).listen;
-    on_core(settings.core, [&] { cluster_.start(edge); });
+    on_cores(settings, [&] { cluster_.start(edge); });
   }
 
   Address address() const override { return address_; }
@@ -61,7 +66,7 @@ class Program : public Server {
 
  protected:
   void start(const ServerSettings& settings, const std::vector<std::string>& command) {
-    on_core(settings.core, [&] {
+    on_cores(settings, [&] {
       process_ = std::make_unique<local::Process>(command, settings.folder / "server.log");
     });
     std::this_thread::sleep_for(kTimeToListen);
@@ -166,9 +171,15 @@ class Nchan final : public Program, LinkHandler {
 std::unique_ptr<Server> start_server(const ServerSettings& settings) {
   cpu_set_t cores;
   sched_getaffinity(0, sizeof cores, &cores);
-  CPU_CLR(settings.core, &cores);
-  if (sched_setaffinity(0, sizeof cores, &cores) != 0) throw std::runtime_error("needs two cores");
+  for (int index = 0; index < settings.cores; ++index) CPU_CLR(settings.core + index, &cores);
+  if (sched_setaffinity(0, sizeof cores, &cores) != 0)
+    throw std::runtime_error("no core is left for the viewers");
   settings.keys().create_missing();
+  if (!settings.certificate.empty()) {
+    const auto replace = std::filesystem::copy_options::overwrite_existing;
+    copy_file(settings.certificate, settings.keys().certificate(), replace);
+    copy_file(settings.private_key, settings.keys().private_key(), replace);
+  }
   if (settings.name == "edge") return std::make_unique<EdgeServer>(settings);
   if (settings.name == "nchan") return std::make_unique<Nchan>(settings);
   return std::make_unique<Sender>(settings);

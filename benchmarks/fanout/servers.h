@@ -10,14 +10,17 @@ struct ServerSettings {
   std::size_t viewers = 0;
   FeedShape feed;
   bool tls = false;
+  std::filesystem::path certificate;  // With its key, in place of a new P-256 one.
+  std::filesystem::path private_key;
   int core = 0;
+  int cores = 1;  // From `core` upwards.
   std::filesystem::path folder;
   std::filesystem::path convoy;
 
   auth::KeyFolder keys() const { return {folder / "keys"}; }
 };
 
-// The one single-threaded process under test, alone on its core, with whatever feeds it.
+// The one process under test, alone on its cores, with whatever feeds it.
 class Server {
  public:
   virtual ~Server() = default;
@@ -25,7 +28,7 @@ class Server {
   virtual local::ResourceUsage usage() = 0;
 };
 
-// Moves the calling thread, and what it starts later, off the server's core.
+// Moves the calling thread, and what it starts later, off the server's cores.
 std::unique_ptr<Server> start_server(const ServerSettings& settings);
 
 }  // namespace convoy::fanout

@@ -54,6 +54,10 @@ class LoadRun final : Actor {
         follower_(loop_, config.cluster.edges, tls_, mint_.issue("map"),
                   [this](const HeardMap& map) { learn(map); }) {
     refuse_impossible_run();
+    // Now, because reading the system's certificates would make the workers start late.
+    while (workers_tls_.size() < thread_count()) {
+      workers_tls_.push_back(tls_ ? net::make_unshared_client_tls(config.tls.authority) : nullptr);
+    }
     if (!options.record.empty()) {
       record_.open(options.record);
       record_ << kRecordHeader;
@@ -135,12 +139,16 @@ class LoadRun final : Actor {
     if (options_.on_start) options_.on_start(start_);
   }
 
+  std::uint32_t thread_count() const {
+    if (options_.threads > 0) return options_.threads;
+    const std::uint32_t needed =
+        1 + audience_.peak_viewers / options_.part.count / kViewersPerThread;
+    return std::min(needed, std::max(std::thread::hardware_concurrency(), 1U));
+  }
+
   void start_workers(const HeardMap& map) {
     const Share part = options_.part;
-    const std::uint32_t needed = 1 + audience_.peak_viewers / part.count / kViewersPerThread;
-    const std::uint32_t threads =
-        options_.threads > 0 ? options_.threads
-                             : std::min(needed, std::max(std::thread::hardware_concurrency(), 1U));
+    const std::uint32_t threads = thread_count();
     for (std::uint32_t thread = 0; thread < threads; ++thread) {
       SwarmSettings settings{.start = start_,
                              .end = end_,
@@ -151,7 +159,8 @@ class LoadRun final : Actor {
                                        .fresh_store = options_.fresh_store,
                                        .tracked_lectures = audience_.busy_lectures},
                              .record = record_.is_open() ? &record_ : nullptr};
-      workers_.push_back(std::make_unique<Worker>(trace_, std::move(settings), mint_, tls_, map));
+      workers_.push_back(
+          std::make_unique<Worker>(trace_, std::move(settings), mint_, workers_tls_[thread], map));
     }
   }
 
@@ -195,6 +204,7 @@ class LoadRun final : Actor {
   Duration end_;
   AudienceForecast audience_;
   net::Tls tls_;
+  std::vector<net::Tls> workers_tls_;
   TokenMint mint_;
   std::ofstream record_;
   net::EventLoop loop_;

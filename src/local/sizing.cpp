@@ -1,7 +1,6 @@
 #include "local/sizing.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <regex>
@@ -82,11 +81,6 @@ Sizing size_cluster(const Demand& demand, std::size_t cores) {
   if (!demand.edges) share = std::max(share, kViewersPerEdge);
   const auto capacity = static_cast<std::uint32_t>(std::max(share * 4 / 3, kLeastCapacity));
   return {shape, capacity, share_slots(demand, shape.stream_servers)};
-}
-
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
 }  // namespace convoy::local

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/cores.h"
 #include "core/time.h"
 
 namespace convoy::local {
@@ -42,8 +43,5 @@ struct Sizing {
 // A cluster that carries the demand even after its faults, wherever the demand leaves the choice
 // open. Throws std::invalid_argument if it leaves a server no slot, or a fault no node to hit.
 Sizing size_cluster(const Demand& demand, std::size_t cores);
-
-// The processors that this process may run on.
-std::size_t usable_cores();
 
 }  // namespace convoy::local

@@ -141,7 +141,7 @@ struct EventLoop::State {
   asio::io_context io{1};
   asio::executor_work_guard<Executor> keep_waiting{io.get_executor()};
   Resolver resolver{io};
-  ConnectionTable connections;
+  ConnectionTable connections{io.get_executor(), options};
   std::list<Listener> listeners;
   std::list<asio::signal_set> signals;
   std::vector<Actor*> actors;

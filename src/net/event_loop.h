@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "core/cores.h"
 #include "core/network.h"
 #include "net/http.h"
 #include "net/tls.h"
@@ -25,6 +26,10 @@ struct LoopOptions {
   Tls edge_tls;
   // For a link to open, or for an HTTP request to arrive in full.
   Duration handshake_timeout = 5s;
+  // For TLS handshakes. OpenSSL's locks leave little to gain from more.
+  std::size_t handshake_threads = std::min<std::size_t>(usable_cores(), 4);
+  // One more TLS connection closes the oldest whose handshake is unfinished.
+  std::size_t max_unfinished_handshakes = 10'000;
   // While events or deadlines keep coming, turns start this far apart, instead of one for each.
   // That adds up to as much delay. It saves wake-ups, which are dear on virtual machines.
   Duration gather_time{};

@@ -21,6 +21,14 @@ Transfer outcome(const error_code& error, std::size_t bytes, Status when_blocked
 
 }  // namespace
 
+ConnectionTable::ConnectionTable(const Executor& executor, const LoopOptions& options)
+    : max_unfinished_handshakes(options.max_unfinished_handshakes),
+      handshake_pool(options.handshake_threads, [this, executor](LinkId id, Transfer transfer) {
+        asio::post(executor, [this, id, transfer = std::move(transfer)]() mutable {
+          by_id.at(id)->on_handshake_step(std::move(transfer));
+        });
+      }) {}
+
 std::shared_ptr<TcpConnection> ConnectionTable::add(Socket socket,
                                                     std::unique_ptr<Protocol> protocol,
                                                     Traffic& traffic, Duration timeout) {
@@ -62,7 +70,14 @@ TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, Socket socket,
 
 void TcpConnection::start_accepted(const Tls& tls) {
   start(tls, {});
-  on_readable();
+  if (phase_ != Phase::kShakingHands) return read();
+  await_handshake_step(Socket::wait_read);
+  auto& unfinished = table_.unfinished_handshakes;
+  unfinished.insert(id_);
+  // Refusing the newest instead would let peers that never finish keep everyone else out.
+  if (unfinished.size() > table_.max_unfinished_handshakes) {
+    table_.by_id.at(*unfinished.begin())->abort("too many handshakes are unfinished");
+  }
 }
 
 void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
@@ -90,6 +105,7 @@ void TcpConnection::connect_next(Dial dial, std::string last_failure) {
           return self->connect_next(std::move(dial), error.message());
         }
         self->start(dial.tls, dial.host);
+        if (self->phase_ == Phase::kShakingHands) return self->submit_handshake_step();
         self->await_readable();
       });
 }
@@ -99,9 +115,38 @@ void TcpConnection::start(const Tls& tls, const std::string& host) {
   socket_.non_blocking(true, error);
   if (!error) socket_.set_option(asio::ip::tcp::no_delay(true), error);
   if (error) return abort(error.message());
-  if (tls) tls_ = std::make_unique<TlsSession>(tls, socket_.native_handle(), host);
+  if (!tls) return open();
+  tls_ = std::make_unique<TlsSession>(tls, socket_.native_handle(), host);
+  phase_ = Phase::kShakingHands;
+}
+
+void TcpConnection::open() {
   phase_ = Phase::kOpen;
   protocol_->on_start(EventLoop::now());
+}
+
+void TcpConnection::await_handshake_step(Socket::wait_type readiness) {
+  socket_.async_wait(readiness, [self = shared_from_this()](error_code /*error*/) {
+    if (self->phase_ == Phase::kShakingHands) self->submit_handshake_step();
+  });
+}
+
+void TcpConnection::submit_handshake_step() {
+  // Only greetings from strangers wait. Otherwise nobody in a burst would finish before the last
+  // had begun.
+  lent_to_pool_ = {.urgent = !dialled_.empty() || tls_->has_written(), .id = id_};
+  table_.handshake_pool.submit(*lent_to_pool_, *tls_);
+}
+
+void TcpConnection::on_handshake_step(Transfer transfer) {
+  lent_to_pool_.reset();
+  if (phase_ == Phase::kEnded) return release();
+  if (transfer.status == Status::kEnded) return abort(std::move(transfer.failure));
+  if (transfer.status == Status::kWantsRead) return await_handshake_step(Socket::wait_read);
+  if (transfer.status == Status::kWantsWrite) return await_handshake_step(Socket::wait_write);
+  table_.unfinished_handshakes.erase(id_);
+  open();
+  queue_read();  // The peer's request may have come with the handshake's last message.
 }
 
 std::string TcpConnection::peer() const {
@@ -115,7 +160,7 @@ void TcpConnection::await_readable() {
   if (phase_ == Phase::kEnded || std::exchange(awaiting_readable_, true)) return;
   socket_.async_wait(Socket::wait_read, [self = shared_from_this()](error_code /*error*/) {
     self->awaiting_readable_ = false;
-    self->on_readable();
+    self->read();
   });
 }
 
@@ -124,20 +169,12 @@ void TcpConnection::await_writable() {
   socket_.async_wait(Socket::wait_write, [self = shared_from_this()](error_code /*error*/) {
     self->awaiting_writable_ = false;
     self->request_flush();
-    if (self->tls_) self->read();  // It may have been the handshake that waited.
+    if (self->tls_) self->read();  // It may have been a read that had to answer.
   });
 }
 
-void TcpConnection::on_readable() {
-  if (!tls_ || tls_->is_established()) return read();
-  // Those under way go first. Otherwise nobody in a burst would finish before the last had begun.
-  queue_read(tls_->has_written());
-}
-
-void TcpConnection::queue_read(bool urgent) {
-  if (std::exchange(read_queued_, true)) return;
-  auto& queue = table_.costly_reads;
-  queue.insert(urgent ? queue.begin() : queue.end(), shared_from_this());
+void TcpConnection::queue_read() {
+  if (!std::exchange(read_queued_, true)) table_.costly_reads.push_back(shared_from_this());
 }
 
 void TcpConnection::read_from_queue() {
@@ -157,9 +194,9 @@ void TcpConnection::read() {
     if (transfer.status == Status::kWantsRead) break;
     deliver(std::span(table_.read_space).first(transfer.bytes));
     if (!tls_ || !tls_->has_buffered_input()) break;
-    if (records * kTlsRecordBytes >= table_.read_space.size()) return queue_read(false);
+    if (records * kTlsRecordBytes >= table_.read_space.size()) return queue_read();
   }
-  if (tls_ && !outbox_.empty()) request_flush();  // It may have waited for the handshake.
+  if (tls_ && !outbox_.empty()) request_flush();  // It may have waited for input.
   await_readable();
 }
 
@@ -271,12 +308,19 @@ void TcpConnection::abort(std::string failure) {
   if (std::exchange(phase_, Phase::kEnded) == Phase::kEnded) return;
   timer_.reset();
   outbox_ = {};
+  failure_ = std::move(failure);
+  table_.unfinished_handshakes.erase(id_);
+  // If it were closed under a step, another connection could get the socket's number and its bytes.
+  if (!lent_to_pool_ || table_.handshake_pool.withdraw(*lent_to_pool_)) release();
+}
+
+void TcpConnection::release() {
   error_code ignored;
   socket_.close(ignored);
-  asio::post(socket_.get_executor(), [self = shared_from_this(), failure = std::move(failure)] {
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
     --self->traffic_->connections;
     self->table_.by_id.erase(self->id_);
-    self->protocol_->on_end(EventLoop::now(), failure);
+    self->protocol_->on_end(EventLoop::now(), self->failure_);
   });
 }
 

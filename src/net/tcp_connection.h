@@ -5,8 +5,10 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <set>
 
 #include "net/connection.h"
+#include "net/handshake_pool.h"
 #include "net/resolver.h"
 #include "net/tls_session.h"
 
@@ -19,12 +21,14 @@ using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, Executor>;
 
 // The connections of one loop. They share their buffers, so an idle one holds none.
 struct ConnectionTable {
+  ConnectionTable(const Executor& executor, const LoopOptions& options);
+
   std::shared_ptr<TcpConnection> add(Socket socket, std::unique_ptr<Protocol> protocol,
                                      Traffic& traffic, Duration timeout);
   TcpConnection* find(LinkId id) const;
   // Writes what has been queued since the last call.
   void flush();
-  // Until `end`: steps of TLS handshakes, and TLS input that was too long for one wake-up.
+  // Until `end`: the first input after a TLS handshake, and input too long for one wake-up.
   void do_costly_reads(Time end);
 
   LinkId last_id = 0;
@@ -33,6 +37,9 @@ struct ConnectionTable {
   std::deque<std::shared_ptr<TcpConnection>> costly_reads;
   std::vector<char> read_space = std::vector<char>(128 << 10);
   std::vector<char> write_space = std::vector<char>(64 << 10);
+  std::size_t max_unfinished_handshakes;
+  std::set<LinkId> unfinished_handshakes;  // Of accepted connections.
+  HandshakePool handshake_pool;  // Last, so that its threads end before the connections do.
 };
 
 // Asio says when the socket is ready, and this reads and writes it directly.
@@ -43,6 +50,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void start_accepted(const Tls& tls);
   void dial(Resolver& resolver, const Address& address, Tls tls);
+  void on_handshake_step(Transfer transfer);
   void read_from_queue();
   void flush();
   void reset();
@@ -59,7 +67,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void abort(std::string failure) override;
 
  private:
-  enum class Phase : std::uint8_t { kDialling, kOpen, kFinishing, kEnded };
+  enum class Phase : std::uint8_t { kDialling, kShakingHands, kOpen, kFinishing, kEnded };
 
   struct Dial {
     std::string host;
@@ -70,10 +78,13 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void connect_next(Dial dial, std::string last_failure);
   void start(const Tls& tls, const std::string& host);
+  void open();
+  void release();
+  void await_handshake_step(Socket::wait_type readiness);
+  void submit_handshake_step();
   void await_readable();
   void await_writable();
-  void on_readable();
-  void queue_read(bool urgent);
+  void queue_read();
   void read();
   Transfer read_some(std::span<char> space);
   Transfer write_some();
@@ -96,6 +107,9 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Socket socket_;
 
   LinkId id_;
+  // Set while the pool has a step, and so the use of `tls_` and the socket.
+  std::optional<HandshakePool::Rank> lent_to_pool_;
+  std::string failure_;
   Address dialled_;
   std::string unused_input_;
   std::unique_ptr<Protocol> next_protocol_;

@@ -29,9 +29,11 @@ void require_loaded(int succeeded, const char* what, const std::filesystem::path
       fmt::format("cannot use {} as {}: {}", file.string(), what, take_error()));
 }
 
-Tls make_settings(const SSL_METHOD* method) {
+// A null `library` is the process's own.
+Tls make_settings(const SSL_METHOD* method, const std::shared_ptr<OSSL_LIB_CTX>& library = {}) {
   ERR_clear_error();
-  Tls settings(SSL_CTX_new(method), SSL_CTX_free);
+  Tls settings(SSL_CTX_new_ex(library.get(), nullptr, method),
+               [library](SSL_CTX* unused) { SSL_CTX_free(unused); });
   invariant(settings != nullptr, "OpenSSL starts");
   SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(settings.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
@@ -42,6 +44,14 @@ Tls make_settings(const SSL_METHOD* method) {
                                        SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   // One system call for a record, instead of one for its header and one for the rest.
   SSL_CTX_set_read_ahead(settings.get(), 1);
+  return settings;
+}
+
+Tls trusting(const std::filesystem::path& trusted, Tls settings) {
+  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
+  require_loaded(trusted.empty() ? SSL_CTX_set_default_verify_paths(settings.get())
+                                 : SSL_CTX_load_verify_file(settings.get(), trusted.c_str()),
+                 "trusted certificates", trusted);
   return settings;
 }
 
@@ -119,12 +129,13 @@ Tls make_server_tls(const std::filesystem::path& certificate_chain,
 }
 
 Tls make_client_tls(const std::filesystem::path& trusted) {
-  Tls settings = make_settings(TLS_client_method());
-  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
-  require_loaded(trusted.empty() ? SSL_CTX_set_default_verify_paths(settings.get())
-                                 : SSL_CTX_load_verify_file(settings.get(), trusted.c_str()),
-                 "trusted certificates", trusted);
-  return settings;
+  return trusting(trusted, make_settings(TLS_client_method()));
+}
+
+Tls make_unshared_client_tls(const std::filesystem::path& trusted) {
+  const std::shared_ptr<OSSL_LIB_CTX> library(OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free);
+  invariant(library != nullptr, "OpenSSL starts");
+  return trusting(trusted, make_settings(TLS_client_method(), library));
 }
 
 TlsSession::TlsSession(const Tls& settings, int socket, const std::string& host)
@@ -139,6 +150,11 @@ TlsSession::TlsSession(const Tls& settings, int socket, const std::string& host)
     invariant(SSL_set1_host(ssl_.get(), host.c_str()) == 1, "the server's name will be checked");
     SSL_set_tlsext_host_name(ssl_.get(), host.c_str());
   }
+}
+
+Transfer TlsSession::shake_hands() {
+  ERR_clear_error();
+  return outcome(SSL_do_handshake(ssl_.get()), 0);
 }
 
 Transfer TlsSession::read(std::span<char> space) {
@@ -156,8 +172,6 @@ Transfer TlsSession::write(std::span<const char> bytes) {
 }
 
 bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
-
-bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
 bool TlsSession::has_written() const { return BIO_number_written(SSL_get_wbio(ssl_.get())) > 0; }
 

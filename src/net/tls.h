@@ -20,4 +20,9 @@ Tls make_server_tls(const std::filesystem::path& certificate_chain,
 // `trusted`, or to one of the system's if that is empty. Throws std::runtime_error.
 Tls make_client_tls(const std::filesystem::path& trusted = {});
 
+// The same for one loop of a load generator. It has its own tables of algorithms, whose locks
+// otherwise double the cost of handshakes made side by side. Every other thread that has used it
+// must end before it is freed.
+Tls make_unshared_client_tls(const std::filesystem::path& trusted);
+
 }  // namespace convoy::net

@@ -17,18 +17,19 @@ struct Transfer {
   std::string failure;  // With kEnded, unless the peer closed in good order.
 };
 
-// TLS straight on a non-blocking socket. The first reads and writes carry out the handshake.
-// Unlike asio::ssl::stream it keeps no buffers while idle.
+// TLS straight on a non-blocking socket. Unlike asio::ssl::stream it keeps no buffers while idle.
+// It may pass between threads, but only one may use it at a time.
 class TlsSession {
  public:
   // A client names the host whose certificate it expects, and a server none.
   TlsSession(const Tls& settings, int socket, const std::string& host);
 
+  // Goes as far as it can without waiting. kMoved means that reads and writes may begin.
+  Transfer shake_hands();
   Transfer read(std::span<char> space);
   // After kWantsRead or kWantsWrite, the next call must start with the same bytes.
   Transfer write(std::span<const char> bytes);
   bool has_buffered_input() const;
-  bool is_established() const;
   bool has_written() const;
   void send_close_notice();
 

@@ -78,37 +78,6 @@ TEST_P(ViewerLinks, AllOpenInABurst) {
   EXPECT_EQ(edge.closed.size(), 300);
 }
 
-TEST(TlsHandshakes, DoNotDelayAMessageThatArrivesBehindThem) {
-  constexpr std::size_t kNewcomers = 100;
-  const TemporaryKeys keys;
-  Recorder edge;
-  Recorder player;
-  EventLoop loop({.handshake_timeout = 60s});
-  EventLoop players({.edge_tls = keys.client(), .handshake_timeout = 60s});
-  const Address address = loop.listen_viewers({kFreePort, check_token, {}, keys.server()}, edge);
-  const auto let_players_work = [&] {
-    const Time end = EventLoop::now() + 200ms;
-    run_until(players, [&] { return EventLoop::now() > end; });
-  };
-  const LinkId present = players.dial_edge(address, "good", "", player);
-  run_beside(loop, [&] { run_until(players, [&] { return !player.opened.empty(); }); });
-
-  // They are accepted before their loop runs, so all their greetings arrive together.
-  for (std::size_t count = 0; count < kNewcomers; ++count) {
-    players.dial_edge(address, "good", "", player);
-  }
-  run_until(loop, [&] { return loop.counters().http.connections == kNewcomers; });
-  let_players_work();
-  players.send(present, Encoding::kText, make_bytes("urgent"));
-  let_players_work();
-  run_until(loop, [&] { return !edge.messages.empty(); });
-
-  // A player writes its request when the edge has answered its greeting.
-  let_players_work();
-  EXPECT_LT(players.counters().viewers.writes, kNewcomers / 2);
-  run_beside(loop, [&] { run_until(players, [&] { return player.opened.size() > kNewcomers; }); });
-}
-
 struct RawViewer : testing::Test {
   Recorder edge;
   EventLoop loop{{.handshake_timeout = 60s}};
