@@ -27,7 +27,8 @@ Time Edge::Reception::poll(Time now) {
   if (now >= next_round_ || next_round_ == kNever) make_rounds(now);
   // The table goes last, to act on what the others have just asked of it.
   seating_.poll(now);
-  const Time early = std::min({next_round_, handovers_.poll(now), recovery_.poll(now)});
+  const Time early =
+      std::min({next_round_, handovers_.poll(now), recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // A source lost inside that poll has begun a gathering.
   return std::min({early, table, seating_.next_look(), recovery_.next_round()});

@@ -93,12 +93,12 @@ void Recovery::on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer)
   }
 }
 
-Time Recovery::poll(Time now) {
+Time Recovery::poll(Time now, Time read_until) {
   if (now < next_round_) return next_round_;
   std::erase_if(gatherings_, [&](const auto& entry) {
     const auto& [id, gathering] = entry;
     SharedStream* stream = table_.find(id);
-    if (stream != nullptr && !is_complete(now, gathering, *stream)) return false;
+    if (stream != nullptr && !is_complete(now, read_until, gathering, *stream)) return false;
     if (gathering.companions) {
       const auto place = meeting_places_.find(*gathering.companions);
       if (place != meeting_places_.end() && place->second == id) meeting_places_.erase(place);
@@ -109,10 +109,12 @@ Time Recovery::poll(Time now) {
   return next_round_ = gatherings_.empty() ? kNever : now + kRound;
 }
 
-bool Recovery::is_complete(Time now, const Gathering& gathering, const SharedStream& stream) {
+bool Recovery::is_complete(Time now, Time read_until, const Gathering& gathering,
+                           const SharedStream& stream) {
   if (now < gathering.open_until) return false;
-  if (now - gathering.last_asked > kSaveWithin) return true;
-  const bool asking = now - gathering.last_asked < kAnswerWithin;
+  const Duration waited = read_until - gathering.last_asked;
+  if (waited > kSaveWithin) return true;
+  const bool asking = waited < kAnswerWithin;
   return std::ranges::none_of(stream.audience(), [&](const Viewer* viewer) {
     return viewer->standing == Standing::kSaving ||
            (asking && viewer->standing == Standing::kAsked);

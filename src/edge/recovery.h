@@ -18,7 +18,8 @@ class Recovery {
 
   static void on_save(Viewer& viewer, const wire::Save& save);
   static void on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer);
-  Time poll(Time now);
+  // Nobody is late with an answer that may be waiting unread: see Network::read_until.
+  Time poll(Time now, Time read_until);
   Time next_round() const { return next_round_; }
 
  private:
@@ -31,7 +32,8 @@ class Recovery {
     bool lead_in = false;
   };
 
-  static bool is_complete(Time now, const Gathering& gathering, const SharedStream& stream);
+  static bool is_complete(Time now, Time read_until, const Gathering& gathering,
+                          const SharedStream& stream);
   void restart(Time now, const Gathering& gathering, SharedStream& stream);
   void rewind_unsaved(Time now, SharedStream& stream);
 

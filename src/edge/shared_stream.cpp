@@ -139,8 +139,10 @@ void SharedStream::make_member(Viewer& viewer) {
 
 void SharedStream::send_batch(Time now, Time due_by, Outbox& outbox) {
   const Time due = schedule_.due(next_);
-  // The millisecond keeps rounding from dropping a frame that is exactly one lead away.
-  const double horizon = schedule_.position(std::max(due_by, due + lead_) + 1ms);
+  // A late batch reaches as far ahead as a punctual one, so an edge that falls behind writes less
+  // often and catches up. The millisecond keeps rounding from dropping a frame that is exactly one
+  // lead away.
+  const double horizon = schedule_.position(std::max(due_by, due) + lead_ + 1ms);
   Frame end = std::clamp<double>(horizon + 1, next_ + 1, first_missing());
   if (const auto cut = cuts_.upper_bound(next_); cut != cuts_.end()) end = std::min(end, *cut);
   if (!members_.empty()) {

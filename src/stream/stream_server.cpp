@@ -92,8 +92,10 @@ Time StreamServer::poll(Time now) {
 }
 
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
+// After a shorter stall only they know: one that was paused too is still waiting, and one that gave
+// up has reset its link.
 void StreamServer::drop_edges_after_stall(Time now) {
-  if (edges_.empty() || now - next_tick_ <= kServerSilence) return;
+  if (edges_.empty() || now - next_tick_ <= kEdgeSilence) return;
   spdlog::warn("this process stalled for {:.1f} s: dropping {} streams",
                to_seconds(now - next_tick_), stats_.streams);
   while (!edges_.empty()) drop_edge(edges_.begin());

@@ -48,7 +48,9 @@ struct FakeDirectory : EdgeDirectory {
   std::vector<StreamServerEntry> stream_servers() const override { return servers; }
   bool draining() const override { return drain_to.has_value(); }
   wire::Route route(Time, GroupKey group, Frame frames) const override {
-    return {group.speed, frames, {{0, {"edge"}}}};
+    wire::Route route{group.speed, frames};
+    for (Frame band = 0; band < bands; ++band) route.bands.push_back({band, {"edge"}});
+    return route;
   }
   std::optional<Address> better_edge(Time, GroupKey, Frame, double) const override {
     return drain_to;
@@ -58,6 +60,7 @@ struct FakeDirectory : EdgeDirectory {
   std::vector<StreamServerEntry> servers;
   std::optional<Address> drain_to;
   std::uint64_t changes = 0;
+  Frame bands = 1;
   Duration clock_error{};
 };
 

@@ -95,5 +95,34 @@ TEST_F(Detection, APlayDoesNotHopBetweenServersThatAreAllSlow) {
   EXPECT_LE(streams_opened(), 2U);
 }
 
+TEST_F(Detection, AVictimWhoseAnswerWaitsUnreadIsNotDetached) {
+  start();
+  const Client& client = play(0);
+  world.run_for(1s);
+  server_of(client).kill();
+  while (client.told<wire::Interrupted>().empty()) world.run_for(100us);
+  edge_network.set_behind(true);
+  world.run_for(450ms);
+  edge_network.set_behind(false);
+  world.run_for(1s);
+  EXPECT_TRUE(client.told<wire::Detached>().empty());
+  EXPECT_GT(client.frames.back().at, world.now() - 300ms);
+}
+
+TEST_F(Detection, AnEdgeThatGetsFewTurnsStillKeepsTheRate) {
+  start();
+  const Client& client = play(0);
+  world.run_for(2s);
+  const Frame before = client.next();
+  for (int turn = 0; turn < 50; ++turn) {
+    edge_host.freeze();
+    world.run_for(399ms);
+    edge_host.wake();
+    world.run_for(1ms);
+  }
+  EXPECT_NEAR(client.next() - before, 20 * kFramesPerSecond, 10);
+  EXPECT_TRUE(client.in_order());
+}
+
 }  // namespace
 }  // namespace convoy::testing

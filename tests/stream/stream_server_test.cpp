@@ -128,6 +128,16 @@ TEST_F(StreamServerTest, SendsNothingStaleAfterAFreeze) {
   EXPECT_TRUE(closed);
 }
 
+TEST_F(StreamServerTest, KeepsAnEdgeThatWaitedOutAShortStall) {
+  open(1, NEW_PLAY);
+  server_host.freeze();
+  world.run_for(650ms);
+  server_host.wake();
+  world.run_for(1350ms);
+  EXPECT_FALSE(closed);
+  EXPECT_NEAR(frames[1], 50 + 6, 1);
+}
+
 TEST_F(StreamServerTest, ClosesALinkThatSendsRubbish) {
   open(1, NEW_PLAY);
   edge_host.send(link, Encoding::kBinary, make_bytes("\xff\xff\xff"));
