@@ -187,12 +187,11 @@ void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
 void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const wire::Play& play) {
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
-      fresh ? viewing_ids_.next(directory_.cluster_clock(now), play.viewing) : play.viewing;
+      fresh ? next_viewing_id(claims_.ticker().last_seen(), play.viewing, random_) : play.viewing;
   viewer.acknowledged = fresh ? 0 : play.acknowledged.value_or(0);
   viewer.viewing = std::make_shared<Viewing>(
-      store_, directory_, viewing_ids_, PositionKey{viewer.grant.student, play.lecture}, id,
-      fresh ? 0 : play.epoch, fresh ? std::optional(now) : std::nullopt,
-      [this, link = viewer.link, id](Time then, const auto& answer) {
+      now, claims_, PositionKey{viewer.grant.student, play.lecture}, id, fresh ? 0 : play.epoch,
+      fresh, [this, link = viewer.link, id](Time then, const auto& answer) {
         on_save_answered(then, link, id, answer);
       });
 }

@@ -2,11 +2,11 @@
 
 #include <unordered_map>
 
+#include "edge/claim.h"
 #include "edge/edge.h"
 #include "edge/handovers.h"
 #include "edge/recovery.h"
 #include "edge/route_notices.h"
-#include "edge/viewing_id.h"
 
 namespace convoy {
 
@@ -62,7 +62,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   const Library& library_;
   std::size_t capacity_;
   Random random_;
-  ViewingIds viewing_ids_{static_cast<std::uint32_t>(random_())};
+  ClaimDesk claims_{store_};
   EdgeStats stats_;
   Outbox outbox_;
   StreamTable table_;

@@ -25,13 +25,14 @@ constexpr int kSecondsOfBacklog = 4;
 Time Edge::Reception::poll(Time now) {
   notice_stall(now);
   if (now >= next_round_ || next_round_ == kNever) make_rounds(now);
+  const Time claims = claims_.poll(now);
   // The table goes last, to act on what the others have just asked of it.
   seating_.poll(now);
   const Time early =
       std::min({next_round_, handovers_.poll(now), recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // A source lost inside that poll has begun a gathering.
-  return std::min({early, table, seating_.next_look(), recovery_.next_round()});
+  return std::min({early, claims, table, seating_.next_look(), recovery_.next_round()});
 }
 
 bool Edge::Reception::stalled(Time now) const {
@@ -73,7 +74,6 @@ void Edge::Reception::notice_deafness(Time now) {
 void Edge::Reception::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
-  viewing_ids_.watch_clock(now, directory_.cluster_clock(now));
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;

@@ -2,9 +2,7 @@
 
 #include <memory>
 
-#include "edge/viewing_id.h"
-#include "routing/edge_directory.h"
-#include "store/position_store.h"
+#include "edge/claim.h"
 #include "wire/viewer_messages.h"
 
 namespace convoy {
@@ -15,10 +13,10 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
  public:
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  // `epoch` is 0 until the viewing has claimed the position. `began` is known only if the viewing
-  // began on this connection.
-  Viewing(PositionStore& store, const EdgeDirectory& directory, ViewingIds& ids, PositionKey key,
-          std::uint64_t id, std::uint64_t epoch, std::optional<Time> began, Answer answer);
+  // `epoch` is 0 until the viewing has claimed the position. `fresh` says that it begins on this
+  // connection.
+  Viewing(Time now, ClaimDesk& desk, PositionKey key, std::uint64_t id, std::uint64_t epoch,
+          bool fresh, Answer answer);
 
   std::uint64_t id() const { return id_; }
 
@@ -27,20 +25,15 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
 
  private:
   void start(Time now);
-  void claim(Time now, const wire::Save& save);
-  bool may_be_newer(Time now, std::uint64_t other) const;
-  void write(Time now, const wire::Save& save);
+  void on_written(Time now, const wire::Save& save, const PositionStore::Result& result);
   void finish(Time now, const wire::EdgeMessage& answer);
   void give_way(Time now, const wire::Save& save);
 
   PositionStore& store_;
-  const EdgeDirectory& directory_;
-  ViewingIds& ids_;
   PositionKey key_;
   std::uint64_t id_;
   std::uint64_t epoch_;
-  bool claimed_;
-  std::optional<Time> began_;
+  std::shared_ptr<Claim> claim_;  // Null once it is decided.
   Answer answer_;
   std::optional<wire::Save> waiting_;
   bool in_flight_ = false;

@@ -1,45 +1,45 @@
 #include "edge/viewing_id.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "wire/viewer_messages.h"
 
 namespace convoy {
 namespace {
 
-// With 41 bits of ticks, these keep an id below 2^53.
-constexpr Duration kTick = 2ms;
-constexpr std::uint64_t kTags = 1U << 11U;
-constexpr std::uint64_t kPastTheClock = kTags;
-constexpr std::uint64_t kIdsPerTick = 2 * kTags;
+// The tick takes the 30 bits above these, which last 34 years.
+constexpr std::uint64_t kPerTick = std::uint64_t{1} << 22U;
+// Version 0.1.0 made ids from the time of day, and they stay below this until 2039.
+constexpr std::uint64_t kHoldsTick = std::uint64_t{1} << 52U;
+constexpr Tick kLastTick = kHoldsTick / kPerTick - 1;
+constexpr std::uint64_t kPredecessors = 16;
+// In an epoch. Those of 0.1.0 counted claims, so they lie below it and read as tick 0.
+constexpr std::uint64_t kUndated = kPerTick / 2;
+
+bool holds_tick(std::uint64_t id) { return id >= kHoldsTick; }
+bool is_dated(std::uint64_t epoch) { return (epoch & kUndated) == 0; }
 
 }  // namespace
 
-std::uint64_t ViewingIds::lowest_at(Duration cluster_clock) {
-  return static_cast<std::uint64_t>(std::max(cluster_clock, Duration{}) / kTick + 1) * kIdsPerTick;
+std::uint64_t next_viewing_id(Tick last_seen, std::uint64_t previous, Random& random) {
+  const Tick tick = std::min(std::max(last_seen, tick_before(previous)), kLastTick);
+  const std::uint64_t serial = holds_tick(previous) ? previous + 1 : random_below(random, kPerTick);
+  return kHoldsTick + tick * kPerTick + serial % kPerTick;
 }
 
-bool ViewingIds::tells_time(std::uint64_t id) { return (id & kPastTheClock) == 0; }
+Tick tick_before(std::uint64_t id) { return holds_tick(id) ? (id - kHoldsTick) / kPerTick : 0; }
 
-bool ViewingIds::same_player(std::uint64_t one, std::uint64_t other) {
-  return one % kTags == other % kTags;
+bool follows(std::uint64_t id, std::uint64_t earlier) {
+  const std::uint64_t between = (id - earlier - 1) % kPerTick;
+  return holds_tick(id) && holds_tick(earlier) && tick_before(earlier) <= tick_before(id) &&
+         between < kPredecessors;
 }
 
-std::uint64_t ViewingIds::next(Duration cluster_clock, std::uint64_t previous) {
-  const std::uint64_t lowest = lowest_at(cluster_clock);
-  if (std::exchange(tick_, lowest) != lowest) given_.clear();
-  const std::uint64_t tag = (previous == 0 ? next_tag_++ : previous) % kTags;
-  std::uint64_t id = lowest + tag > previous ? lowest + tag : (previous + kTags) | kPastTheClock;
-  while (!given_.insert(id).second) id += kIdsPerTick;
-  return std::min(id, wire::kLargestInteger);
+std::uint64_t next_epoch(std::uint64_t highest, std::optional<Tick> tick) {
+  const std::uint64_t epoch = std::max(highest + 1, tick.value_or(0) * kPerTick);
+  return is_dated(epoch) == tick.has_value() ? epoch : (epoch / kUndated + 1) * kUndated;
 }
 
-void ViewingIds::watch_clock(Time now, Duration cluster_clock) {
-  const Duration offset = cluster_clock - now.time_since_epoch();
-  const bool jumped = std::chrono::abs(offset - std::exchange(clock_offset_, offset)) > kClockSlack;
-  const bool looked_away = now - std::exchange(watched_, now) > kClockSlack;
-  if (jumped || looked_away) steady_since_ = now;
+bool began_before(std::uint64_t epoch, Tick tick) {
+  return is_dated(epoch) && epoch / kPerTick < tick;
 }
 
 }  // namespace convoy

@@ -25,7 +25,7 @@ class Viewing;
 class Player : public Actor, private LinkHandler {
  public:
   Player(Network& network, PlayerHost& host, ViewerEvents& events, const PlayerSettings& settings,
-         std::uint32_t seed);
+         std::uint32_t seed, std::uint64_t last_viewing = 0);
   Player(const Player&) = delete;
   Player& operator=(const Player&) = delete;
   // Closes its links without saving.
@@ -52,6 +52,8 @@ class Player : public Actor, private LinkHandler {
   // Not watching, and the last save is settled: nothing more happens until the next play.
   bool idle() const;
   std::size_t buffered_frames() const;
+  // For this device's next player, whose viewings then outrank this one's even with no store.
+  std::uint64_t last_viewing() const;
 
  private:
   void on_open(Time now, LinkId link) override;

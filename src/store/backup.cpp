@@ -23,7 +23,7 @@ void Backup::read(Time now) {
                                     positions_, reader_.percent_done()));
   reader_.next(now, [this](Time then, const std::optional<std::string>& entries) {
     if (!entries) return session_.end(true, fmt::format("backed up {} positions", positions_));
-    positions_ += unpack_trusted(*entries).size();
+    positions_ += std::ranges::count_if(unpack_trusted(*entries), is_position);
     keep_(*entries);
     read(then);
   });

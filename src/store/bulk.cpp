@@ -15,12 +15,12 @@ Page combine(const Page& first, const Page& second) {
   const std::vector<Entry> left = unpack_trusted(first.entries);
   const std::vector<Entry> right = unpack_trusted(second.entries);
   std::vector<Entry> all;
-  std::ranges::merge(left, right, std::back_inserter(all), [](const Entry& a, const Entry& b) {
-    return std::tie(a.key, b.value) < std::tie(b.key, a.value);
-  });
+  std::ranges::merge(left, right, std::back_inserter(all), {}, &Entry::key, &Entry::key);
   Page combined{.end = std::min(first.end, second.end)};
   for (std::size_t i = 0; i < all.size() && all[i].key < combined.end; ++i) {
-    if (i == 0 || all[i].key != all[i - 1].key) {
+    if (i + 1 < all.size() && all[i + 1].key == all[i].key) {
+      all[i + 1].value = merged(all[i].value, all[i + 1].value);
+    } else {
       append_entry(combined.entries, all[i].key, all[i].value);
     }
   }
@@ -104,7 +104,7 @@ void BulkWriter::send_more(Time now) {
                             [this, entry](Time then, const PositionStore::Result& result) {
                               --under_way_;
                               if (result.quorum) {
-                                ++written_;
+                                written_ += is_position(entry) ? 1 : 0;
                                 session_.note_progress(then);
                               } else {
                                 unsent_.push_back(entry);

@@ -24,8 +24,8 @@ class Disk {
   virtual ~Disk() = default;
   // What save_state last stored before this process started. Empty on a new disk.
   virtual std::string state_at_start() const = 0;
-  // Raises each key to at least its entry's value, and reports what each then holds. So an absent
-  // value reads.
+  // Gives each key its value `merged` with its entry's, and reports what each then holds. So an
+  // absent value reads.
   virtual void merge(std::string entries, Merged done) = 0;
   // Stops at the first entry that takes the page to `max_bytes`.
   virtual void scan(KeyRange range, std::size_t max_bytes, Scanned done) = 0;

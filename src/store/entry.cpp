@@ -73,6 +73,12 @@ std::optional<PositionRecord> decode_value(const Value& value) {
                         .position = endian::load_big_u32(&value[25])};
 }
 
+Value merged(const Value& one, const Value& other) {
+  const std::optional<PositionRecord> first = decode_value(one);
+  const std::optional<PositionRecord> second = decode_value(other);
+  return first && second ? encode_value(convoy::merged(*first, *second)) : std::max(one, other);
+}
+
 Value value_at(std::string_view values, std::size_t index) {
   invariant((index + 1) * kValueBytes <= values.size(), "a value lies within its string");
   Value value;
@@ -107,5 +113,7 @@ std::vector<Entry> unpack_trusted(std::string_view packed) {
   invariant(entries.has_value(), "checked entries unpack");
   return std::move(entries).value_or(std::vector<Entry>());
 }
+
+bool is_position(const Entry& entry) { return decode_key(entry.key).lecture != kNoLecture; }
 
 }  // namespace convoy::store

@@ -33,6 +33,7 @@ inline constexpr Value kAbsent{};
 
 Value encode_value(const PositionRecord& record);
 std::optional<PositionRecord> decode_value(const Value& value);
+Value merged(const Value& one, const Value& other);
 inline std::string_view bytes_of(const Value& value) {
   return {reinterpret_cast<const char*>(value.data()), value.size()};
 }
@@ -50,6 +51,9 @@ void append_entry(std::string& packed, std::string_view key, const Value& value)
 std::optional<std::vector<Entry>> unpack_entries(std::string_view packed);
 // For what this process packed or has checked.
 std::vector<Entry> unpack_trusted(std::string_view packed);
+
+// False for the tick and the tickets.
+bool is_position(const Entry& entry);
 
 // The keys from `from` up to, and not including, `to`.
 struct KeyRange {

@@ -90,7 +90,7 @@ std::string show_position(Console& console, const PositionKey& key) {
   session.set_activity("waiting for two replicas of the position");
   PositionStore::Callback report = [&](Time now, const PositionStore::Result& result) {
     if (!result.quorum) return session.client().read(now, key, report);
-    if (!result.record) return session.end(true, "no saved position");
+    if (!result.record || key.lecture == kNoLecture) return session.end(true, "no saved position");
     session.end(true, fmt::format("frame {} ({:.2f} s)", result.record->position,
                                   result.record->position / double{kFramesPerSecond}));
   };

@@ -49,11 +49,11 @@ bool Replica::can_honour(const Ticket& ticket) const {
 }
 
 // A replica that is catching up takes writes too, so as to end up with all of them, but has no
-// vote.
+// vote. What it holds still serves as a glimpse.
 void Replica::merge(const Ticket& ticket, std::string entries) {
-  const auto refuse = [this, ticket] {
+  const auto refuse = [this, ticket](pb::Reply reply = {}) {
     ++stats_.refused_batches;
-    answer(ticket, {});
+    answer(ticket, std::move(reply));
   };
   if (!can_honour(ticket) || merging_bytes_ > kMaxMergingBytes) return refuse();
   const auto unpacked = unpack_entries(entries);
@@ -65,11 +65,12 @@ void Replica::merge(const Ticket& ticket, std::string entries) {
   disk_.merge(std::move(entries), [=, this](Time now, const std::optional<std::string>& values) {
     merging_bytes_ -= bytes;
     if (!values) on_disk_error(now);
-    if (!values || !ticket.serving || !can_honour(ticket)) return refuse();
+    if (!values || !can_honour(ticket)) return refuse();
+    pb::Reply reply = ticket.serving ? reply_with_crash_vector() : pb::Reply();
+    reply.set_values(*values);
+    if (!ticket.serving) return refuse(std::move(reply));
     stats_.reads += reads;
     stats_.writes += writes;
-    pb::Reply reply = reply_with_crash_vector();
-    reply.set_values(*values);
     answer(ticket, std::move(reply));
   });
 }

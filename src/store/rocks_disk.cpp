@@ -197,7 +197,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     Value newest = before;
     auto end = first;
     for (; end != items.end() && end->entry.key == key; ++end) {
-      newest = std::max(newest, end->entry.value);
+      newest = merged(newest, end->entry.value);
     }
     if (newest != before) batch.Put(key, bytes_of(newest));
     recent_.set(key, newest);

@@ -24,17 +24,18 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
           network, layout_, [this](Time, const Layout& layout) { adopt(layout); }, kPatience) {}
 
 void StoreClient::read(Time now, const PositionKey& key, Callback done) {
-  submit(key, {.deadline = now + kReadDeadline, .done = std::move(done), .is_read = true});
+  submit(now, key, {.deadline = now + kReadDeadline, .done = std::move(done), .is_read = true});
 }
 
 void StoreClient::write(Time now, const PositionKey& key, const PositionRecord& record,
                         Callback done) {
   submit(
-      key,
+      now, key,
       {.value = encode_value(record), .deadline = now + kWriteDeadline, .done = std::move(done)});
 }
 
-void StoreClient::submit(const PositionKey& key, Operation operation) {
+void StoreClient::submit(Time now, const PositionKey& key, Operation operation) {
+  operation.called = now;
   if (++stats_.pending > kMaxPending || key.student.size() > kMaxStudentBytes) {
     return failed_.push_back(std::move(operation));
   }
@@ -52,7 +53,7 @@ Time StoreClient::poll(Time now) {
     for (const Address& address : layout_.addresses()) caller_.greet(now, address);
   }
   if (now >= next_review_) review(now);
-  for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, {});
+  for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
   const auto send_time = [this] {
     return layout_.known() && !queued_.empty() ? next_send_ : kNever;
   };
@@ -129,8 +130,10 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
   Batch& batch = found->second;
   ShardVotes& voted = *std::ranges::find(batch.shards, seat.shard, &ShardVotes::shard);
   voted.waiting[seat.index] = false;
-  std::optional<Vote> vote = reply != nullptr ? vote_in(*reply) : std::nullopt;
-  if (!vote || vote->values.size() != batch.operations.size() * kValueBytes) return;
+  if (reply == nullptr || reply->values().size() != batch.operations.size() * kValueBytes) return;
+  note_glimpses(now, batch, reply->values());
+  std::optional<Vote> vote = vote_in(*reply);
+  if (!vote) return;
   voted.votes[seat.index] = std::move(vote);
 
   std::vector<const Vote*> quorum;
@@ -143,6 +146,14 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
   batches_.erase(found);
 }
 
+void StoreClient::note_glimpses(Time now, Batch& batch, std::string_view values) {
+  for (std::size_t i = 0; i < batch.operations.size(); ++i) {
+    Operation& operation = batch.operations[i];
+    if (now - operation.called > kGlimpseTime) continue;
+    operation.glimpse = std::max(operation.glimpse, value_at(values, i));
+  }
+}
+
 void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum) {
   for (std::size_t i = 0; i < batch.operations.size(); ++i) {
     Operation& operation = batch.operations[i];
@@ -153,11 +164,11 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
       for (const Vote* vote : quorum) {
         const Value value = value_at(vote->values, i);
         unanimous = unanimous && value == operation.value;
-        operation.value = std::max(operation.value, value);
+        operation.value = merged(operation.value, value);
       }
     }
     if (unanimous || planted(Bug::kSkipWriteBack)) {
-      finish(now, operation, {.quorum = true, .record = decode_value(operation.value)});
+      finish(now, operation, true);
     } else {
       ++stats_.write_backs;
       operation.writing_back = true;
@@ -188,7 +199,8 @@ Time StoreClient::expire(std::vector<Operation>& operations) {
   for (Operation& operation : operations) {
     if (!operation.done) continue;
     if (operation.deadline <= next_review_) {
-      failed_.push_back({.done = std::exchange(operation.done, nullptr)});
+      failed_.push_back(
+          {.glimpse = operation.glimpse, .done = std::exchange(operation.done, nullptr)});
     } else {
       earliest = std::min(earliest, operation.deadline);
     }
@@ -196,9 +208,11 @@ Time StoreClient::expire(std::vector<Operation>& operations) {
   return earliest;
 }
 
-void StoreClient::finish(Time now, Operation& operation, const Result& result) {
+void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   --stats_.pending;
-  ++(!result.quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
+  ++(!quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
+  const Result result{quorum, decode_value(quorum ? operation.value : kAbsent),
+                      decode_value(operation.glimpse)};
   std::exchange(operation.done, nullptr)(now, result);
 }
 

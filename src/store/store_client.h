@@ -47,6 +47,8 @@ class StoreClient final : public PositionStore, public Actor {
   struct Operation {
     std::string key;
     Value value = kAbsent;
+    Value glimpse = kAbsent;
+    Time called;
     Time deadline;
     Callback done;  // Empty once called.
     bool is_read = false;
@@ -66,17 +68,18 @@ class StoreClient final : public PositionStore, public Actor {
     Time deadline = kNever;  // The earliest of its operations'.
   };
 
-  void submit(const PositionKey& key, Operation operation);
+  void submit(Time now, const PositionKey& key, Operation operation);
   void adopt(const Layout& layout);
   void send_queued(Time now);
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
+  static void note_glimpses(Time now, Batch& batch, std::string_view values);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
   // Fails those that the next review would be too late for. Returns the earliest other deadline.
   Time expire(std::vector<Operation>& operations);
-  void finish(Time now, Operation& operation, const Result& result);
+  void finish(Time now, Operation& operation, bool quorum);
 
   std::vector<Address> seeds_;
   Layout layout_;

@@ -13,6 +13,11 @@
 
 namespace convoy::testing {
 
+inline void merge_into(std::optional<PositionRecord>& held,
+                       const std::optional<PositionRecord>& written) {
+  if (written) held = merged(held.value_or(*written), *written);
+}
+
 class FakeStore : public PositionStore {
  public:
   explicit FakeStore(Host& host) : host_(host) {}
@@ -25,21 +30,38 @@ class FakeStore : public PositionStore {
   }
 
   std::map<PositionKey, std::optional<PositionRecord>> records;
+  std::map<PositionKey, int> operations;
   bool quorum = true;
+  std::optional<PositionKey> unreachable;  // As if its shard alone had no quorum.
   Duration latency = 5ms;
+  // A write of this position times out, and takes effect only at `deliver_stray_write`.
+  std::optional<Frame> stray_position;
+
+  void deliver_stray_write() { apply(stray_.value().first, stray_.value().second); }
 
  private:
+  const std::optional<PositionRecord>& apply(const PositionKey& key,
+                                             const std::optional<PositionRecord>& record) {
+    merge_into(records[key], record);
+    return records[key];
+  }
   void answer(const PositionKey& key, std::optional<PositionRecord> record, Duration deadline,
               Callback done) {
-    if (!quorum) return host_.post(deadline, [done](Time now) { done(now, {}); });
-    host_.post(latency, [=, this, done = std::move(done)](Time now) {
-      auto& held = records[key];
-      if (record && (!held || held->version < record->version)) held = record;
-      done(now, {true, held});
-    });
+    ++operations[key];
+    const bool strays = record && record->position == stray_position;
+    if (strays) stray_.emplace(key, *record);
+    if (!quorum || key == unreachable || strays) {
+      return host_.post(deadline, [done](Time now) { done(now, {}); });
+    }
+    host_.post(latency,
+               [=, this, prompt = latency <= kGlimpseTime, done = std::move(done)](Time now) {
+                 const std::optional<PositionRecord> held = apply(key, record);
+                 done(now, {true, held, prompt ? held : std::nullopt});
+               });
   }
 
   Host& host_;
+  std::optional<std::pair<PositionKey, PositionRecord>> stray_;
 };
 
 struct FakeDirectory : EdgeDirectory {

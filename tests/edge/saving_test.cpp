@@ -1,5 +1,5 @@
 #include "edge/bench.h"
-#include "edge/viewing_id.h"
+#include "edge/ticker.h"
 
 namespace convoy::testing {
 namespace {
@@ -38,9 +38,18 @@ class Saving : public EdgeBench {
     world.run_for(100ms);
     return client;
   }
+  void restart_edge() {
+    edge_host.kill();
+    start(/*server_count=*/0);
+  }
   void save(Client& client, Frame position) {
+    const auto answers = [&] {
+      return client.told<wire::Saved>().size() + client.told<wire::Unsaved>().size();
+    };
+    const std::size_t before = answers();
     client.save(position);
-    world.run_for(100ms);
+    world.run_for(1s);
+    EXPECT_GT(answers(), before);
   }
   Frame continues_at() {
     const Client& client = play(std::nullopt, "ana");
@@ -78,8 +87,7 @@ TEST_F(Saving, AClaimDelayedByAnOutageDoesNotDisplaceANewerViewing) {
   EXPECT_TRUE(first.told<wire::Saved>().empty());
   store.quorum = true;
   watch_and_save(900);
-  first.save(200);
-  world.run_for(100ms);
+  save(first, 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
@@ -179,21 +187,191 @@ TEST_F(Saving, ALateClaimTakesAnEmptyRecordWhateverTheClock) {
   EXPECT_EQ(continues_at(), 950U);
 }
 
-TEST(ViewingId, OutranksThePlayersPreviousOneWhateverTheClock) {
-  ViewingIds ids(7);
-  const std::uint64_t first = ids.next(100h, 0);
-  const std::uint64_t second = ids.next(1h, first);
-  EXPECT_GT(second, first);
-  EXPECT_TRUE(ViewingIds::same_player(first, second));
-  EXPECT_FALSE(ViewingIds::same_player(first, ids.next(100h, 0)));
-  EXPECT_EQ(ids.next(1h, wire::kLargestInteger), wire::kLargestInteger);
+TEST_F(Saving, AnOlderViewingGivesWayToOneThatBeganASecondLater) {
+  Client& first = play(100, "ana");
+  world.run_for(1s);
+  directory.clock_error = -30min;
+  Client& second = play(900, "ana");
+  world.run_for(100ms);
+  save(second, 900);
+  directory.clock_error = 0h;
+  save(first, 200);
+  EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST(ViewingId, DiffersForPlayersWithOneTagWhoStartTogether) {
-  const std::uint64_t one = ViewingIds(7).next(1h, 0);
-  const std::uint64_t other = ViewingIds(7).next(2h, 0);
-  ViewingIds ids(0);
-  EXPECT_NE(ids.next(3h, one), ids.next(3h, other));
+TEST_F(Saving, ALateClaimOnANewConnectionGivesWayAfterASetbackThatWasMadeUp) {
+  Client& first = start_in_an_outage(100);
+  directory.clock_error = -5s;
+  watch_and_save(900);
+  world.run_for(10s);
+  save(reconnect(first), 200);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, ALateClaimGivesWayAfterAJumpThatItsEdgeNeverSaw) {
+  Client& first = start_in_an_outage(100);
+  // Between two of this edge's rounds, so it is as if another edge had given out the id.
+  world.run_for(30ms);
+  directory.clock_error = -30min;
+  Client& second = play(900, "ana");
+  world.run_for(20ms);
+  directory.clock_error = 0h;
+  save(second, 900);
+  save(first, 200);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, AClaimAlreadyOnItsWayDoesNotDisplaceANewerViewing) {
+  store.stray_position = 100;
+  watch_and_save(100);
+  directory.clock_error = -30min;
+  watch_and_save(900);
+  store.deliver_stray_write();
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, ASecondDeviceTakesOverAMomentAfterTheFirstsClaim) {
+  Client& first = play(100, "ana");
+  world.run_for(10ms);
+  first.save(100);
+  while (first.told<wire::Saved>().empty()) world.run_for(1ms);
+  watch_and_save(900);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, OfTwoDevicesThatBeginInOneOutageTheFirstToBeAcknowledgedStays) {
+  Client& first = start_in_an_outage(100);
+  Client& second = start_in_an_outage(900);
+  save(second, 950);
+  save(first, 200);
+  EXPECT_EQ(first.told<wire::Unsaved>().back().reason, wire::UnsavedReason::kSuperseded);
+  EXPECT_EQ(continues_at(), 950U);
+}
+
+TEST_F(Saving, AViewingThatMovesBeforeItsFirstSaveStillOutranksAnOlderOne) {
+  watch_and_save(100);
+  save(reconnect(start_in_an_outage(900)), 950);
+  EXPECT_EQ(continues_at(), 950U);
+}
+
+TEST_F(Saving, AnEdgeThatStartsInAnOutageKnowsOnlyWhatThePlayerTellsIt) {
+  const Client& earlier = watch_and_save(100);
+  store.quorum = false;
+  restart_edge();
+  Client& stranger = play(500, "ana");
+  Client& same_player = play_after(earlier, 900);
+  store.quorum = true;
+  save(stranger, 550);
+  EXPECT_EQ(stranger.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kSuperseded);
+  save(same_player, 950);
+  EXPECT_EQ(continues_at(), 950U);
+}
+
+TEST_F(Saving, AStudentSavesWhileTheTicksShardIsDown) {
+  store.unreachable = tick_key();
+  world.run_for(2s);
+  const Client& client = watch_and_save(100);
+  EXPECT_EQ(client.told<wire::Saved>().size(), 1U);
+  watch_and_save(900);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, AViewingThatClaimedWithNoTickIsNotTakenForAnOldOne) {
+  world.run_for(5s);
+  Client& first = start_in_an_outage(100);
+  store.unreachable = tick_key();
+  restart_edge();
+  watch_and_save(900);
+  store.unreachable.reset();
+  save(reconnect(first), 200);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, ATickFromAnotherStoreOutranksNobody) {
+  Random random;
+  store.quorum = false;
+  Client& first = connect(
+      {.request = 1, .lecture = 7, .frame = 100, .viewing = next_viewing_id(5000, 0, random)},
+      "ana");
+  world.run_for(2s);
+  store.quorum = true;
+  watch_and_save(900);
+  save(first, 200);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+// As 0.1.0 wrote it in January 2027: an id from the clock, and an epoch that counts claims.
+constexpr PositionRecord kFirstRelease{{3, 3'684'663'705'601'234, 40}, 700};
+
+TEST_F(Saving, ARecordOfTheFirstReleaseIsContinuedAndClaimedEvenLate) {
+  store.records[{"ana", 7}] = kFirstRelease;
+  EXPECT_EQ(continues_at(), 700U);
+  save(reconnect(start_in_an_outage(900)), 950);
+  EXPECT_EQ(continues_at(), 950U);
+}
+
+TEST_F(Saving, AViewingOfTheFirstReleaseSavesOnAndIsThenOutranked) {
+  store.records[{"ana", 7}] = kFirstRelease;
+  Client& client = connect({.request = 1,
+                            .lecture = 7,
+                            .frame = 700,
+                            .reason = wire::PlayReason::kSeek,
+                            .viewing = kFirstRelease.version.viewing,
+                            .epoch = kFirstRelease.version.epoch},
+                           "ana");
+  client.sequence = kFirstRelease.version.sequence;
+  world.run_for(100ms);
+  save(client, 750);
+  EXPECT_EQ(continues_at(), 750U);
+  save(play_after(client, 20), 20);
+  save(client, 800);
+  EXPECT_EQ(continues_at(), 20U);
+}
+
+TEST_F(Saving, AStartCostsAFewOperationsAndALaterSaveOne) {
+  const auto operations = [this] {
+    return store.operations[{"ana", 7}] + store.operations[ticket_key("ana")];
+  };
+  Client& client = watch_and_save(100);
+  EXPECT_EQ(operations(), 5);
+  save(client, 200);
+  EXPECT_EQ(operations(), 6);
+}
+
+TEST_F(Saving, AClassThatStartsTogetherSharesItsReadsOfTheTick) {
+  const int before = store.operations[tick_key()];
+  for (int student = 0; student < 500; ++student) play(0);
+  world.run_for(100ms);
+  EXPECT_EQ(edge->stats().admitted, 500U);
+  EXPECT_LE(store.operations[tick_key()] - before, 5);
+}
+
+TEST_F(Saving, TheTickRisesOnceASecondHoweverManyEdgesRaiseIt) {
+  struct OtherEdge : Actor {
+    explicit OtherEdge(PositionStore& store) : ticker(store) {}
+    Time poll(Time now) override { return ticker.poll(now); }
+    Ticker ticker;
+  };
+  std::list<OtherEdge> others;
+  for (int i = 0; i < 200; ++i) {
+    edge_host.add_actor(others.emplace_back(store));
+    world.run_for(7ms);
+  }
+  const Tick before = others.front().ticker.last_seen();
+  world.run_for(20s);
+  EXPECT_NEAR(others.front().ticker.last_seen() - before, 19, 1);
+}
+
+TEST(ViewingId, TellsAPlayersOwnEarlierViewingsFromLaterOnesAndStrangers) {
+  Random random;
+  const std::uint64_t first = next_viewing_id(9, 0, random);
+  const std::uint64_t third = next_viewing_id(0, next_viewing_id(12, first, random), random);
+  EXPECT_EQ(tick_before(third), 12U);
+  EXPECT_TRUE(follows(third, first));
+  EXPECT_FALSE(follows(first, third));
+  EXPECT_FALSE(follows(first, first));
+  EXPECT_FALSE(follows(third, next_viewing_id(9, 0, random)));
+  EXPECT_LE(next_viewing_id(1, wire::kLargestInteger, random), wire::kLargestInteger);
 }
 
 TEST_F(Saving, WithoutAQuorumContinuingIsRefusedNotGuessed) {

@@ -15,15 +15,13 @@ std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
-void expect_a_good_run(std::uint32_t seed, Weather weather, Clocks clocks) {
-  const RunResult result = run_seed(seed, weather, clocks);
-  if (result.claims_refused > 0) fmt::print("{} late claims refused\n", result.claims_refused);
+void expect_a_good_run(std::uint32_t seed, Weather weather) {
+  const RunResult result = run_seed(seed, weather);
   EXPECT_GT(result.frames_shown, 0);
   EXPECT_TRUE(result.problems.empty()) << fmt::format(
       "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
-      "With {} weather and {} clocks: {}\nProblems:\n{}",
-      seed, name_of(weather), clocks == Clocks::kWrong ? "wrong" : "right",
-      fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));
+      "With {} weather: {}\nProblems:\n{}",
+      seed, name_of(weather), fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));
 }
 
 class Seeds : public ::testing::TestWithParam<std::uint32_t> {};
@@ -36,11 +34,7 @@ TEST_P(Seeds, KeepThePromises) {
     // Before the run, so that a crash names its seed too.
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
-    for (const Weather weather : weathers_of(seed)) {
-      expect_a_good_run(seed, weather, Clocks::kWrong);
-      // With right clocks, not even a disaster excuses a refused claim.
-      if (weather == Weather::kDisaster) expect_a_good_run(seed, weather, Clocks::kRight);
-    }
+    for (const Weather weather : weathers_of(seed)) expect_a_good_run(seed, weather);
   }
 }
 

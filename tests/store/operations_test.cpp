@@ -44,9 +44,9 @@ class Operations : public ::testing::Test {
   }
   static void restore(StoreCluster& into, std::vector<std::string> pages) {
     std::size_t next = 0;
-    EXPECT_TRUE(run<store::Restore>(into, [&] {
-                  return next < pages.size() ? std::optional(pages[next++]) : std::nullopt;
-                }).success);
+    const auto outcome = run<store::Restore>(
+        into, [&] { return next < pages.size() ? std::optional(pages[next++]) : std::nullopt; });
+    EXPECT_EQ(outcome.message, "restored 600 positions, keeping any that were newer");
   }
   std::size_t held_by(const Address& address) {
     return cluster.node(address).disk().contents.entries.size();
@@ -54,6 +54,17 @@ class Operations : public ::testing::Test {
 
   StoreCluster cluster;
 };
+
+TEST_F(Operations, TheTickAndTicketsGoThroughMovesAndBackupsAndCountAsNoPositions) {
+  const PositionKey ticket = ticket_key(key(1).student);
+  cluster.write(tick_key(), record(7));
+  cluster.write(ticket, record(8));
+  ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
+  StoreCluster fresh(3);
+  restore(fresh, back_up());
+  EXPECT_EQ(fresh.read(tick_key()).record, record(7));
+  EXPECT_EQ(fresh.read(ticket).record, record(8));
+}
 
 TEST_F(Operations, ReplacingTheDeadReplicaRevivesAShardThatARestartStopped) {
   cluster.node("c0").stop();

@@ -30,6 +30,37 @@ TEST(Replication, ASupersededWriteIsToldTheNewerRecord) {
   EXPECT_EQ(result.record, newer);
 }
 
+TEST(Replication, AViewingsLatestSaveSurvivesItsOwnLateClaimOfAHigherEpoch) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(6, 600));
+  cluster.write(key(1), {{.epoch = 2, .viewing = 9, .sequence = 5}, 500});
+  const PositionRecord both{{.epoch = 2, .viewing = 9, .sequence = 6}, 600};
+  EXPECT_EQ(cluster.read(key(1)).record, both);
+}
+
+TEST(Replication, AReplicaThatIsCatchingUpGivesAGlimpseAndNoAnswer) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(1));
+  cluster.world.run_for(100ms);
+  cluster.node("a0").stop();
+  cluster.node("b0").stop();
+  cluster.node("c0").start();
+  cluster.world.run_for(3s);
+  const auto result = cluster.read(key(1));
+  EXPECT_FALSE(result.quorum);
+  EXPECT_EQ(result.record, std::nullopt);
+  EXPECT_EQ(result.glimpse, record(1));
+}
+
+TEST(Replication, ASlowAnswerIsNoGlimpse) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(1));
+  cluster.client_host.set_distance(PositionStore::kGlimpseTime / 2);
+  const auto result = cluster.read(key(1));
+  EXPECT_EQ(result.record, record(1));
+  EXPECT_EQ(result.glimpse, std::nullopt);
+}
+
 TEST(Replication, ARecordOfZerosIsNotAbsent) {
   StoreCluster cluster;
   cluster.write({"", 0}, {});

@@ -92,9 +92,9 @@ class Storm {
   void issue_operation() {
     const std::size_t number = chance(4) ? 0 : below(kKeys);
     if (chance(2)) return read(number);
-    const PositionRecord written{
-        {.epoch = 1 + ++writes_ / 50 - (chance(10) ? 1 : 0), .viewing = 1, .sequence = writes_},
-        static_cast<Frame>(below(90'000))};
+    const std::uint64_t epoch = 1 + ++writes_ / 50 - (chance(10) ? 1 : 0);
+    const PositionRecord written{{.epoch = epoch, .viewing = epoch, .sequence = writes_},
+                                 static_cast<Frame>(below(90'000))};
     Client& client = some_client();
     client.host.post({}, [=, this, &client](Time now) {
       client.store.write(now, key(number), written,

@@ -17,12 +17,13 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
     for (const Entry& entry : store::unpack_trusted(entries)) {
       const auto found = contents.entries.find(entry.key);
       const store::Value held = found == contents.entries.end() ? store::kAbsent : found->second;
-      if (entry.value > held && full) {
+      const store::Value newest = store::merged(held, entry.value);
+      if (newest != held && full) {
         values.reset();
         break;
       }
-      if (entry.value > held) contents.entries[std::string(entry.key)] = entry.value;
-      *values += store::bytes_of(std::max(held, entry.value));
+      if (newest != held) contents.entries[std::string(entry.key)] = newest;
+      *values += store::bytes_of(newest);
     }
     return [done, values](Time now) { done(now, values); };
   });

@@ -10,13 +10,12 @@ constexpr Duration kRejoin = 4s;
 
 }  // namespace
 
-Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Clocks clocks,
-                 Duration from, Duration to)
+Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Duration from,
+                 Duration to)
     : simulation_(simulation),
       cluster_(simulation.cluster()),
       random_(seed),
       weather_(weather),
-      clocks_(clocks),
       to_(to) {
   if (weather == Weather::kCalm || weather == Weather::kOverload) return;
   for (StoreNode& replica : cluster_.replicas) {
@@ -49,7 +48,7 @@ void Nemesis::later(std::function<void()> undo) {
 void Nemesis::repair_later(Node& node) {
   later([this, &node] {
     note("repair " + node.name());
-    const bool wrong_clock = random_below(random_, 4) == 0 && clocks_ == Clocks::kWrong;
+    const bool wrong_clock = random_below(random_, 4) == 0;
     if (wrong_clock) node.clock_error = random_between(random_, 0h, 48h) - 24h;
     cluster_.repair(node);
   });

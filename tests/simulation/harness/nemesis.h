@@ -24,14 +24,10 @@ constexpr const char* name_of(Weather weather) {
   return kNames.at(static_cast<std::size_t>(weather));
 }
 
-// Whether a machine may come back with its wall clock up to a day wrong.
-enum class Clocks : std::uint8_t { kRight, kWrong };
-
 // Does random faults to a cluster during [from, to), and has repaired them all by `to`.
 class Nemesis {
  public:
-  Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Clocks clocks, Duration from,
-          Duration to);
+  Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Duration from, Duration to);
 
   // What it did, a line each.
   const std::vector<std::string>& diary() const { return diary_; }
@@ -63,7 +59,6 @@ class Nemesis {
   Cluster& cluster_;
   Random random_;
   Weather weather_;
-  Clocks clocks_;
   Duration to_;
   std::set<Address> draining_;
   std::map<Address, SimulatedDisk::Contents> old_disks_;

@@ -110,7 +110,7 @@ std::vector<Weather> weathers_of(std::uint32_t seed) {
   return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
 
-RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks) {
+RunResult run_seed(std::uint32_t seed, Weather weather) {
   Random random(seed);
   const int viewers = any_of(random, {12, 24, 48});
   const Shape shape = draw_shape(random, weather, viewers + 8);
@@ -131,7 +131,7 @@ RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks) {
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
   const std::array<std::size_t, 2> unruly = add_unruly(simulation, random);
-  const Nemesis nemesis(simulation, random(), weather, clocks, kFaultsFrom, kFaultsTo);
+  const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
   simulation.finish();
 
   RunResult result{.problems = simulation.broken_invariants(),
@@ -150,11 +150,6 @@ RunResult run_seed(std::uint32_t seed, Weather weather, Clocks clocks) {
                                                           : simulation.broken_promises(audience));
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;
-  }
-  if (weather == Weather::kDisaster && clocks == Clocks::kWrong) {
-    result.claims_refused = std::erase_if(result.problems, [](const std::string& problem) {
-      return problem.find("newest viewing lost to an older one") != std::string::npos;
-    });
   }
   for (const std::size_t device : unruly) {
     append(result.problems, wrong_answers(simulation.findings(device)));
