@@ -74,7 +74,7 @@ class Network {
   // still learns of it, where a close would wait behind the unacknowledged bytes.
   virtual void reset(LinkId link) { close(link); }
   // What had arrived by this time has been delivered. It lags `now` in a process that is behind
-  // with its reading, so a peer's silence is counted up to it.
+  // with its reading or has just been paused, so a peer's silence is counted up to it.
   virtual Time read_until(Time now) const { return now; }
 };
 

@@ -32,6 +32,10 @@ constexpr Duration kCatchUpTime = 100ms;
 constexpr Duration kStall = 100ms;
 // A loop that never catches up must still notice dead peers in time for a 3 s recovery.
 constexpr Duration kLongestReadingLag = 1500ms;
+// When a host pauses its virtual machines, peers stop and wake together with this process. So after
+// a pause that is long enough to look like their failure, they get time to speak.
+constexpr Duration kSharedPause = 250ms;
+constexpr Duration kTimeToSpeak = 200ms;
 constexpr Duration kCostlyReadTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
@@ -167,11 +171,16 @@ Time EventLoop::read_until(Time now) const {
 void EventLoop::run() {
   State& state = *state_;
   State::Batch batch{now()};
+  Time turn_due = kNever;
+  Time peers_awake;
   while (true) {
     state.connections.do_costly_reads(now() + kCostlyReadTimePerTurn);
     batch = state.handle_ready_events(batch.heard_until);
-    if (batch.drained) state.last_drained = batch.heard_until;
-    const Time deadline = state.poll_actors(batch.heard_until);
+    const Time turn = batch.heard_until;
+    if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;
+    if (batch.drained && turn >= peers_awake) state.last_drained = turn;
+    const Time deadline = state.poll_actors(turn);
+    turn_due = std::max(deadline, turn);
     state.connections.flush();
     if (state.stopping.exchange(false)) return;
     state.wait(batch, deadline);

@@ -43,6 +43,25 @@ TEST(EventLoop, GathersCloseDeadlinesIntoOneTurn) {
   EXPECT_GE(polls.at(2) - polls.at(0), 20ms);
 }
 
+TEST(EventLoop, CountsNoSilenceUntilPeersThatPausedWithItCanHaveSpoken) {
+  EventLoop loop;
+  std::optional<Time> woke;
+  std::optional<Time> counts_again;
+  Callback actor([&](Time now) {
+    if (!woke) {
+      std::this_thread::sleep_for(300ms);
+      woke = EventLoop::now();
+    } else if (loop.read_until(now) >= *woke) {
+      counts_again = now;
+      loop.stop();
+    }
+    return now + 5ms;
+  });
+  loop.add(actor);
+  loop.run();
+  EXPECT_GE(counts_again, *woke + 200ms);
+}
+
 TEST(EventLoop, PollsAfterATaskFromAnotherThread) {
   EventLoop loop;
   std::thread::id ran_on;
