@@ -19,7 +19,8 @@ constexpr Duration kPatience = 2s;
 }  // namespace
 
 StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
-    : seeds_(std::move(seeds)),
+    : network_(network),
+      seeds_(std::move(seeds)),
       caller_(
           network, layout_, [this](Time, const Layout& layout) { adopt(layout); }, kPatience) {}
 
@@ -180,12 +181,13 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
 
 void StoreClient::review(Time now) {
   next_review_ = now + kReviewPeriod;
-  expire(queued_);
+  const Duration reading_lag = now - network_.read_until(now);
+  expire(queued_, reading_lag);
   std::erase_if(queued_, [](const Operation& operation) { return !operation.done; });
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto current = next++;
     Batch& batch = current->second;
-    if (batch.deadline <= next_review_) batch.deadline = expire(batch.operations);
+    if (batch.deadline <= next_review_) batch.deadline = expire(batch.operations, reading_lag);
     if (batch.deadline == kNever) {
       batches_.erase(current);
     } else {
@@ -194,11 +196,13 @@ void StoreClient::review(Time now) {
   }
 }
 
-Time StoreClient::expire(std::vector<Operation>& operations) {
+Time StoreClient::expire(std::vector<Operation>& operations, Duration reading_lag) {
   Time earliest = kNever;
   for (Operation& operation : operations) {
     if (!operation.done) continue;
-    if (operation.deadline <= next_review_) {
+    // A failed write sends a victim back, so its answer must not be waiting unread. A read has a
+    // viewer waiting for a refusal.
+    if (operation.deadline + (operation.is_read ? 0s : reading_lag) <= next_review_) {
       failed_.push_back(
           {.glimpse = operation.glimpse, .done = std::exchange(operation.done, nullptr)});
     } else {

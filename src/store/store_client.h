@@ -78,9 +78,10 @@ class StoreClient final : public PositionStore, public Actor {
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
   // Fails those that the next review would be too late for. Returns the earliest other deadline.
-  Time expire(std::vector<Operation>& operations);
+  Time expire(std::vector<Operation>& operations, Duration reading_lag);
   void finish(Time now, Operation& operation, bool quorum);
 
+  Network& network_;
   std::vector<Address> seeds_;
   Layout layout_;
   Caller caller_;

@@ -185,35 +185,6 @@ class BenchLibrary : public SyntheticLibrary {
   }
 };
 
-// A host whose process can fall behind with its reading, and knows when it has.
-class BusyNetwork : public Network {
- public:
-  explicit BusyNetwork(Host& host) : host_(host) {}
-
-  void set_behind(bool behind) {
-    read_until_ = behind ? host_.now() : kNever;
-    host_.set_reading(!behind);
-  }
-  Time read_until(Time now) const override { return std::min(now, read_until_); }
-
-  LinkId dial_node(const Address& address, LinkHandler& handler) override {
-    return host_.dial_node(address, handler);
-  }
-  LinkId dial_edge(const Address& address, const std::string& token,
-                   const std::string& first_message, LinkHandler& handler) override {
-    return host_.dial_edge(address, token, first_message, handler);
-  }
-  void send(LinkId link, Encoding encoding, Bytes message) override {
-    host_.send(link, encoding, std::move(message));
-  }
-  std::size_t backlog_bytes(LinkId link) const override { return host_.backlog_bytes(link); }
-  void close(LinkId link) override { host_.close(link); }
-
- private:
-  Host& host_;
-  Time read_until_ = kNever;
-};
-
 class EdgeBench : public ::testing::Test {
  protected:
   void start(int server_count = 2, std::uint32_t slots = 100, const EdgeSettings& settings = {}) {
@@ -225,7 +196,7 @@ class EdgeBench : public ::testing::Test {
       host.add_actor(server);
       directory.servers.push_back({name, name});
     }
-    edge.emplace(edge_network, store, directory, library, settings, 1);
+    edge.emplace(edge_host, store, directory, library, settings, 1);
     edge_host.listen_for_viewers(*edge);
     edge_host.add_actor(*edge);
     world.run_for(100ms);
@@ -256,7 +227,6 @@ class EdgeBench : public ::testing::Test {
 
   World world{1};
   Host& edge_host = world.host("edge", false);
-  BusyNetwork edge_network{edge_host};
   BenchLibrary library;
   FakeStore store{edge_host};
   FakeDirectory directory;

@@ -101,9 +101,9 @@ TEST_F(Detection, AVictimWhoseAnswerWaitsUnreadIsNotDetached) {
   world.run_for(1s);
   server_of(client).kill();
   while (client.told<wire::Interrupted>().empty()) world.run_for(100us);
-  edge_network.set_behind(true);
+  edge_host.set_behind(true);
   world.run_for(450ms);
-  edge_network.set_behind(false);
+  edge_host.set_behind(false);
   world.run_for(1s);
   EXPECT_TRUE(client.told<wire::Detached>().empty());
   EXPECT_GT(client.frames.back().at, world.now() - 300ms);

@@ -194,10 +194,10 @@ TEST_F(Failure, AnEdgeThatIsBehindWithItsReadingKeepsItsServers) {
   start();
   const Client& client = play(0);
   world.run_for(1s);
-  edge_network.set_behind(true);
+  edge_host.set_behind(true);
   world.run_for(stream_link::kServerSilence + 100ms);
   EXPECT_EQ(edge->stats().stream_servers, 2U);
-  edge_network.set_behind(false);
+  edge_host.set_behind(false);
   world.run_for(1s);
   EXPECT_TRUE(client.told<wire::Interrupted>().empty());
   EXPECT_TRUE(client.in_order());

@@ -21,6 +21,15 @@ TEST(Replication, TheLatestPositionWinsAndNotTheLargest) {
   EXPECT_EQ(cluster.read(key(1)).record, record(2, 30));
 }
 
+TEST(Replication, AWriteWhoseAnswersWaitUnreadDoesNotFail) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(1));
+  cluster.client_host.set_behind(true);
+  cluster.world.at(cluster.world.now() + PositionStore::kWriteDeadline + 300ms,
+                   [&] { cluster.client_host.set_behind(false); });
+  EXPECT_TRUE(cluster.write(key(1), record(2)).quorum);
+}
+
 TEST(Replication, ASupersededWriteIsToldTheNewerRecord) {
   StoreCluster cluster;
   const PositionRecord newer{{.epoch = 2, .viewing = 1, .sequence = 1}, 5};
