@@ -3,7 +3,8 @@
 import time
 from contextlib import closing
 
-from bare import Viewer, require
+from bare import Message, Viewer, require
+from findings import RECOVERY_LIMIT
 from record import FRAME_RATE
 from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START
@@ -54,13 +55,35 @@ def silent_vanisher(stage: Stage, edge: str) -> str:
         return f"closed after {time.monotonic() - began:.1f} s of silence"
 
 
+def join_class(stage: Stage, viewer: Viewer) -> Message:
+    viewer.lecture = CLASS_LECTURE
+    frame = round((CLASS_START + stage.now() + 1) * FRAME_RATE)
+    answer = viewer.play(frame=frame, patience_ms=3000)
+    viewer.expect("frames")
+    require(viewer.shared, "did not get onto the class's stream")
+    return answer
+
+
+def straggler(stage: Stage, edge: str, frozen: float) -> str:
+    """Is 1.9 s behind the class when its edge freezes, and turns to the successor with it."""
+    successor = stage.successor(edge)
+    with closing(Viewer(stage.cluster, "straggler", edge)) as old:
+        viewing = join_class(stage, old)["viewing"]
+        while stage.now() < frozen - 1.9:
+            old.expect("frames")
+        stage.at(frozen + 0.7)
+    with closing(Viewer(stage.cluster, "straggler", successor)) as new:
+        new.lecture = CLASS_LECTURE
+        save = {"sequence": 1, "position": old.due}
+        new.play(frame=old.due, reason="recover", viewing=viewing, stream=old.stream, save=save)
+        new.expect("frames", within=frozen + RECOVERY_LIMIT - stage.now())
+        return f"went on {stage.now() - frozen:.2f} s after the freeze"
+
+
 def silent_companion(stage: Stage, edge: str) -> str:
     """Joins the class's stream, and then neither reads nor writes. The record shows who noticed."""
     with closing(Viewer(stage.cluster, "companion", edge, window=1024)) as viewer:
-        viewer.lecture = CLASS_LECTURE
-        viewer.play(frame=round((CLASS_START + stage.now() + 1) * FRAME_RATE), patience_ms=3000)
-        viewer.expect("frames")
-        require(viewer.shared, "did not get onto the class's stream")
+        join_class(stage, viewer)
         time.sleep(22)
         viewer.expect("closed", within=2)
         return "closed"

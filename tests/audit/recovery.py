@@ -101,7 +101,10 @@ class Recovery:
         return None
 
     def acknowledged(self, time: float) -> int | None:
-        answers = self.between(0, time, "saved")
+        """The last position of the present lecture."""
+        plays = self.between(0, time, "play")
+        changes = [b.time for a, b in pairwise(plays) if a.values[0] != b.values[0]]
+        answers = self.between(max(changes, default=0), time, "saved")
         return int(answers[-1].values[1]) if answers else None
 
     def check_rewinds(self, found: Findings) -> None:

@@ -225,8 +225,9 @@ def resume(stage: Stage) -> None:
     stage.begin(resuming.expiring_token, edge, SETTLED)
     fail(stage, "kill", edge, SETTLED, " as tokens expire")
     frozen = SETTLED + GAP
-    stage.at(frozen - 3)
+    stage.at(frozen - 5)
     edge = stage.carrier("edge")
+    stage.begin(awkward.straggler, edge, frozen)
     stage.begin(resuming.saves_behind_a_freeze, edge, frozen, frozen + OUTAGE)
     stage.begin(resuming.frames_behind_a_freeze, edge, frozen)
     fail(stage, "freeze", edge, frozen, " with saves queued")

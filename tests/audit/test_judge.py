@@ -22,6 +22,10 @@ BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
 DEAF_EDGE = History(31, [Fault(14, "deafen edge", edges=["deaf"])])
 HANDED_OVER = added(s.reconnecting(), event(14.98, "served_by", "deaf", "stream-1"))
 UNSAVED = without(s.rewinding(0), "saved", 0, 15)
+AFTER_ANOTHER_LECTURE = added(
+    delayed(without(s.rewinding(), "saved", 0, 15), "", 0, 99, 0.3),
+    *[event(0, "play", 8, 400, 100), event(0.1, "stop"), *s.save(0.1, 400)],
+)
 
 HONEST: dict[str, tuple[Record, History]] = {
     "a recovery": (honest(), HISTORY),
@@ -105,6 +109,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     ),
     (s.rewinding(400), NO_QUORUM, "resume: rewound to 400, acknowledged 351"),
     (without(s.rewinding(100), "saved", 0, 15), NO_QUORUM, "rewound to 100, acknowledged None"),
+    (AFTER_ANOTHER_LECTURE, NO_QUORUM, "rewound to 351, acknowledged None"),
     (changed(honest(), "served_by", 15, "other", "stream-2"), HISTORY, "moved to another edge"),
     (s.reconnecting(edge="edge"), HISTORY, "reconnect: closed"),
     (s.reconnecting(), CALM, "reconnect: closed"),
