@@ -60,7 +60,7 @@ export class Api {
   private renewedAt = -Infinity;
 
   constructor(
-    private readonly server: URL,
+    readonly server: URL,
     private readonly credentials: Credentials,
   ) {
     this.host = server.host;

@@ -6,6 +6,7 @@ import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
+import { recall, remember } from "./storage.js";
 
 const TICK_MS = 25;
 const TOKEN_CHECK_MS = 5000;
@@ -31,6 +32,7 @@ export class Session implements Environment {
   private readonly timers: number[];
   /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
   private readonly savedPosition: number;
+  private readonly lastViewingKey: string;
   private readonly routeFetches = new RateLimit(3, 4000);
   private closed = false;
   private fetchingRoute = false;
@@ -53,6 +55,7 @@ export class Session implements Environment {
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
+    this.lastViewingKey = `convoy.viewing.v1.${api.server.host}`;
     api.otherEdges = this.routes.all();
     this.savedPosition = this.continuation(start.position ?? 0);
     if (options.frame !== undefined) this.seek(options.frame);
@@ -119,7 +122,8 @@ export class Session implements Environment {
       near: position,
       speed,
       limits,
-      previous: options.departures.lastId,
+      previous: this.lastViewing(),
+      onStarted: (id) => remember(this.lastViewingKey, id),
       onTrouble,
     });
     this.tick();
@@ -180,6 +184,12 @@ export class Session implements Environment {
     this.viewing.tick();
     action(this.viewing);
     this.tick();
+  }
+
+  /** Of any lecture, in any tab. */
+  private lastViewing(): number | undefined {
+    const id = recall(this.lastViewingKey);
+    return typeof id === "number" && Number.isSafeInteger(id) && id > 0 ? id : undefined;
   }
 
   /** Where a first viewing starts. Absent leaves that to the store. */

@@ -18,6 +18,7 @@ class Trial {
   private acknowledged = { sequence: 0, position: 0 };
   /** The most that a rewind since the last run's start may go back to. */
   private rewindLimit = -1;
+  /** As the latest answer to a save said. */
   private noQuorum = false;
   private superseded = false;
 
@@ -105,7 +106,8 @@ class Trial {
       if (message.type === "saved" && message.sequence >= this.acknowledged.sequence) {
         this.acknowledged = message;
       }
-      if (message.type === "unsaved" && message.reason === "no_quorum") this.noQuorum = true;
+      if (message.type === "saved") this.noQuorum = false;
+      if (message.type === "unsaved") this.noQuorum = message.reason === "no_quorum";
       if (this.noQuorum) this.rewindLimit = Math.max(this.rewindLimit, this.acknowledged.position);
     }
   }
@@ -121,8 +123,7 @@ class Trial {
     }
     if (this.targets.has(frame)) return;
     assert(frame <= this.rewindLimit, `frame ${frame} followed ${last?.frame}`);
-    this.noQuorum = false;
-    this.rewindLimit = -1;
+    this.rewindLimit = this.noQuorum ? this.acknowledged.position : -1;
   }
 }
 

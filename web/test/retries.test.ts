@@ -182,3 +182,14 @@ test("a seek to a frame that is only expected does not wait for a frozen edge", 
   rig.run(500);
   assert.deepEqual(rig.starts(), [1010, end]);
 });
+
+test("an edge that is asked late is told how little time is left", () => {
+  const rig = new Rig(1010);
+  rig.a.state = "frozen";
+  rig.run(8000);
+  rig.b.state = "dead";
+  rig.run(1000);
+  const [first, second, ...recoveries] = rig.plays;
+  assert.deepEqual([first?.within_ms, second?.within_ms], [undefined, 470 - 170 - 20]);
+  assert(recoveries.length > 0 && recoveries.every(({ within_ms }) => within_ms === undefined));
+});

@@ -28,9 +28,11 @@ test("every request of a viewing names its acknowledged position", () => {
 });
 
 test("after a stall the screen waits for its first acknowledgement too", () => {
-  const rig = withNoQuorumFromTheStart();
+  const rig = new Rig(1010);
+  rig.a.storeDelay = 1200;
+  rig.run(1000);
   rig.a.state = "frozen";
-  Object.assign(rig.b, { hasty: true, saveFailure: undefined, storeDelay: 1000 });
+  Object.assign(rig.b, { hasty: true, storeDelay: 1000 });
   rig.run(500);
   const painted = rig.painted.length;
   while (!rig.heard.some(({ type }) => type === "saved")) rig.run(5);
@@ -189,4 +191,37 @@ test("a `rewound` that is later than the acknowledged position is not believed",
   rig.run(6000);
   assert.deepEqual(rig.starts(), [1010, acknowledged]);
   assert(rig.now() - rig.painted.at(-1)!.at < 50);
+});
+
+test("a stalled screen does not wait again for a store that has just had no quorum", () => {
+  const rig = withNoQuorumFromTheStart();
+  rig.a.state = "frozen";
+  Object.assign(rig.b, { hasty: true, storeDelay: 1300 });
+  rig.run(1300);
+  assert.deepEqual(rig.starts(), [1010, 0]);
+});
+
+test("a recovery from an acknowledged place does not wait for the store", () => {
+  const [rig, connection] = playing();
+  rig.a.storeDelay = 200;
+  connection.interrupt();
+  rig.run(235);
+  rig.a.state = "dead";
+  Object.assign(rig.b, { saveFailure: "no_quorum", storeDelay: 1300 });
+  rig.run(2000);
+  assert.equal(rig.plays.at(-1)?.save, undefined);
+  assertUnbroken(rig, 400);
+});
+
+test("a screen that goes back to before its buffer waits for those frames, however long", () => {
+  const rig = withNoQuorumFromTheStart();
+  rig.a.hasty = true;
+  // An earlier refusal holds the player's next request back.
+  rig.viewing.onRefused("no_slot", 3000);
+  const [connection] = rig.openConnections;
+  const frame = connection!.next!;
+  connection!.say({ type: "interrupted", frame });
+  connection!.flow(frame, 500);
+  rig.run(8000);
+  assert.deepEqual(rig.starts(), [1010, 0]);
 });

@@ -145,3 +145,15 @@ test("a device that lost the position to another takes it back at its next play"
   assert.deepEqual([reason, viewing, frame, epoch], ["start", id, position, undefined]);
   assert.equal(page.stored, position + 1);
 });
+
+test("a start names the last viewing on this device, though its page vanished", async (t) => {
+  const page = new Page(t);
+  const { id } = (await page.watch(1000)).viewing!;
+  page.reload();
+  await page.watch();
+  const starts = page.plays.filter(({ reason }) => reason === "start");
+  assert.deepEqual(
+    starts.map(({ viewing }) => viewing),
+    [undefined, id],
+  );
+});

@@ -2,8 +2,6 @@ import type { Viewing } from "./viewing.js";
 
 /** A page's stopped viewings, which wait for the answer to their last save. */
 export class Departures {
-  /** The latest admitted viewing, which the next must outrank. */
-  lastId?: number;
   private viewings: Viewing[] = [];
 
   get settled(): boolean {
@@ -12,7 +10,6 @@ export class Departures {
 
   add(viewing: Viewing): void {
     viewing.stop();
-    this.lastId = viewing.id || this.lastId;
     this.viewings.push(viewing);
   }
 

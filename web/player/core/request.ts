@@ -15,6 +15,8 @@ const URGENT_HEDGE_MS = 150;
 const CALM_HEDGE_MS = 700;
 // Just inside the promised 500 ms.
 const LATEST_URGENT_REFUSAL_MS = 470;
+// An edge takes this long at most, unless it is told less.
+const USUAL_WITHIN_MS = 300;
 // Leaves a victim time for another round, with a newer route.
 const LATEST_CALM_REFUSAL_MS = 1000;
 
@@ -69,7 +71,9 @@ export class Request {
     if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + hedgeAfter) return;
     const edge = this.edges.shift();
     if (edge === undefined) return;
-    const message = { type: "play", request: this.id, ...this.play } as const;
+    const left = Math.max(Math.round(this.refuseAt - now - routes.handshake), 0);
+    const within_ms = this.urgent && left < USUAL_WITHIN_MS ? left : undefined;
+    const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
     const dialled = present?.edge !== edge;
     const link = dialled ? new Link(this.environment, edge, message, events) : present;
     if (!dialled) link.send(message);

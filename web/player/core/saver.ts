@@ -16,6 +16,8 @@ export class Saver {
   acknowledged?: number;
   unsettled?: number;
   superseded = false;
+  /** As the latest answer said. */
+  lacksQuorum = false;
   /** The edge waits for a save that names this frame. */
   interrupted?: number;
   private readonly backoff: Backoff;
@@ -75,6 +77,7 @@ export class Saver {
   }
 
   onAnswer(answer: Message<"saved" | "unsaved">): void {
+    this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
     if (answer.type === "saved") {
       if (answer.sequence < this.acknowledgedSequence) return;
       this.acknowledgedSequence = answer.sequence;

@@ -29,8 +29,9 @@ export interface ViewingOptions {
   near: number;
   speed: number;
   limits: BufferLimits;
-  /** The id of the viewing that this one replaces, and must outrank. */
+  /** The id of the device's last viewing, which this one must outrank. */
   previous?: number;
+  onStarted: (id: number) => void;
   onTrouble: (trouble: Trouble) => void;
 }
 
@@ -176,10 +177,7 @@ export class Viewing implements FeedListener {
   tick(): void {
     if (this.finished) return this.feed.close();
     const now = this.environment.now();
-    if (this.place.gated && this.place.settled) {
-      this.place.gated = false;
-      if (!this.jump) this.runScreen();
-    }
+    if (this.place.gated) this.tryGate();
     this.advanceScreen();
     this.feed.advance();
     if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
@@ -200,7 +198,7 @@ export class Viewing implements FeedListener {
   }
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
-    this.id ||= admitted.viewing;
+    if (this.id === 0) this.options.onStarted((this.id = admitted.viewing));
     if (play.feed === false) return;
     this.lost = false;
     this.admittedAt = this.environment.now();
@@ -272,13 +270,21 @@ export class Viewing implements FeedListener {
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     this.saver.onAnswer(notice);
-    if (notice.type === "saved" || !this.place.gated || this.place.settled) return;
-    this.rewind(this.saver.acknowledged ?? 0);
-    if (!this.canShow(this.playhead.position)) this.leaveStream();
   }
 
   onLinkChanged(): void {
     this.saver.onLinkChanged(this.feed.edge !== undefined);
+  }
+
+  /** The screen goes on once its place is acknowledged, or goes back if the store cannot do that. */
+  private tryGate(): void {
+    if (!this.place.settled) {
+      if (!this.saver.lacksQuorum) return;
+      this.rewind(this.saver.acknowledged ?? 0);
+      if (!this.canShow(this.playhead.position)) this.leaveStream();
+    }
+    this.place.gated = false;
+    if (!this.jump) this.runScreen();
   }
 
   private onRewound(frame: number): void {
@@ -291,6 +297,8 @@ export class Viewing implements FeedListener {
 
   /** Unlike a seek, a recovery finds companions and is not refused for newcomers. */
   private leaveStream(): void {
+    const { position } = this.playhead;
+    if (!this.canShow(position)) this.buffer.continueFrom(position);
     this.feed.abandonFrames();
     this.lost = true;
   }
@@ -399,8 +407,10 @@ export class Viewing implements FeedListener {
     const stream = lacksKeyFrame ? undefined : this.feed.stream;
     this.saveAsVictim();
     const { end } = this.buffer;
-    const play = { ...this.identity(), frame: end, stream, save: this.saver.take() };
-    this.feed.ask({ ...play, reason: "recover" }, end, false);
+    // A place that is acknowledged already must not wait for a store that may have no quorum.
+    const { unsettled, acknowledged = 0 } = this.saver;
+    const save = unsettled === acknowledged ? undefined : this.saver.take();
+    this.feed.ask({ ...this.identity(), reason: "recover", frame: end, stream, save }, end, false);
   }
 
   private rewind(frame: number): void {

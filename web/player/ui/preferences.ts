@@ -1,4 +1,5 @@
 import { NORMAL_SPEED, SPEEDS } from "../core/protocol.js";
+import { recall, remember } from "../storage.js";
 
 export interface Preferences {
   speed: number;
@@ -10,12 +11,7 @@ export interface Preferences {
 const KEY = "convoy.player.v1";
 
 export function loadPreferences(): Preferences {
-  let stored: Partial<Record<keyof Preferences, unknown>> = {};
-  try {
-    stored = { ...(JSON.parse(localStorage.getItem(KEY) ?? "{}") as object) };
-  } catch {
-    // An embedded page may be denied storage. The defaults will do.
-  }
+  const stored: Partial<Record<keyof Preferences, unknown>> = { ...(recall(KEY) as object) };
   const { speed, volume, muted, captions } = stored;
   return {
     speed: SPEEDS.find((offered) => offered === speed) ?? NORMAL_SPEED,
@@ -26,9 +22,5 @@ export function loadPreferences(): Preferences {
 }
 
 export function storePreferences(preferences: Preferences): void {
-  try {
-    localStorage.setItem(KEY, JSON.stringify(preferences));
-  } catch {
-    // They then last as long as the page.
-  }
+  remember(KEY, preferences);
 }

@@ -17,7 +17,7 @@ export class Page extends Network {
   route = routeTo("a", "b");
   readonly fetched: { edge: string; at: number }[] = [];
   readonly troubles: Parameters<SessionOptions["onTrouble"]>[0][] = [];
-  private readonly departures = new Departures();
+  private departures = new Departures();
   private readonly intervals = new Map<number, () => void>();
 
   constructor(context: TestContext) {
@@ -36,7 +36,15 @@ export class Page extends Network {
       return controller.signal;
     });
     const setInterval = (run: () => void, period: number): number => this.repeat(run, period);
-    Object.assign(globalThis, { window: { setInterval }, WebSocket: socketsOf(this) });
+    const items = new Map<string, string>();
+    const localStorage = {
+      getItem: (key: string) => items.get(key) ?? null,
+      setItem: (key: string, value: string) => items.set(key, value),
+    };
+    Object.assign(globalThis, {
+      window: { setInterval, localStorage },
+      WebSocket: socketsOf(this),
+    });
   }
 
   async open(frame?: number): Promise<Session> {
@@ -51,6 +59,13 @@ export class Page extends Network {
     });
     await this.run(50);
     return session;
+  }
+
+  /** Nothing is told, and only the device's storage is left. */
+  reload(): void {
+    for (const connection of this.openConnections) connection.close();
+    this.intervals.clear();
+    this.departures = new Departures();
   }
 
   /** Opens the lecture and plays it for 8 s. */

@@ -37,6 +37,7 @@ export class Rig extends Network {
       near: 0,
       speed: 100,
       limits,
+      onStarted() {},
       onTrouble: (trouble) => this.troubles.push(trouble),
     });
   }
