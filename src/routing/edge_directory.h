@@ -42,8 +42,6 @@ class EdgeDirectory {
   // The edge that a stream at `position` should be handed to, if it should not stay here.
   virtual std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                              double position) const = 0;
-  // Time since 1970 as the director counts it. It orders viewings only where epochs cannot.
-  virtual Duration cluster_clock(Time now) const = 0;
 };
 
 }  // namespace convoy

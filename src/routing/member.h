@@ -54,7 +54,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                      double position) const override;
-  Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
+
+  // Time since 1970 as the director counts it. Bands move with it.
+  Duration cluster_clock(Time now) const { return now.time_since_epoch() + clock_offset_; }
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;

@@ -34,6 +34,7 @@ class FakeStore : public PositionStore {
   bool quorum = true;
   std::optional<PositionKey> unreachable;  // As if its shard alone had no quorum.
   Duration latency = 5ms;
+  std::optional<Duration> latency_of_next_position;
   // A write of this position times out, and takes effect only at `deliver_stray_write`.
   std::optional<Frame> stray_position;
 
@@ -53,11 +54,13 @@ class FakeStore : public PositionStore {
     if (!quorum || key == unreachable || strays) {
       return host_.post(deadline, [done](Time now) { done(now, {}); });
     }
-    host_.post(latency,
-               [=, this, prompt = latency <= kGlimpseTime, done = std::move(done)](Time now) {
-                 const std::optional<PositionRecord> held = apply(key, record);
-                 done(now, {true, held, prompt ? held : std::nullopt});
-               });
+    const bool is_position = key.lecture != kNoLecture;
+    const Duration delay =
+        is_position ? std::exchange(latency_of_next_position, {}).value_or(latency) : latency;
+    host_.post(delay, [=, this, prompt = delay <= kGlimpseTime, done = std::move(done)](Time now) {
+      const std::optional<PositionRecord> held = apply(key, record);
+      done(now, {true, held, prompt ? held : std::nullopt});
+    });
   }
 
   Host& host_;
@@ -77,13 +80,11 @@ struct FakeDirectory : EdgeDirectory {
   std::optional<Address> better_edge(Time, GroupKey, Frame, double) const override {
     return drain_to;
   }
-  Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_error; }
 
   std::vector<StreamServerEntry> servers;
   std::optional<Address> drain_to;
   std::uint64_t changes = 0;
   Frame bands = 1;
-  Duration clock_error{};
 };
 
 // Sends what it is told to, beats, and keeps everything that comes back.

@@ -23,6 +23,7 @@ struct Conditions {
   bool faults = true;
   // Otherwise each viewing is on a page of its own, which names no previous viewing.
   bool devices_remember = true;
+  std::size_t most_viewings = kSteps;
 };
 
 struct Outcome {
@@ -36,8 +37,7 @@ class Model {
  public:
   Model(std::uint32_t seed, const Conditions& conditions)
       : world_(seed), random_(seed), conditions_(conditions), devices_(conditions.devices) {
-    for (const char* name : {"a", "b", "c"})
-      restart(sites_.emplace_back(*this, world_.host(name, /*own_clock=*/false)));
+    for (const char* name : {"a", "b", "c"}) restart(sites_.emplace_back(*this, world_.host(name)));
   }
 
   Outcome run() {
@@ -69,7 +69,6 @@ class Model {
 
     Model& model;
     Host& host;
-    FakeDirectory directory;
     std::optional<Edge> edge;
     // The student's shard, and the one with every other key.
     std::array<Time, 2> cut_off_until{};
@@ -143,7 +142,7 @@ class Model {
 
   void restart(Site& site) {
     site.host.kill();
-    site.edge.emplace(site.host, site, site.directory, library_, EdgeSettings{}, random_());
+    site.edge.emplace(site.host, site, directory_, library_, EdgeSettings{}, random_());
     site.host.listen_for_viewers(*site.edge);
     site.host.add_actor(*site.edge);
   }
@@ -151,7 +150,7 @@ class Model {
   void strike() {
     Site& site = sites_[below(sites_.size())];
     const Time until = world_.now() + random_between(random_, 0s, any_of<Duration>({1s, 8s}));
-    switch (below(6)) {
+    switch (below(5)) {
       case 0:
         return restart(site);
       case 1:
@@ -165,19 +164,14 @@ class Model {
           each.cut_off_until[shard] = until;
         }
         return;
-      case 4:
-        for (Site& each : sites_) each.cut_off_until.fill(until);
-        return;
       default:
-        const Duration error = random_between(random_, -1s, 1s) * any_of({0, 5, 50'000});
-        for (Site& each : sites_) {
-          if (!chance(4)) each.directory.clock_error = error;
-        }
+        for (Site& each : sites_) each.cut_off_until.fill(until);
     }
   }
 
   void act(Device& device) {
-    if (device.sitting == nullptr || chance(8)) return begin(device);
+    const bool plays_again = chance(8) && sittings_.size() < conditions_.most_viewings;
+    if (device.sitting == nullptr || plays_again) return begin(device);
     Sitting& sitting = *device.sitting;
     if (sitting.id == 0) return;
     if (chance(4)) {
@@ -185,6 +179,11 @@ class Model {
           device,
           {.reason = wire::PlayReason::kSeek, .viewing = sitting.id, .epoch = sitting.epoch});
     }
+    save(device);
+  }
+
+  static void save(const Device& device) {
+    Sitting& sitting = *device.sitting;
     const Frame position = sitting.number * kSavesPerViewing + ++sitting.sent;
     const wire::PlayerMessage save = wire::Save{sitting.sent, position};
     device.host->send(device.link, Encoding::kText, make_bytes(wire::encode(save)));
@@ -213,6 +212,7 @@ class Model {
     if (admitted != nullptr && sitting.id == 0 && device.sitting == &sitting) {
       sitting.id = device.previous = admitted->viewing;
       sitting.admitted = world_.now();
+      if (chance(2)) save(device);
     }
     if (const auto* saved = std::get_if<wire::Saved>(&message)) {
       sitting.acknowledged = std::max(sitting.acknowledged, saved->sequence);
@@ -251,6 +251,7 @@ class Model {
   Random random_;
   Conditions conditions_;
   SyntheticLibrary library_;
+  FakeDirectory directory_;
   std::map<PositionKey, std::optional<PositionRecord>> records_;
   std::deque<Site> sites_;
   std::vector<Device> devices_;
@@ -291,8 +292,9 @@ TEST(OrderingModel, ThatHoldsForPlayersThatNameNoPreviousViewing) {
 
 TEST(OrderingModel, ThatHoldsInRacesWithNoFault) { run_seeds({.faults = false}); }
 
+// An id vouches for the 16 viewings before it.
 TEST(OrderingModel, OnOneDeviceTheNewestViewingIsNeverSuperseded) {
-  EXPECT_EQ(run_seeds({.devices = 1}).wrongly_superseded, 0U);
+  EXPECT_EQ(run_seeds({.devices = 1, .most_viewings = 17}).wrongly_superseded, 0U);
 }
 
 }  // namespace

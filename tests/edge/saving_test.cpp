@@ -91,33 +91,8 @@ TEST_F(Saving, AClaimDelayedByAnOutageDoesNotDisplaceANewerViewing) {
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ANewViewingWinsAfterTheClockJumpsBack) {
-  watch_and_save(100);
-  directory.clock_error = -30min;
-  watch_and_save(900);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
-TEST_F(Saving, ALateClaimGivesWayToAViewingThatBeganAfterTheClockWentBack) {
+TEST_F(Saving, ALateClaimGivesWayToANewerViewingThatHasGoneQuiet) {
   Client& first = start_in_an_outage(100);
-  directory.clock_error = -30min;
-  watch_and_save(900);
-  save(reconnect(first), 200);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
-TEST_F(Saving, ALateClaimGivesWayToAViewingThatBeganWhileTheClockWasAhead) {
-  Client& first = start_in_an_outage(100);
-  directory.clock_error = 5h;
-  watch_and_save(900);
-  directory.clock_error = 0h;
-  save(first, 200);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
-TEST_F(Saving, ALateClaimGivesWayAfterASetbackThatTheClockHasSinceMadeUp) {
-  Client& first = start_in_an_outage(100);
-  directory.clock_error = -5s;
   watch_and_save(900);
   world.run_for(10s);
   save(first, 200);
@@ -127,52 +102,37 @@ TEST_F(Saving, ALateClaimGivesWayAfterASetbackThatTheClockHasSinceMadeUp) {
 TEST_F(Saving, AClaimWhoseWriteFailedIsJudgedAgain) {
   Client& first = play(100, "ana");
   world.run_for(100ms);
+  store.stray_position = 100;
   first.save(100);
-  world.run_for(3ms);  // The read is under way.
-  store.quorum = false;
   world.run_for(2s);
-  store.quorum = true;
-  directory.clock_error = -30min;
   watch_and_save(900);
   save(first, 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, APlayersEarlierViewingGivesWayEvenToAnIdFromTheFuture) {
+TEST_F(Saving, APlayersEarlierViewingGivesWayToItsNext) {
   Client& first = play(100, "ana");
   world.run_for(100ms);
-  directory.clock_error = 5h;
   save(play_after(first, 900), 900);
-  directory.clock_error = 0h;
   save(first, 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ALateClaimOutranksThePlayersEarlierViewingsWhateverTheClock) {
+TEST_F(Saving, ALateClaimOutranksThePlayersEarlierViewings) {
   const Client& saved = watch_and_save(100);
   const Client& latest = play_after(play_after(saved, 500), 900);
-  directory.clock_error = -30min;
   save(reconnect(latest), 900);
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ALateClaimWinsOverAnOlderViewingWhileTheClockIsSteady) {
+TEST_F(Saving, ALateClaimWinsOverAnOlderViewing) {
   watch_and_save(100);
   save(start_in_an_outage(900), 950);
   EXPECT_EQ(continues_at(), 950U);
 }
 
-TEST_F(Saving, ALateClaimWinsOverAViewingFromBeforeTheClockWentBack) {
-  watch_and_save(100);
-  directory.clock_error = -30min;
-  world.run_for(1s);
-  save(start_in_an_outage(900), 950);
-  EXPECT_EQ(continues_at(), 950U);
-}
-
-TEST_F(Saving, ALateClaimGivesWayToAPlayerWhoseIdsHavePassedTheClock) {
+TEST_F(Saving, ALateClaimGivesWayToTheOtherDevicesNextViewing) {
   const Client& other_device = watch_and_save(100);
-  directory.clock_error = -30min;
   world.run_for(1s);
   Client& late = start_in_an_outage(500);
   save(play_after(other_device, 900), 900);
@@ -180,9 +140,8 @@ TEST_F(Saving, ALateClaimGivesWayToAPlayerWhoseIdsHavePassedTheClock) {
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ALateClaimTakesAnEmptyRecordWhateverTheClock) {
+TEST_F(Saving, ALateClaimTakesAnEmptyRecord) {
   Client& client = start_in_an_outage(900);
-  directory.clock_error = -30min;
   save(client, 950);
   EXPECT_EQ(continues_at(), 950U);
 }
@@ -190,41 +149,24 @@ TEST_F(Saving, ALateClaimTakesAnEmptyRecordWhateverTheClock) {
 TEST_F(Saving, AnOlderViewingGivesWayToOneThatBeganASecondLater) {
   Client& first = play(100, "ana");
   world.run_for(1s);
-  directory.clock_error = -30min;
   Client& second = play(900, "ana");
   world.run_for(100ms);
   save(second, 900);
-  directory.clock_error = 0h;
   save(first, 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ALateClaimOnANewConnectionGivesWayAfterASetbackThatWasMadeUp) {
+TEST_F(Saving, ALateClaimOnANewConnectionGivesWayToANewerViewing) {
   Client& first = start_in_an_outage(100);
-  directory.clock_error = -5s;
   watch_and_save(900);
   world.run_for(10s);
   save(reconnect(first), 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
-TEST_F(Saving, ALateClaimGivesWayAfterAJumpThatItsEdgeNeverSaw) {
-  Client& first = start_in_an_outage(100);
-  // Between two of this edge's rounds, so it is as if another edge had given out the id.
-  world.run_for(30ms);
-  directory.clock_error = -30min;
-  Client& second = play(900, "ana");
-  world.run_for(20ms);
-  directory.clock_error = 0h;
-  save(second, 900);
-  save(first, 200);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
 TEST_F(Saving, AClaimAlreadyOnItsWayDoesNotDisplaceANewerViewing) {
   store.stray_position = 100;
   watch_and_save(100);
-  directory.clock_error = -30min;
   watch_and_save(900);
   store.deliver_stray_write();
   EXPECT_EQ(continues_at(), 900U);
@@ -236,6 +178,17 @@ TEST_F(Saving, ASecondDeviceTakesOverAMomentAfterTheFirstsClaim) {
   first.save(100);
   while (first.told<wire::Saved>().empty()) world.run_for(1ms);
   watch_and_save(900);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, AViewingThatBeginsWhileAnothersFirstReadIsOnItsWayIsNotTakenForOlder) {
+  store.latency_of_next_position = PositionStore::kGlimpseTime;
+  Client& first = play(100, "ana");
+  world.run_for(10ms);
+  Client& second = play(900, "ana");
+  world.run_for(10ms);
+  save(second, 900);
+  save(first, 200);
   EXPECT_EQ(continues_at(), 900U);
 }
 
