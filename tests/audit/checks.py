@@ -3,9 +3,10 @@
 import time
 from bisect import bisect_left
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 from bare import Broken, read_position
-from crowd import check_jitter
+from crowd import ENOUGH_WAITS, check_jitter
 from findings import RECOVERY_LIMIT, Findings, Violation
 from record import parse, rows_by_student
 from recovery import FREE_ATTEMPTS, check_attempts
@@ -100,7 +101,8 @@ def capacity_was_gone(stage: Stage, viewers: list[Findings]) -> list[Violation]:
         s.used_slots / s.live_slots for s in stage.watch.between(lost, lost + RECOVERY_LIMIT)
     )
     left_out = sum(hit.left_out for viewer in viewers for hit in viewer.hits)
-    broken = unless(left_out, "audit", "nobody was left out")
+    waits = sum(len(viewer.recovery_waits) for viewer in viewers)
+    broken = unless(left_out and waits >= ENOUGH_WAITS, "audit", f"only {waits} retries were seen")
     return broken + unless(fullest >= 0.98, "resume", f"left out with {fullest:.0%} of slots used")
 
 
@@ -128,11 +130,12 @@ def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violatio
     for student, rows in players.items():
         events = [event for event in parse(rows) if event.time < stage.history.end]
         last = max((event.time for event in events if event.kind == "received"), default=0)
-        saves = [event for event in events if event.kind == "save_sent" and event.time > failed]
+        saves = [e.time for e in events if e.kind == "save_sent" and e.time > failed]
         if abs(last - failed) > 1 or len(saves) <= FREE_ATTEMPTS:
             found.broke(
                 "retry", last, f"{student}: frames ended, and {len(saves)} attempts followed"
             )
         check_attempts(saves, found)
+        found.recovery_waits += [b - a for a, b in pairwise(saves[-2:])]
     found.violations += unless(players, "audit", "nobody played with an expiring token")
     return found.violations + check_jitter("players with expired tokens", found.recovery_waits)

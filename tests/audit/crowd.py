@@ -44,11 +44,21 @@ def streams_around(fault: Fault, victims: list[Findings]) -> tuple[float, float]
     return most_at_once(spans, start, fault.time), most_at_once(spans, fault.time, end)
 
 
+def forced_splits(fault: Fault, hits: list[Hit]) -> int:
+    """An audience that fits on no single edge needs a stream on each that takes a part of it."""
+    successors = defaultdict(list)
+    for hit in hits:
+        if hit.recovered:
+            successors[hit.stream].append(hit.successor)
+    room = len(hits) if fault.room is None else fault.room
+    return sum(len(set(edges)) - 1 for edges in successors.values() if len(edges) > room)
+
+
 def check_fault(fault: Fault, viewers: list[Findings]) -> list[Violation]:
     hits = hits_of(fault, viewers)
     broken = [] if hits else [Violation("audit", fault.time, f"{fault.label} hit nobody")]
     before, after = streams_around(fault, [viewer for viewer, _ in hits])
-    if after > STREAM_GROWTH_LIMIT * before:
+    if after > STREAM_GROWTH_LIMIT * before + forced_splits(fault, [hit for _, hit in hits]):
         broken.append(Violation("stampede", fault.time, f"{before:g} streams became {after:g}"))
     rewinds = defaultdict(set)
     for _, hit in hits:

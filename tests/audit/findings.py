@@ -43,6 +43,7 @@ class Hit:
     stream: str
     socket: float  # Until then the socket was owed frames, and got none from a healthy node.
     recovered: bool = False  # False if a halt, a new feed or the run's end came first.
+    successor: str = ""  # The edge that they recovered on.
     screen: float = 0.0  # When the screen moved again, or `since` if it never stopped.
     left_out: bool = False  # Told that capacity is gone, when it was.
     rewound: int | None = None

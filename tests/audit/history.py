@@ -17,6 +17,7 @@ class Fault:
     edges: list[str] = field(default_factory=list)
     stream_servers: list[str] = field(default_factory=list)
     until: float | None = None
+    room: int | None = None  # The most victims that any one of the other edges could take.
 
     def holds(self, edge: str, server: str, time: float) -> bool:
         """Whether one of the two is still down."""

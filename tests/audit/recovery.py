@@ -14,6 +14,8 @@ STALL = 0.1  # A screen that holds a frame this long has run out of video.
 HICCUP = 0.3  # A healthy edge may be this late.
 FREE_ATTEMPTS = 4
 ATTEMPTS_A_SECOND = 2
+# An attempt to recover has no row of its own. It shows if it carries a save, or is admitted.
+RETRY_SIGNS = ("save_sent", "feed_started", "feed_lost")
 
 
 class Stall(NamedTuple):
@@ -52,9 +54,15 @@ class Recovery:
         if (resumed := max(hit.socket, hit.screen)) > deadline:
             found.broke("resume", failed, f"{label}: nothing for {resumed - failed:.2f} s")
         if losses:
-            check_attempts(self.between(losses[0].time, hit.socket, "save_sent"), found)
+            self.check_retries(self.between(losses[0].time, hit.socket, *RETRY_SIGNS), found)
         if problem := self.unsaved_place(hit, losses[0].time if losses else None, stall):
             found.broke("resume", failed, f"{label}: {problem}")
+
+    def check_retries(self, signs: list[Event], found: Findings) -> None:
+        for kind in ("save_sent", "feed_started"):
+            check_attempts([sign.time for sign in signs if sign.kind == kind], found)
+        turns = pairwise(sign for sign in signs if sign.kind != "save_sent")
+        found.recovery_waits += [b.time - a.time for a, b in turns if a.values[0] == "no_slot"]
 
     def last_stall(self, hit: Hit) -> Stall | None:
         """Of those that began while the socket was without frames. A later one has no excuse."""
@@ -124,24 +132,24 @@ class Recovery:
     def check_connection(self, found: Findings) -> None:
         """Only the failure of their own edge, or a true lack of slots, may make a viewer ask anew."""
         spans = [(h.since, h.socket) for h in found.hits if h.fault.edges or h.left_out]
+        for hit in found.hits:
+            losses = self.between(hit.since, hit.socket, "feed_lost")
+            causes = [loss.values[0] for loss in losses if loss.values[0] != "interrupted"]
+            sources = self.between(0, hit.since, "served_by")[-1:]
+            sources += self.between(hit.since, hit.socket, "served_by")
+            moved = losses and hit.recovered and len({source.values[0] for source in sources}) > 1
+            if causes == ["handover_failed"]:
+                spans.append((hit.since, hit.socket))  # The next edge had admitted them already.
+            elif moved and not hit.fault.edges and not hit.left_out:
+                found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
         for time, kind, values in self.between(0, math.inf, "feed_lost", "feed_started"):
             dropped = values[0] != "interrupted" if kind == "feed_lost" else values[3] == "true"
             if dropped and end_of_overlap(spans, time, time) is None:
                 cause = values[0] if kind == "feed_lost" else "a recovery"
                 return found.broke("reconnect", time, f"{cause}, although their edge was healthy")
-        for hit in found.hits:
-            if hit.recovered and not hit.fault.edges and not hit.left_out:
-                sources = self.between(0, hit.since, "served_by")[-1:]
-                sources += self.between(hit.since, hit.socket, "served_by")
-                lost = self.between(hit.since, hit.socket, "feed_lost")
-                if lost and len({source.values[0] for source in sources}) > 1:
-                    found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
 
 
-def check_attempts(saves: list[Event], found: Findings) -> None:
-    """A record has no row for an attempt to recover, but each one carries a save."""
-    times = [save.time for save in saves]
-    found.recovery_waits += [b - a for a, b in pairwise(times[FREE_ATTEMPTS - 1 :])]
+def check_attempts(times: list[float], found: Findings) -> None:
     for first, start in enumerate(times):
         for count, time in enumerate(times[first:], 1):
             if count > FREE_ATTEMPTS + ATTEMPTS_A_SECOND * (time - start):

@@ -8,7 +8,7 @@ from typing import Any
 import checks
 import scripts
 from cluster import Cluster
-from faults import CUTS, GAP, fail_carrier, fail_carriers, fault_times
+from faults import CUTS, GAP, fail_carriers, fault_times
 from findings import Findings, Violation
 from stage import Stage
 from traffic import SETTLED, Traffic
@@ -40,6 +40,11 @@ def overload(traffic: Traffic) -> None:
     traffic.add_class_action(SETTLED + 5, "pause")
     traffic.add_class_action(SETTLED + 7, "resume")
     traffic.add_class_action(SETTLED + 9, "seek", 2000)
+
+
+def rewinds(traffic: Traffic) -> None:
+    traffic.add_rewinds(34, 20)
+    traffic.add_surge(36, 58)
 
 
 def burst(traffic: Traffic) -> None:
@@ -86,7 +91,7 @@ SCENARIOS = {
     "capacity": Scenario(46, scripts.capacity, check=checks.capacity_was_gone),
     "full-edges": Scenario(
         42,
-        partial(fail_carrier, how="kill", role="edge", second=SETTLED + 4),
+        scripts.full_edges,
         full_edges,
         check=partial(checks.were_refused, "edge_full"),
     ),
@@ -101,6 +106,7 @@ SCENARIOS = {
     "resume": Scenario(41, scripts.resume, check=checks.expired_players_backed_off),
     "clients": Scenario(43, scripts.awkward_clients, check=checks.memory_stayed_bounded),
     "overload": Scenario(42, adapt=overload, check=partial(checks.were_refused, "no_slot")),
+    "rewinds": Scenario(66, adapt=rewinds, check=partial(checks.were_refused, "no_slot")),
     "burst": Scenario(
         RUSH_PAUSES + 23,
         adapt=burst,

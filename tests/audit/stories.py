@@ -79,9 +79,15 @@ def honest(outage: float = 0.5, period: float = 0.04, stream: int = 2) -> Record
     )
 
 
-def reconnecting(edge: str = "other") -> Record:
+def reconnecting(edge: str = "other", stream: int = 2) -> Record:
     return added(
-        changed(changed(honest(), "feed_lost", 15, "closed"), "served_by", 15, edge, "stream-2"),
+        changed(
+            changed(honest(stream=stream), "feed_lost", 15, "closed"),
+            "served_by",
+            15,
+            edge,
+            "stream-2",
+        ),
         event(15.3, "feed_started", 475, 100, 90000, "true"),
     )
 

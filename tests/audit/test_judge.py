@@ -22,6 +22,7 @@ BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
 DEAF_EDGE = History(31, [Fault(14, "deafen edge", edges=["deaf"])])
 HANDED_OVER = added(s.reconnecting(), event(14.98, "served_by", "deaf", "stream-1"))
 UNSAVED = without(s.rewinding(0), "saved", 0, 15)
+IN_A_HANDOVER = changed(s.reconnecting(), "feed_lost", 15, "handover_failed")
 AFTER_ANOTHER_LECTURE = added(
     delayed(without(s.rewinding(), "saved", 0, 15), "", 0, 99, 0.3),
     *[event(0, "play", 8, 400, 100), event(0.1, "stop"), *s.save(0.1, 400)],
@@ -37,6 +38,7 @@ HONEST: dict[str, tuple[Record, History]] = {
         HISTORY,
     ),
     "a reconnect": (s.reconnecting(), EDGE_FAILURE),
+    "a failure in a handover": (IN_A_HANDOVER, HISTORY),
     "a rewind": (s.rewinding(), NO_QUORUM),
     "a rewind to the start": (UNSAVED, replace(NO_QUORUM, without_quorum=[(-1, 16)])),
     "a buffer that lasts": (s.buffered(), HISTORY),
@@ -113,6 +115,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (changed(honest(), "served_by", 15, "other", "stream-2"), HISTORY, "moved to another edge"),
     (s.reconnecting(edge="edge"), HISTORY, "reconnect: closed"),
     (s.reconnecting(), CALM, "reconnect: closed"),
+    (IN_A_HANDOVER, CALM, "reconnect: handover_failed"),
+    (added(IN_A_HANDOVER, event(15.2, "feed_lost", "closed")), HISTORY, "moved to another edge"),
     # Saves
     (changed(honest(), "saved", 30, 30000, 2001), HISTORY, "which was never sent"),
     (honest(), replace(HISTORY, without_quorum=[(4, 6)]), "acknowledged 226 without a quorum"),
@@ -166,6 +170,13 @@ class CrowdTest(unittest.TestCase):
         self.assertEqual(check_fault(FAULT, together) + check_caps(together, 2, 31), [])
         broken = check_fault(FAULT, apart) + check_caps(apart, 2, 31)
         self.assertEqual([violation.promise for violation in broken], ["stampede", "cap"])
+
+    def test_only_a_lack_of_room_excuses_a_stream_on_each_successor(self) -> None:
+        for room, edges, broken in ((2, "abc", 0), (3, "abc", 1), (None, "abc", 1), (2, "abb", 1)):
+            fault = replace(EDGE_FAILURE.faults[0], room=room)
+            records = [s.reconnecting(edge, stream) for stream, edge in enumerate(edges, 10)]
+            viewers = [judge_viewer("ada", events, History(31, [fault])) for events in records]
+            self.assertEqual(len(check_fault(fault, viewers)), broken)
 
     def test_a_stream_at_twice_the_speed_takes_two_slots(self) -> None:
         viewers = [judge_viewer("ada", changed(s.faster(), "served_by", 15, "e", "fast"), CALM)]

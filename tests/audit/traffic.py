@@ -93,6 +93,11 @@ class Traffic:
             time = start + self.random.uniform(0, 3)
             self.add(time, f"r{number:05}", action, CLASS_LECTURE, position)
 
+    def add_rewinds(self, start: float, seconds: float) -> None:
+        """Every loner goes back within a second, to play from memory and need a stream later."""
+        for number in range(self.loners):
+            self.add(start + self.random.random(), f"l{number:04}", "skip", 100 + number, -seconds)
+
     def add_buffers(self) -> None:
         """A tenth of the class pauses early on, and so holds 0.2 to 6 s of video."""
         for number in range(0, self.class_size, 10):

@@ -50,7 +50,8 @@ def find_hits(events: list[Event], notes: list[Event], fault: Fault, end: float)
         elif hit and (not source.feeding or is_new_feed(event)):
             hit.socket, hit = event.time, None
         elif hit and event.kind == "received" and not failed:
-            hit.socket, hit.recovered, hit = event.time, True, None
+            hit.socket, hit.recovered, hit.successor = event.time, True, source.edge
+            hit = None
     return hits
 
 
