@@ -8,6 +8,9 @@ from history import Fault, History
 
 STREAM_GROWTH_LIMIT = 1.2
 AFTERMATH = 10.0
+# A viewer sees a stream only from its first message to its last. Without this, thousands that are
+# each merged away after one message would never overlap.
+LEAST_LIFE = 1.0
 LEAST_JITTER = 0.1  # Of the median wait, between the shortest tenth and the longest.
 ENOUGH_WAITS = 20
 
@@ -41,7 +44,8 @@ def streams_around(fault: Fault, victims: list[Findings]) -> tuple[float, float]
     start, end = fault.time - 1, fault.time + AFTERMATH
     staying = (v for v in victims if not any(fault.time < moved <= end for moved in v.moves))
     spans = stream_spans(staying).values()
-    return most_at_once(spans, start, fault.time), most_at_once(spans, fault.time, end)
+    lasting = [[a, max(b, a + LEAST_LIFE) if a > fault.time else b, slots] for a, b, slots in spans]
+    return most_at_once(spans, start, fault.time), most_at_once(lasting, fault.time, end)
 
 
 def forced_splits(fault: Fault, hits: list[Hit]) -> int:

@@ -171,6 +171,13 @@ class CrowdTest(unittest.TestCase):
         broken = check_fault(FAULT, apart) + check_caps(apart, 2, 31)
         self.assertEqual([violation.promise for violation in broken], ["stampede", "cap"])
 
+    def test_streams_that_are_merged_away_at_once_are_a_stampede_too(self) -> None:
+        records = [honest(outage=0.5 + n / 100) for n in range(3)]
+        for stream, events in enumerate(records, 10):
+            events[:] = changed(events, "received", 15, 475, stream, 128, checksum(7, 475))
+        viewers = [judge_viewer("ada", events, HISTORY) for events in records]
+        self.assertEqual([v.text for v in check_fault(FAULT, viewers)], ["1 streams became 4"])
+
     def test_only_a_lack_of_room_excuses_a_stream_on_each_successor(self) -> None:
         for room, edges, broken in ((2, "abc", 0), (3, "abc", 1), (None, "abc", 1), (2, "abb", 1)):
             fault = replace(EDGE_FAILURE.faults[0], room=room)
