@@ -8,6 +8,10 @@ namespace {
 using stream_link::Priority;
 
 constexpr Duration kLeastTimeToOpen = 50ms;
+// Shorter than a player waits before it asks a second edge.
+constexpr Duration kLongestQueue = 100ms;
+// Longer than those who were refused stay away.
+constexpr Duration kShortage = 10s;
 // A viewer who is playing from their buffer can wait longer for a slot.
 constexpr Duration kPatientTimeToOpen = 1s;
 constexpr Duration kLookEvery = 1s;
@@ -40,27 +44,39 @@ void Seating::apply(Time now, Viewer& viewer, Priority priority) {
   StreamId& shared =
       meetings_[{request.group(), frame, priority, handover ? request.play.stream : 0}];
   SharedStream* stream = table_.find(shared);
-  if (stream != nullptr && stream->next() == frame && stream->running()) {
-    return admit_onto(now, viewer, *stream);
-  }
-  if (stream == nullptr || stream->next() != frame || stream->applicants.empty()) {
-    stream = &table_.create(now, request.group(), viewer.lecture, frame);
+  const bool can_share = stream != nullptr && stream->next() == frame &&
+                         (handover || stream->start_time <= request.deadline());
+  if (can_share && stream->running()) return admit_onto(now, viewer, *stream);
+  if (!can_share || stream->applicants.empty()) {
+    stream = &open_for_request(now, viewer, priority, /*popular=*/shared != 0);
     shared = stream->id();
-    if (handover) {
-      stream->start_time = request.arrived + std::min(request.play.due_in, kLongestHandover);
-      stream->plan_from = stream->start_time + StreamTable::kSettlingTime;
-    }
-    table_.open_source(now, *stream, !handover, priority,
-                       std::max(request.deadline(), now + kLeastTimeToOpen));
   }
   request.stream = stream;
   stream->applicants.push_back(&viewer);
 }
 
+SharedStream& Seating::open_for_request(Time now, const Viewer& viewer, Priority priority,
+                                        bool popular) {
+  const Viewer::Request& request = *viewer.request;
+  const bool handover = request.play.reason == wire::PlayReason::kHandover;
+  const Time deadline = std::max(request.deadline(), now + kLeastTimeToOpen);
+  SharedStream& stream = table_.create(now, request.group(), viewer.lecture, *request.play.frame);
+  Time queue_until;
+  if (handover) {
+    stream.start_time = request.arrived + std::min(request.play.due_in, kLongestHandover);
+    stream.plan_from = stream.start_time + StreamTable::kSettlingTime;
+  } else if (popular && now < short_of_slots_until_) {
+    // A scarce slot should go to all who want this frame, not to the next one to ask.
+    stream.start_time = deadline - kLeastTimeToOpen;
+    queue_until = std::min(now + kLongestQueue, stream.start_time);
+  }
+  table_.open_source(now, stream, !handover, priority, deadline, queue_until);
+  return stream;
+}
+
 void Seating::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
   const Frame frame = *viewer.request->play.frame;
-  const bool handover = viewer.request->play.reason == wire::PlayReason::kHandover;
-  answers_.admit(now, viewer, handover ? stream.schedule().due(frame) - now : 0s);
+  answers_.admit(now, viewer, std::max(stream.schedule().due(frame) - now, Duration{}));
   table_.seat(now, viewer, stream, frame);
 }
 
@@ -153,6 +169,7 @@ void Seating::on_running(Time now, SharedStream& stream) {
 }
 
 void Seating::on_no_slot(Time now, SharedStream& stream) {
+  short_of_slots_until_ = now + kShortage;
   table_.review(stream);
   for (Viewer* viewer : std::exchange(stream.applicants, {})) {
     if (!join_passing_stream(now, *viewer)) {

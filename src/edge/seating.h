@@ -12,7 +12,7 @@ class Seating {
   class Answers {
    public:
     virtual ~Answers() = default;
-    // `due_in` is the time to the first frame of a handover.
+    // `due_in` is the time to the first frame.
     virtual void admit(Time now, Viewer& viewer, Duration due_in) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason) = 0;
   };
@@ -52,6 +52,8 @@ class Seating {
 
   static Place place_of(const Viewer& viewer);
   void apply(Time now, Viewer& viewer, stream_link::Priority priority);
+  SharedStream& open_for_request(Time now, const Viewer& viewer, stream_link::Priority priority,
+                                 bool popular);
   void admit_onto(Time now, Viewer& viewer, SharedStream& stream);
   bool join_passing_stream(Time now, Viewer& viewer);
   Frame unpark(Viewer& viewer);
@@ -67,6 +69,7 @@ class Seating {
   std::map<Meeting, StreamId> meetings_;
   std::map<Place, Parked> parked_;
   Deadlines<Place> looks_;
+  Time short_of_slots_until_ = Time::min();
   Time next_count_;
   Time next_tidy_;
 };

@@ -64,7 +64,7 @@ class SharedStream {
   Time created;
   Time wake = kNever;
   Time plan_from;   // Until then it runs at nominal, outside its merge group.
-  Time start_time;  // Set by a handover, to go on with the old edge's schedule.
+  Time start_time;  // To go on with an old edge's schedule, or to wait for more viewers.
   Time paced;
   bool planned = false;
 

@@ -105,8 +105,9 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
       return;
     }
     if (source.tried.size() < kMostServersTried && try_server(now, stream, source)) return;
-    // Victims of a failure wait for a slot to come free. Anyone else is told at once.
-    if (source.request.priority == RECOVERY) return source.tried.clear();
+    if (source.request.priority == RECOVERY || now < source.request.queue_until) {
+      return source.tried.clear();
+    }
   }
   close(stream);
   listener_.on_no_slot(now, stream);

@@ -30,7 +30,8 @@ class SourcePool : ServerLinks::Listener {
     Frame first = 0;
     bool lead_in = false;
     stream_link::Priority priority = stream_link::NEW_PLAY;
-    Time deadline;  // For `first` to arrive.
+    Time deadline;     // For `first` to arrive.
+    Time queue_until;  // If every server is full. Recovery queues until its deadline anyway.
   };
 
   SourcePool(Network& network, const EdgeDirectory& directory, Random& random, Listener& listener)

@@ -39,10 +39,10 @@ SharedStream& StreamTable::create(Time now, GroupKey group, const LectureInfo& l
 }
 
 void StreamTable::open_source(Time now, SharedStream& stream, bool lead_in,
-                              stream_link::Priority priority, Time deadline) {
-  sources_.open(
-      now, stream.id(),
-      {stream.group(), stream.lecture(), stream.first_missing(), lead_in, priority, deadline});
+                              stream_link::Priority priority, Time deadline, Time queue_until) {
+  sources_.open(now, stream.id(),
+                {stream.group(), stream.lecture(), stream.first_missing(), lead_in, priority,
+                 deadline, queue_until});
 }
 
 SharedStream* StreamTable::find(StreamId id) {

@@ -36,7 +36,7 @@ class StreamTable : SourcePool::Listener {
   // The stream has no source yet. Seat someone or add an applicant before the next poll.
   SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first);
   void open_source(Time now, SharedStream& stream, bool lead_in, stream_link::Priority priority,
-                   Time deadline);
+                   Time deadline, Time queue_until = {});
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);

@@ -62,6 +62,18 @@ TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {
   EXPECT_LE(simulation.peak_streams(22s, 50s), 6);
 }
 
+// No stream ever passes frame 0, so these can share only by starting together.
+TEST(Overload, AClassThatStartsTogetherFitsIntoAFewSlots) {
+  constexpr int kViewers = 2000;
+  Simulation simulation(kSeed, {.stream_servers = 1, .slots = 16});
+  TraceBuilder builder(kSeed);
+  for (int viewer = 0; viewer < kViewers; ++viewer) builder.add_cohort(1, viewer * 1500us, 0, 0);
+  const std::size_t audience = simulation.add({builder.build(), 21s});
+  simulation.run_until(20s);
+  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::fed_viewers), kViewers);
+  finish_with_no_harm_to(simulation, {audience});
+}
+
 TEST(Overload, TwiceTheEdgesRoomGetsQuickRefusals) {
   Simulation simulation(kSeed, {.edge = {.capacity = 50}});
   const std::size_t early = add_cohort(simulation, "c", 20, 20s);
