@@ -1,7 +1,5 @@
 #include "edge/recovery.h"
 
-#include <cstdlib>
-
 namespace convoy {
 namespace {
 
@@ -16,8 +14,9 @@ constexpr Duration kLongestGathering = 900ms;
 // By then the store has answered, unless this edge is overloaded. Only its answer rewinds anyone.
 constexpr Duration kSaveWithin = PositionStore::kWriteDeadline + 200ms;
 constexpr Duration kTimeToFindSlot = 1s;
-// Viewers further apart than these did not receive, or acknowledge, side by side.
-constexpr std::int64_t kCompanionSpread = 2 * kFramesPerSecond;
+// Viewers further apart than these did not receive, or acknowledge, side by side. The foremost
+// waits for the stream to come from the rearmost's frame.
+constexpr Duration kCompanionSpread = 400ms;
 constexpr Frame kRewindSpread = 30 * kFramesPerSecond;
 
 }  // namespace
@@ -42,21 +41,31 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
   next_round_ = std::min(next_round_, now + kRound);
 }
 
+SharedStream* Recovery::find_companions(Time now, const MeetingPlace& place) {
+  const auto& [group, old_stream, frame, id] = place;
+  // Those who name no stream need a lead-in, which serves one frame only.
+  const Frame spread = old_stream == 0 ? 0 : frames_in(kCompanionSpread, group.speed);
+  const auto end = meeting_places_.lower_bound({group, old_stream, frame + spread + 1, 0});
+  auto near = meeting_places_.lower_bound({group, old_stream, frame - std::min(frame, spread), 0});
+  for (; near != end; ++near) {
+    SharedStream* stream = table_.find(near->stream);
+    // A latecomer's save would have no time to be answered before an old gathering ends.
+    if (stream != nullptr && now <= gatherings_.at(near->stream).began + kLongestGathering) {
+      return stream;
+    }
+  }
+  return nullptr;
+}
+
 void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   const Frame frame = *play.frame;
-  const Companions companions{*viewer.group, play.stream};
-  const auto place = meeting_places_.find(companions);
-  SharedStream* stream = place == meeting_places_.end() ? nullptr : table_.find(place->second);
-  // A latecomer's save would have no time to be answered before this gathering ends.
-  if (stream != nullptr && now > gatherings_.at(stream->id()).began + kLongestGathering) {
-    stream = nullptr;
-  }
-  if (stream == nullptr || std::abs(std::int64_t{stream->next()} - frame) > kCompanionSpread) {
-    const bool first_to_come = stream == nullptr;
+  MeetingPlace place{*viewer.group, play.stream, frame};
+  SharedStream* stream = find_companions(now, place);
+  if (stream == nullptr) {
     stream = &table_.create(now, *viewer.group, viewer.lecture, frame);
-    if (first_to_come) meeting_places_[companions] = stream->id();
-    gatherings_[stream->id()] = {
-        .began = now, .companions = companions, .lead_in = play.stream == 0};
+    place.stream = stream->id();
+    meeting_places_.insert(place);
+    gatherings_[stream->id()] = {.began = now, .place = place};
   }
   Gathering& gathering = gatherings_.at(stream->id());
   gathering.open_until = std::min(now + kQuietSpell, gathering.began + kLongestGathering);
@@ -99,10 +108,7 @@ Time Recovery::poll(Time now, Time read_until) {
     const auto& [id, gathering] = entry;
     SharedStream* stream = table_.find(id);
     if (stream != nullptr && !is_complete(now, read_until, gathering, *stream)) return false;
-    if (gathering.companions) {
-      const auto place = meeting_places_.find(*gathering.companions);
-      if (place != meeting_places_.end() && place->second == id) meeting_places_.erase(place);
-    }
+    if (gathering.place) meeting_places_.erase(*gathering.place);
     if (stream != nullptr) restart(now, gathering, *stream);
     return true;
   });
@@ -130,8 +136,9 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
   rewind_unsaved(now, stream);
   if (stream.audience_size() == 0) return;
   for (Viewer* viewer : stream.audience()) viewer->standing = Standing::kSettled;
-  if (gathering.companions) stream.move_to(stream.earliest_needed());
-  table_.open_source(now, stream, gathering.lead_in, stream_link::RECOVERY, now + kTimeToFindSlot);
+  if (gathering.place) stream.move_to(stream.earliest_needed());
+  const bool lead_in = gathering.place && gathering.place->old_stream == 0;
+  table_.open_source(now, stream, lead_in, stream_link::RECOVERY, now + kTimeToFindSlot);
 }
 
 // Without a quorum, a viewer who has run out of video may not go on past their last acknowledged

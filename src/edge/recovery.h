@@ -23,15 +23,21 @@ class Recovery {
   Time next_round() const { return next_round_; }
 
  private:
-  using Companions = std::pair<GroupKey, StreamId>;  // By the stream that they shared.
+  struct MeetingPlace {
+    GroupKey group;
+    StreamId old_stream = 0;
+    Frame frame = 0;  // Of the first to come.
+    StreamId stream = 0;
+    auto operator<=>(const MeetingPlace&) const = default;
+  };
   struct Gathering {
     Time began;
     Time open_until;  // More companions are expected until then.
     Time last_asked;
-    std::optional<Companions> companions;  // Absent if the stream was running here.
-    bool lead_in = false;
+    std::optional<MeetingPlace> place;  // Absent if the stream was running here.
   };
 
+  SharedStream* find_companions(Time now, const MeetingPlace& place);
   static bool is_complete(Time now, Time read_until, const Gathering& gathering,
                           const SharedStream& stream);
   void restart(Time now, const Gathering& gathering, SharedStream& stream);
@@ -41,7 +47,7 @@ class Recovery {
   Seating& seating_;
   Outbox& outbox_;
   std::map<StreamId, Gathering> gatherings_;
-  std::map<Companions, StreamId> meeting_places_;
+  std::set<MeetingPlace> meeting_places_;
   Time next_round_ = kNever;
 };
 

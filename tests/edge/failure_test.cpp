@@ -151,6 +151,15 @@ TEST_F(Failure, CompanionsFromADeadEdgeShareOneStreamFromTheirOwnFrames) {
   }
 }
 
+TEST_F(Failure, AStragglerWhoComesFirstNeitherDelaysNorScattersTheCompanions) {
+  start();
+  recover(4960, 42);
+  for (int i = 0; i < 20; ++i) recover(5000, 42);
+  world.run_for(400ms);
+  for (const Client& client : clients) EXPECT_FALSE(client.frames.empty());
+  EXPECT_EQ(streams_served(), 2U);
+}
+
 TEST_F(Failure, WithNoQuorumStalledCompanionsGoBackTogether) {
   start();
   store.quorum = false;
