@@ -15,9 +15,11 @@ constexpr Duration kMessageInterval = 5ms;
 constexpr int kMessageBurst = 200;
 constexpr Duration kSlowAdmission = 100ms;
 
-std::size_t places_for(PlayReason reason, std::size_t capacity) {
-  if (reason == PlayReason::kStart) return capacity;
-  return reason == PlayReason::kRecover ? capacity + capacity / 2 : capacity + capacity / 10;
+std::size_t places_for(const wire::Play& play, std::size_t capacity) {
+  if (play.reason == PlayReason::kStart) return capacity;
+  // A connection for saving alone is asked for after a failure too.
+  const bool victim = play.reason == PlayReason::kRecover || !play.feed;
+  return capacity + capacity / (victim ? 2 : 10);
 }
 
 }  // namespace
@@ -117,7 +119,7 @@ std::optional<RefusalReason> Edge::Reception::check_at_door(Time now, Viewer& vi
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.servers_answering() == 0) return RefusalReason::kEdgeFull;
   if (!viewer.holds_place) {
-    if (directory_.draining() || places_taken_ >= places_for(play.reason, capacity_)) {
+    if (directory_.draining() || places_taken_ >= places_for(play, capacity_)) {
       return RefusalReason::kEdgeFull;
     }
     viewer.holds_place = true;
@@ -129,6 +131,9 @@ std::optional<RefusalReason> Edge::Reception::check_at_door(Time now, Viewer& vi
 }
 
 void Edge::Reception::read_saved_position(Time now, Viewer& viewer) {
+  if (viewer.request->play.within < PositionStore::kReadDeadline) {
+    hurried_reads_.emplace(viewer.request->deadline(), viewer.link);
+  }
   const auto asked = std::pair(viewer.request->play.request, now);
   store_.read(now, {viewer.grant.student, viewer.group->lecture},
               [this, link = viewer.link, asked](Time then, const PositionStore::Result& result) {

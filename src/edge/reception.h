@@ -53,6 +53,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   // In reception_rounds.cpp.
   void notice_stall(Time now);
   void notice_deafness(Time now);
+  Time give_up_hurried_reads(Time now);
   void make_rounds(Time now);
   bool check_connection(Time now, Viewer& viewer);
 
@@ -72,6 +73,8 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
   RouteNotices routes_;
   std::map<LinkId, Viewer> viewers_;
   std::unordered_map<StudentId, int> connections_by_student_;
+  // Requests for the saved position that cannot wait for the store's own deadline.
+  std::set<std::pair<Time, LinkId>> hurried_reads_;
   std::size_t places_taken_ = 0;
   Time next_round_ = kNever;
   std::uint64_t round_ = 0;
