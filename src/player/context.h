@@ -24,7 +24,8 @@ struct Context {
   std::uint64_t last_viewing = 0;
   wire::Frames frames;  // Reused, to keep its memory.
 
-  Duration handshake_time() const { return handshake.value_or(2 * settings.round_trip); }
+  // Until one is measured: a round trip each for TCP, TLS and the WebSocket.
+  Duration handshake_time() const { return handshake.value_or(3 * settings.round_trip); }
 };
 
 }  // namespace convoy::player

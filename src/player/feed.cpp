@@ -14,6 +14,8 @@ constexpr Duration kSaveAnswerLimit = 2500ms;
 constexpr Duration kLatestRefusal = 470ms;
 // Leaves a victim time for another round, with a newer map.
 constexpr Duration kLatestCalmRefusal = 1s;
+// The usual limit on silence is longer than a start may last.
+constexpr Duration kFirstFrameLateness = 150ms;
 constexpr Duration kIdleSilenceLimit = 11s;
 constexpr Duration kUnreachableRetry = 200ms;
 // Between the two edges' schedules. It comes out of the rate promise's margin.
@@ -77,6 +79,7 @@ void Feed::excuse_silence(Time now) {
   if (predecessor_) predecessor_->link->hear(now);
   if (request_) request_->start_waiting(now);
   if (save_sent_ != kNever) save_sent_ = now;
+  if (first_frame_due_ < now) first_frame_due_ = now;
 }
 
 void Feed::on_open(Time now, LinkId link) { find(link)->on_open(now); }
@@ -170,11 +173,17 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   lecture_frames_ = admitted.frames;
   next_ = admitted.frame;
   flowing_ = play.feed && next_ < lecture_frames_;
+  const bool recovery = play.reason == wire::PlayReason::kRecover;
+  first_frame_due_ = recovery || play.patience > 0s ? kNever : now + admitted.due_in;
+  // The old stream's companions are somewhere else now.
+  if (!recovery && play.feed) stream_ = 0;
   listener_.on_admitted(now, play, admitted);
   report_edge(now);
 }
 
-void Feed::report_edge(Time now) { context_.events.on_served_by(now, link_->address(), {}); }
+void Feed::report_edge(Time now) {
+  if (serves_viewer_) context_.events.on_served_by(now, link_->address(), {});
+}
 
 void Feed::on_refused(Time now, LinkId link, const wire::Refused& refused) {
   if (!request_ || request_->play().request != refused.request) return;
@@ -226,6 +235,7 @@ void Feed::deliver(Time now, std::string_view message) {
   }
   if (frames.first != next_) return lose_link(now, "out_of_order");
   next_ = frame;
+  first_frame_due_ = kNever;
   stream_ = frames.stream;
   shared_ = frames.shared;
   if (next_ >= lecture_frames_) flowing_ = false;
@@ -311,8 +321,11 @@ Time Feed::silence_deadline() const {
   if (predecessor_) return kNever;
   const Time silent = flowing_ || asked_present_edge() ? link_->silence_deadline()
                                                        : link_->heard() + kIdleSilenceLimit;
-  if (save_sent_ == kNever) return silent;
-  return std::min(silent, save_sent_ + kSaveAnswerLimit + context_.reading_lag);
+  const auto after = [this](Time since, Duration limit) {
+    return since == kNever ? kNever : since + limit + context_.reading_lag;
+  };
+  return std::min({silent, after(save_sent_, kSaveAnswerLimit),
+                   after(flowing_ ? first_frame_due_ : kNever, kFirstFrameLateness)});
 }
 
 void Feed::advance(Time now) {

@@ -41,6 +41,8 @@ class Feed {
   bool asking() const { return request_ && request_->play().reason != wire::PlayReason::kHandover; }
   // If so, admission ends the present frames whether or not the request is still wanted.
   bool asked_present_edge() const { return link_ && request_ && request_->find(link_->id()); }
+  // The latest admission was for an action of the viewer's, and has brought no frame.
+  bool owed_first_frame() const { return first_frame_due_ != kNever; }
   Frame lecture_frames() const { return lecture_frames_; }
   // Of the latest frames.
   StreamId stream() const { return stream_; }
@@ -55,6 +57,8 @@ class Feed {
   void send(Time now, const wire::Save& save);
   // This process was not running, so the silence so far says nothing about the edges.
   void excuse_silence(Time now);
+  // A later viewing has begun, so this one's edge is no longer the one that serves the viewer.
+  void step_back() { serves_viewer_ = false; }
 
   void on_open(Time now, LinkId link);
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message);
@@ -109,7 +113,9 @@ class Feed {
   Frame lecture_frames_;
   Frame next_ = 0;
   StreamId stream_ = 0;
+  Time first_frame_due_ = kNever;
   Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
+  bool serves_viewer_ = true;
   bool shared_ = false;
   bool flowing_ = false;
   bool stray_ = false;  // The present edge sends frames that nobody wants.

@@ -89,6 +89,7 @@ void Player::play(Time now, LectureId lecture, std::optional<Frame> frame,
     context_->events.on_play(now, lecture, frame, kNormalSpeed);
     std::optional<Frame> unsaved;
     for (const auto& viewing : viewings_) {
+      viewing->feed().step_back();
       if (viewing->lecture() == lecture && viewing->has_shown())
         unsaved = viewing->unsaved_position();
     }

@@ -41,6 +41,7 @@ void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
 
 void Saver::on_saved(Time now, const wire::Saved& saved) {
   context_.events.on_saved(now, saved.sequence, saved.position);
+  lacks_quorum_ = false;
   if (saved.sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
@@ -51,6 +52,7 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
 void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   const bool superseded = unsaved.reason == wire::UnsavedReason::kSuperseded;
   context_.events.on_unsaved(now, unsaved.sequence, superseded);
+  lacks_quorum_ = !superseded;
   if (superseded) {
     superseded_ = true;
     wanted_.reset();

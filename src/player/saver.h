@@ -15,6 +15,8 @@ class Saver {
   std::optional<Frame> acknowledged() const { return acknowledged_; }
   // Another device owns the position, so nothing will be acknowledged again.
   bool superseded() const { return superseded_; }
+  // As the latest answer said.
+  bool lacks_quorum() const { return lacks_quorum_; }
   // The position that is still to be acknowledged, if any.
   std::optional<Frame> unsettled() const { return wanted_; }
   Time periodic_due() const;
@@ -43,6 +45,7 @@ class Saver {
   std::optional<Frame> acknowledged_;
   std::uint64_t epoch_ = 0;
   bool superseded_ = false;
+  bool lacks_quorum_ = false;
   RateLimit limit_{20, 25ms};
   Backoff backoff_;
 };

@@ -16,6 +16,7 @@ constexpr Duration kProvenService = 500ms;
 constexpr Duration kLastSaveLimit = 30s;
 // How often a screen that plays from memory alone is looked at.
 constexpr Duration kUnfedCheck = 250ms;
+constexpr std::string_view kUnreachable = "unreachable";
 
 }  // namespace
 
@@ -212,7 +213,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
 }
 
 void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Duration retry) {
-  const std::string_view name = reason ? wire::name_of(*reason) : "unreachable";
+  const std::string_view name = reason ? wire::name_of(*reason) : kUnreachable;
   if (reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden) {
     if (stopped_) return saver_.abandon();
     context_.events.on_refused(now, name, retry);
@@ -242,6 +243,7 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
   if (std::exchange(interrupted_, false) && shown_any_ && screen_.running() &&
       screen_.position() >= buffer_.end() && !saver_.superseded() &&
       saver_.acknowledged().value_or(0) < screen_.position()) {
+    if (saver_.lacks_quorum()) return go_back_alone(now);
     gated_ = true;
     screen_.hold();
     save(now, screen_.position());
@@ -254,6 +256,10 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
 
 void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
   context_.events.on_feed_lost(now, cause);
+  if (feed_.owed_first_frame()) {
+    context_.events.on_feed_halted(now);
+    return start_again(now, backoff_.after_failure(now, retry, context_.random));
+  }
   // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
   lost_ = interrupted_ = !std::exchange(patient_, false);
   if (!lost_) context_.events.on_feed_halted(now);
@@ -272,11 +278,24 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     far_enough ? rewind(now, rewound->frame) : go_back_alone(now);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
+    if (feed_.owed_first_frame()) {
+      feed_.halt(now);
+      return start_again(now, backoff_.after_failure(now, {}, context_.random));
+    }
     interrupted_ = true;
     interrupted_at_ = std::get<wire::Interrupted>(message).frame;
     save(now, standing_place());
     saver_.fall_out_of_step();
   }
+}
+
+// A recovery is too slow for an action that has had no frame yet, and has no place to save.
+void Viewing::start_again(Time now, Time when) {
+  if (paused_ || jump_) return;
+  screen_.hold();
+  jump_ = {.target = screen_.position(), .speed = speed_, .retry_at = when};
+  if (when <= now) return ask_jump(now, *jump_);
+  context_.events.on_refused(now, kUnreachable, when - now);
 }
 
 void Viewing::go_back_alone(Time now) {
@@ -350,7 +369,10 @@ void Viewing::recover(Time now) {
   play.stream = feed_.stream();
   save(now, standing_place());
   saver_.fall_out_of_step();
-  if (saver_.unsettled()) play.save = saver_.take(now);
+  // A place that is acknowledged already must not wait for a store that may have no quorum.
+  if (saver_.unsettled() && saver_.unsettled() != saver_.acknowledged().value_or(0)) {
+    play.save = saver_.take(now);
+  }
   feed_.ask(now, play, buffer_.end(), /*urgent=*/false);
 }
 

@@ -66,6 +66,7 @@ class Viewing : private Feed::Listener {
   void recover(Time now);
   void halt(Time now);
   void run_screen(Time now);
+  void start_again(Time now, Time when);
   void go_back_alone(Time now);
   void rewind(Time now, Frame frame);
   void save(Time now, Frame position);

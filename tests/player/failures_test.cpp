@@ -188,6 +188,20 @@ TEST_F(Failures, AnEdgeThatDropsALinkForSavingStartsNoStorm) {
   EXPECT_LT(a.plays.size(), 25);
 }
 
+TEST_F(Failures, ASeekThatIsAdmittedAndGetsNoFrameIsAskedElsewhereInTime) {
+  watch(0, 10);
+  player->seek(now(), 5000);
+  wait();
+  a.admit();
+  a.host.freeze();
+  wait(200ms);
+  ASSERT_FALSE(b.plays.empty());
+  EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kSeek);
+  b.admit();
+  stream(b, 1);
+  EXPECT_EQ(shown.back(), 5000);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

@@ -52,7 +52,7 @@ std::size_t Simulation::add(Audience audience) {
   settings.start = start_;
   settings.end = audience.end;
   settings.timeshift = audience.timeshift;
-  settings.round_trip = 2 * shape.latency + (shape.tls ? 2 : 1) * shape.viewer_distance;
+  settings.round_trip = 2 * (shape.latency + shape.viewer_distance);
   settings.rules.frame_bytes = shape.frame_bytes;
   settings.rules.other_devices = audience.other_devices;
   settings.seed = world_.random()();
