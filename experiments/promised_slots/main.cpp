@@ -1,5 +1,5 @@
 // Replays a small release night on a given number of slots, in virtual time, and reports what the
-// slots promised to viewers with buffers cost. journal/promised-slots.md has the results.
+// slots promised to viewers with buffers cost. journal/scarce-slots.md has the results.
 
 #include <fmt/format.h>
 
