@@ -60,7 +60,11 @@ def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     broken += unless(late, "healing", "nobody was admitted in the last 5 s")
     full = FULL_EDGE * stage.cluster.shape.edge_capacity
     scarce = {
-        "no_slot": [s.time for s in samples if s.used_slots >= SCARCE_SLOTS * s.live_slots],
+        "no_slot": [
+            s.time
+            for s in samples
+            if s.used_slots + s.promised_slots >= SCARCE_SLOTS * s.live_slots
+        ],
         "edge_full": [s.time for s in samples if s.fullest_edge >= full],
     }
     for viewer in viewers:

@@ -41,11 +41,15 @@ def hits_of(fault: Fault, viewers: list[Findings]) -> list[tuple[Findings, Hit]]
 
 def streams_around(fault: Fault, victims: list[Findings]) -> tuple[float, float]:
     """A victim who moves elsewhere needs a stream anyway, so counts neither before nor after."""
-    start, end = fault.time - 1, fault.time + AFTERMATH
-    staying = (v for v in victims if not any(fault.time < moved <= end for moved in v.moves))
-    spans = stream_spans(staying).values()
-    lasting = [[a, max(b, a + LEAST_LIFE) if a > fault.time else b, slots] for a, b, slots in spans]
-    return most_at_once(spans, start, fault.time), most_at_once(lasting, fault.time, end)
+    end = fault.time + AFTERMATH
+    staying = [v for v in victims if not any(fault.time < moved <= end for moved in v.moves)]
+    spans = stream_spans(staying)
+    lost = {hit.stream for _, hit in hits_of(fault, staying)}
+    before = {stream: slots for (stream, _), (_, _, slots) in spans.items() if stream in lost}
+    lasting = [
+        [a, max(b, a + LEAST_LIFE) if a > fault.time else b, n] for a, b, n in spans.values()
+    ]
+    return sum(before.values()), most_at_once(lasting, fault.time, end)
 
 
 def forced_splits(fault: Fault, hits: list[Hit]) -> int:

@@ -25,6 +25,7 @@ class Saving:
     def __init__(self, screen: Screen, edge_failures: list[float], found: Findings) -> None:
         self.screen, self.edge_failures, self.found = screen, edge_failures, found
         self.saved = 0.0  # How much had been played at the newest place that was sent.
+        self.last: int | None = None  # The position sent last.
         self.debt: Debt | None = None
         self.missing, self.lost = 0, False
         self.left_at: set[int] = set()  # The last viewing may still be sending this place.
@@ -39,7 +40,7 @@ class Saving:
             self.sent(time, int(values[1]))
         elif kind == "feed_lost":
             self.lost = True
-        elif kind == "refused" and not (self.screen.fallback and self.screen.played > self.saved):
+        elif kind == "refused" and (not self.screen.fallback or self.screen.due == self.last):
             self.debt = None  # The viewer stands nowhere new.
         elif kind == "play":
             self.left_at = self.screen.places() if self.screen.due is not None else self.left_at
@@ -55,7 +56,7 @@ class Saving:
         return max([time + START_LIMIT, *ends])
 
     def sent(self, time: float, position: int) -> None:
-        screen = self.screen
+        screen, self.last = self.screen, position
         ahead = screen.due is not None and 0 < position - screen.due <= REACH * screen.nominal + 1
         if ahead and self.lost and position == self.missing:
             screen.stood[position] = screen.played

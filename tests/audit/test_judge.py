@@ -133,6 +133,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (added(honest(), *s.save(6, 400)), HISTORY, "resume: saved 400, where the screen never stood"),
     (without(honest(), "save", 30), HISTORY, "resume: no save at a stop"),
     (added(without(honest(), "save", 30), *s.save(30, 800)), HISTORY, "resume: no save at a stop"),
+    (without(s.refused_seek(), "save", 15, 16), CALM, "resume: no save at a seek"),
     (without(s.retrying(), "save", 15, 16), CALM, "resume: no save at a pause"),
     (without(s.seeking_while_paused(), "save", 16, 17), CALM, "resume: no save at a seek"),
 ]

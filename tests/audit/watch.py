@@ -15,6 +15,7 @@ NOTICEABLE_STALL = 0.04
 class Sample(NamedTuple):
     time: float
     used_slots: float
+    promised_slots: float  # To viewers who are playing from their buffers.
     live_slots: int
     fullest_edge: int  # In viewers.
     largest_edge_mib: int
@@ -52,6 +53,7 @@ class Watch:
                 Sample(
                     self.now(),
                     sum(stats["used_slots"] for stats in servers),
+                    sum(stats["promised_slots"] for stats in servers),
                     len(servers) * slots,
                     max((cluster.stats(edge).get("viewers", 0) for edge in edges), default=0),
                     max(map(cluster.resident_mib, edges), default=0),
