@@ -138,21 +138,28 @@ Tls make_unshared_client_tls(const std::filesystem::path& trusted) {
   return trusting(trusted, make_settings(TLS_client_method(), library));
 }
 
-TlsSession::TlsSession(const Tls& settings, int socket, const std::string& host)
-    : ssl_(SSL_new(settings.get()), SSL_free) {
-  invariant(ssl_ && SSL_set_fd(ssl_.get(), socket) == 1, "OpenSSL has memory for a connection");
-  if (host.empty()) {
+TlsSession::TlsSession(Tls settings, int socket, std::string host)
+    : settings_(std::move(settings)),
+      ssl_(nullptr, SSL_free),
+      socket_(socket),
+      host_(std::move(host)) {}
+
+void TlsSession::begin() {
+  ssl_.reset(SSL_new(settings_.get()));
+  invariant(ssl_ && SSL_set_fd(ssl_.get(), socket_) == 1, "OpenSSL has memory for a connection");
+  if (host_.empty()) {
     SSL_set_accept_state(ssl_.get());
     return;
   }
   SSL_set_connect_state(ssl_.get());
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) != 1) {
-    invariant(SSL_set1_host(ssl_.get(), host.c_str()) == 1, "the server's name will be checked");
-    SSL_set_tlsext_host_name(ssl_.get(), host.c_str());
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host_.c_str()) != 1) {
+    invariant(SSL_set1_host(ssl_.get(), host_.c_str()) == 1, "the server's name will be checked");
+    SSL_set_tlsext_host_name(ssl_.get(), host_.c_str());
   }
 }
 
 Transfer TlsSession::shake_hands() {
+  if (!ssl_) begin();
   ERR_clear_error();
   return outcome(SSL_do_handshake(ssl_.get()), 0);
 }
@@ -173,7 +180,9 @@ Transfer TlsSession::write(std::span<const char> bytes) {
 
 bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
 
-bool TlsSession::has_written() const { return BIO_number_written(SSL_get_wbio(ssl_.get())) > 0; }
+bool TlsSession::has_written() const {
+  return ssl_ && BIO_number_written(SSL_get_wbio(ssl_.get())) > 0;
+}
 
 void TlsSession::send_close_notice() { SSL_shutdown(ssl_.get()); }
 

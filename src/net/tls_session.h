@@ -22,7 +22,7 @@ struct Transfer {
 class TlsSession {
  public:
   // A client names the host whose certificate it expects, and a server none.
-  TlsSession(const Tls& settings, int socket, const std::string& host);
+  TlsSession(Tls settings, int socket, std::string host);
 
   // Goes as far as it can without waiting. kMoved means that reads and writes may begin.
   Transfer shake_hands();
@@ -34,9 +34,14 @@ class TlsSession {
   void send_close_notice();
 
  private:
+  void begin();
   Transfer outcome(int succeeded, std::size_t bytes) const;
 
+  Tls settings_;
+  // Made by the first step, so the loop's thread does not pay for it, nor a silent peer get one.
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  int socket_;
+  std::string host_;
 };
 
 }  // namespace convoy::net

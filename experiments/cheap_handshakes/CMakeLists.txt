@@ -1,0 +1,2 @@
+add_executable(cheap_handshakes EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(cheap_handshakes PRIVATE convoy_net)
