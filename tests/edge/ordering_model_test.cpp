@@ -137,7 +137,8 @@ class Model {
         judge();
       });
     }
-    site.host.post(answered ? back : deadline, [=](Time now) { done(now, *result); });
+    site.host.post(answered ? back : deadline,
+                   [result, done = std::move(done)](Time now) { done(now, *result); });
   }
 
   void restart(Site& site) {
