@@ -23,14 +23,19 @@ Claim::Claim(Time now, ClaimDesk& desk, PositionKey key, std::uint64_t viewing)
     : desk_(desk), key_(std::move(key)), admitted_(now), record_{{.viewing = viewing}} {}
 
 std::shared_ptr<Claim> Claim::prepare(Time now, ClaimDesk& desk, const PositionKey& key,
-                                      std::uint64_t viewing, bool fresh) {
+                                      std::uint64_t viewing, const Start& start) {
   auto claim = std::make_shared<Claim>(now, desk, key, viewing);
-  desk.ticker().read(now, [claim](Time, std::optional<Tick> tick) {
+  desk.ticker().read([claim](Time, std::optional<Tick> tick) {
     if (tick) claim->tick_after_start_ = tick;
   });
-  desk.store().read(now, key, [claim, fresh](Time, const Result& stored) {
+  if (start.here && start.stored) {
+    claim->highest_epoch_ = start.stored->epoch;
+    claim->owner_at_start_ = start.stored->viewing;
+    return claim;
+  }
+  desk.store().read(now, key, [claim, here = start.here](Time, const Result& stored) {
     if (stored.quorum) claim->note_epoch(stored);
-    if (fresh && stored.glimpse) claim->owner_at_start_ = stored.glimpse->version.viewing;
+    if (here && stored.glimpse) claim->owner_at_start_ = stored.glimpse->version.viewing;
   });
   return claim;
 }
@@ -54,7 +59,7 @@ void Claim::find_epoch(Time now) {
 // The tick's shard may be down while this student's is up, so the claim goes on without one.
 void Claim::find_tick(Time now, const Result& /*stored*/) {
   if (tick_after_start_) return take_ticket(now);
-  desk_.ticker().read(now, [self = shared_from_this()](Time later, std::optional<Tick> tick) {
+  desk_.ticker().read([self = shared_from_this()](Time later, std::optional<Tick> tick) {
     if (tick) self->tick_after_start_ = tick;
     self->take_ticket(later);
   });

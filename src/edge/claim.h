@@ -33,9 +33,14 @@ class Claim : public std::enable_shared_from_this<Claim> {
   // With a quorum, the record is this viewing's if it has won, and another's if it gives way.
   using Done = PositionStore::Callback;
 
-  // Call at admission. `fresh` says that the viewing begins here, and not on an earlier connection.
+  struct Start {
+    bool here = false;                      // Otherwise the viewing began on an earlier connection.
+    std::optional<PositionVersion> stored;  // If it was read before admission.
+  };
+
+  // Call at admission.
   static std::shared_ptr<Claim> prepare(Time now, ClaimDesk& desk, const PositionKey& key,
-                                        std::uint64_t viewing, bool fresh);
+                                        std::uint64_t viewing, const Start& start);
   Claim(Time now, ClaimDesk& desk, PositionKey key, std::uint64_t viewing);
 
   // One at a time. After a failure it may be tried again.

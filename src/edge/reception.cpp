@@ -143,7 +143,8 @@ void Edge::Reception::read_saved_position(Time now, Viewer& viewer) {
                   return;
                 }
                 if (!result.quorum) return refuse(then, *asker, RefusalReason::kNoQuorum);
-                const Frame saved = result.record ? result.record->position : 0;
+                const auto [version, saved] = result.record.value_or(PositionRecord{});
+                asker->request->stored = version;
                 asker->request->play.frame = saved < asker->lecture.frames ? saved : 0;
                 serve(then, *asker);
               });
@@ -169,7 +170,7 @@ void Edge::Reception::admit(Time now, Viewer& viewer, Duration due_in) {
   viewer.server.clear();
   if (!viewer.viewing || play.reason == PlayReason::kStart ||
       play.viewing != viewer.viewing->id()) {
-    begin_viewing(now, viewer, play);
+    begin_viewing(now, viewer, request);
   }
   ++stats_.admitted;
   if (now - request.arrived > kSlowAdmission) ++stats_.slow_admissions;
@@ -189,16 +190,18 @@ void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
                wire::Refused{play.request, reason, random_between(random_, soonest, 3 * soonest)});
 }
 
-void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const wire::Play& play) {
+void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const Viewer::Request& request) {
+  const wire::Play& play = request.play;
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
       fresh ? next_viewing_id(claims_.ticker().last_seen(), play.viewing, random_) : play.viewing;
   viewer.acknowledged = fresh ? 0 : play.acknowledged.value_or(0);
-  viewer.viewing = std::make_shared<Viewing>(
-      now, claims_, PositionKey{viewer.grant.student, play.lecture}, id, fresh ? 0 : play.epoch,
-      fresh, [this, link = viewer.link, id](Time then, const auto& answer) {
-        on_save_answered(then, link, id, answer);
-      });
+  viewer.viewing =
+      std::make_shared<Viewing>(now, claims_, PositionKey{viewer.grant.student, play.lecture}, id,
+                                fresh ? 0 : play.epoch, Claim::Start{fresh, request.stored},
+                                [this, link = viewer.link, id](Time then, const auto& answer) {
+                                  on_save_answered(then, link, id, answer);
+                                });
 }
 
 void Edge::Reception::handle(Time, Viewer& viewer, const wire::Halt& halt) {

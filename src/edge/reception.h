@@ -44,7 +44,7 @@ class Edge::Reception : StreamTable::Listener, Seating::Answers {
                                                    const wire::Play& play);
   void read_saved_position(Time now, Viewer& viewer);
   void serve(Time now, Viewer& viewer);
-  void begin_viewing(Time now, Viewer& viewer, const wire::Play& play);
+  void begin_viewing(Time now, Viewer& viewer, const Viewer::Request& request);
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,
                         const wire::EdgeMessage& answer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);

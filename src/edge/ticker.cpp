@@ -7,37 +7,37 @@ namespace {
 
 constexpr Duration kTickLength = 1s;
 constexpr Duration kBetweenWrites = 500ms;
+// Bounds the load on the one key. A first save waits longer than this anyway.
+constexpr Duration kBetweenReads = 50ms;
 
 }  // namespace
 
-void Ticker::read(Time now, OnTick done) {
-  waiting_.push_back(std::move(done));
-  if (!reading_) read_for_waiting(now);
+Time Ticker::poll(Time now) {
+  if (now >= next_write_) write(now);
+  if (now >= next_read_ && !waiting_.empty()) read_for_waiting(now);
+  return std::min(next_write_, waiting_.empty() ? kNever : next_read_);
 }
 
 // Those who come meanwhile wait for the next read, as this one may predate them.
 void Ticker::read_for_waiting(Time now) {
-  reading_ = true;
+  next_read_ = now + kBetweenReads;
   store_.read(now, tick_key(),
               [this, served = std::exchange(waiting_, {})](Time then, const auto& result) {
                 const std::optional<Tick> tick = note(then, result);
                 for (const OnTick& done : served) done(then, tick);
-                reading_ = false;
-                if (!waiting_.empty()) read_for_waiting(then);
               });
 }
 
 // Writing what it has seen costs the replicas no more than a read, and brings a store that was
 // restored from a backup up to date. However many edges raise a tick, it rises by one.
-Time Ticker::poll(Time now) {
-  if (now < next_write_) return next_write_;
+void Ticker::write(Time now) {
+  next_write_ = kNever;
   const Tick tick = last_seen_ + (now >= raise_at_ ? 1 : 0);
   store_.write(now, tick_key(), {{.epoch = tick, .sequence = last_seen_}},
                [this](Time then, const auto& result) {
                  note(then, result);
                  next_write_ = then + kBetweenWrites;
                });
-  return next_write_ = kNever;
 }
 
 std::optional<Tick> Ticker::note(Time now, const PositionStore::Result& result) {

@@ -18,20 +18,21 @@ class Ticker {
 
   // Every read from now on gives at least this. 0 until a replica has answered.
   Tick last_seen() const { return last_seen_; }
-  // Gives at least what any edge had seen before this call. Callers share one read at a time.
-  void read(Time now, OnTick done);
+  // Gives at least what any edge had seen before this call. Callers share their reads.
+  void read(OnTick done) { waiting_.push_back(std::move(done)); }
   Time poll(Time now);
 
  private:
   void read_for_waiting(Time now);
+  void write(Time now);
   std::optional<Tick> note(Time now, const PositionStore::Result& result);
 
   PositionStore& store_;
   Tick last_seen_ = 0;
   Time raise_at_{};
   Time next_write_{};
+  Time next_read_{};
   std::vector<OnTick> waiting_;
-  bool reading_ = false;
 };
 
 }  // namespace convoy

@@ -34,6 +34,7 @@ struct Viewer {
     wire::Play play;
     Time arrived;
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
+    std::optional<PositionVersion> stored;  // What that read found.
 
     GroupKey group() const { return {play.lecture, play.speed}; }
     // A healthy store or server needs the least of these times.

@@ -5,12 +5,12 @@
 namespace convoy {
 
 Viewing::Viewing(Time now, ClaimDesk& desk, PositionKey key, std::uint64_t id, std::uint64_t epoch,
-                 bool fresh, Answer answer)
+                 const Claim::Start& origin, Answer answer)
     : store_(desk.store()),
       key_(std::move(key)),
       id_(id),
       epoch_(epoch),
-      claim_(epoch == 0 ? Claim::prepare(now, desk, key_, id, fresh) : nullptr),
+      claim_(epoch == 0 ? Claim::prepare(now, desk, key_, id, origin) : nullptr),
       answer_(std::move(answer)) {}
 
 void Viewing::save(Time now, const wire::Save& save) {

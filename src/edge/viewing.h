@@ -13,10 +13,9 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
  public:
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  // `epoch` is 0 until the viewing has claimed the position. `fresh` says that it begins on this
-  // connection.
+  // `epoch` is 0 until the viewing has claimed the position.
   Viewing(Time now, ClaimDesk& desk, PositionKey key, std::uint64_t id, std::uint64_t epoch,
-          bool fresh, Answer answer);
+          const Claim::Start& origin, Answer answer);
 
   std::uint64_t id() const { return id_; }
 

@@ -200,7 +200,7 @@ class Model {
   void connect(Device& device, wire::Play play) {
     play.request = 1;
     play.lecture = device.sitting->lecture;
-    play.frame = 0;
+    if (!chance(3)) play.frame = 0;
     play.feed = false;
     if (device.host != nullptr && chance(2)) device.host->close(device.link);
     device.host = &world_.host(fmt::format("device{}", &device - devices_.data()), false);

@@ -192,6 +192,18 @@ TEST_F(Saving, AViewingThatBeginsWhileAnothersFirstReadIsOnItsWayIsNotTakenForOl
   EXPECT_EQ(continues_at(), 900U);
 }
 
+TEST_F(Saving, AViewingThatContinuesOutranksTheOneItContinuesFrom) {
+  Client& first = play(100, "ana");
+  world.run_for(10ms);
+  first.save(100);
+  world.run_for(200ms);
+  Client& client = play(std::nullopt, "ana");
+  store.latency = PositionStore::kGlimpseTime + 10ms;
+  world.run_for(400ms);
+  save(client, 150);
+  EXPECT_EQ(client.told<wire::Saved>().size(), 1U);
+}
+
 TEST_F(Saving, OfTwoDevicesThatBeginInOneOutageTheFirstToBeAcknowledgedStays) {
   Client& first = start_in_an_outage(100);
   Client& second = start_in_an_outage(900);

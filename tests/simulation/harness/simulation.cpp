@@ -95,6 +95,9 @@ void Simulation::check_nothing_is_left() {
     if (!node.running()) continue;
     expect_none(node, "viewers", node->edge.viewers());
     expect_none(node, "streams", node->edge.stats().streams);
+    // An edge writes the tick even when idle, with a rest after each write.
+    const Time limit = world_.now() + kQuietAfter;
+    while (node->store.stats().pending > 0 && world_.now() < limit) world_.run_for(10ms);
     expect_none(node, "store operations", node->store.stats().pending);
   }
 }
