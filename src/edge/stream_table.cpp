@@ -22,7 +22,8 @@ constexpr Duration kDesertedBeyond = 1s;
 StreamTable::StreamTable(Network& network, const EdgeDirectory& directory,
                          const PlannerSettings& planner, Outbox& outbox, Random& random,
                          Listener& listener)
-    : planner_settings_(planner),
+    : network_(network),
+      planner_settings_(planner),
       outbox_(outbox),
       listener_(listener),
       sources_(network, directory, random, *this),
@@ -109,7 +110,9 @@ void StreamTable::on_frames_done(Time now, StreamId id) {
                  now < stream.plan_from ? planner_settings_.max_lead : Duration{});
     pace(now, stream);
     listener_.on_running(now, stream);
-  } else if (stream.wake == kNever && stream.next_release() < now - kLongestStarvation) {
+  } else if (stream.wake == kNever &&
+             stream.next_release() < network_.read_until(now) - kLongestStarvation) {
+    // Frames that merely waited unread are this edge's own delay, which release_due makes up for.
     slip(now, stream);
   }
   schedule_release(stream);

@@ -84,6 +84,7 @@ class StreamTable : SourcePool::Listener {
   void name_server(Time now, Viewer& viewer);
   void schedule_release(SharedStream& stream);
 
+  const Network& network_;
   PlannerSettings planner_settings_;
   Outbox& outbox_;
   Listener& listener_;

@@ -124,5 +124,21 @@ TEST_F(Detection, AnEdgeThatGetsFewTurnsStillKeepsTheRate) {
   EXPECT_TRUE(client.in_order());
 }
 
+TEST_F(Detection, FramesThatWaitedUnreadAreMadeUpFor) {
+  start();
+  const Client& client = play(0);
+  world.run_for(2s);
+  const Frame before = client.next();
+  for (int turn = 0; turn < 20; ++turn) {
+    edge_host.set_behind(true);
+    world.run_for(400ms);
+    edge_host.set_reading(true);
+    world.run_for(1ms);
+    edge_host.set_behind(false);
+    world.run_for(599ms);
+  }
+  EXPECT_NEAR(client.next() - before, 20 * kFramesPerSecond, 10);
+}
+
 }  // namespace
 }  // namespace convoy::testing
