@@ -193,3 +193,33 @@ test("an edge that is asked late is told how little time is left", () => {
   assert.deepEqual([first?.within_ms, second?.within_ms], [undefined, 470 - 170 - 20]);
   assert(recoveries.length > 0 && recoveries.every(({ within_ms }) => within_ms === undefined));
 });
+
+for (const victim of ["edge", "stream server"]) {
+  test(`a seek whose ${victim} dies before the first frame is repeated, not recovered`, () => {
+    const [rig, connection] = playing();
+    rig.a.saveFailure = rig.b.saveFailure = "no_quorum";
+    rig.viewing.seek(50_013);
+    rig.run(25);
+    if (victim === "edge") rig.a.state = "dead";
+    else connection.interrupt();
+    rig.run(475);
+    assert.deepEqual(rig.starts(), [1010, 50_013]);
+    assert.deepEqual(
+      rig.plays.map(({ reason }) => reason),
+      ["start", "seek", "seek"],
+    );
+  });
+}
+
+test("a refused seek is tried again if the one before it never got a frame", () => {
+  const [rig, connection] = playing();
+  rig.viewing.seek(50_013);
+  rig.run(25);
+  rig.a.refusal = "no_slot";
+  connection.interrupt();
+  rig.viewing.seek(60_013);
+  rig.run(200);
+  rig.a.refusal = undefined;
+  rig.run(2000);
+  assert.deepEqual(rig.starts(), [1010, 60_013]);
+});

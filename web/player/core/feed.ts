@@ -39,6 +39,8 @@ export class Feed implements LinkEvents {
   flowing = false;
   stream = 0;
   shared = false;
+  /** The latest admission was for an action of the viewer's, and has brought no frame. */
+  owesFirstFrame = false;
   private link?: Link;
   private request?: Request;
   /** The old edge sends the frames before `boundary`. The new edge's news waits in `early`. */
@@ -231,6 +233,10 @@ export class Feed implements LinkEvents {
       if (!play.save) this.listener.onLinkChanged();
     }
     this.shared = false;
+    const recovery = play.reason === "recover";
+    this.owesFirstFrame = !recovery && !play.patience_ms;
+    // The old stream's companions are somewhere else now.
+    if (!recovery && play.feed !== false) this.stream = 0;
     this.next = admitted.frame;
     this.flowing = play.feed !== false && this.next < this.lectureFrames;
     this.listener.onAdmitted(play, admitted);
@@ -274,6 +280,7 @@ export class Feed implements LinkEvents {
     if (!frames.leadIn) {
       if (frames.first !== this.next) return this.loseLink();
       this.next += frames.payloads.length;
+      this.owesFirstFrame = false;
       this.stream = frames.stream;
       this.shared = frames.shared;
       if (this.next >= this.lectureFrames) this.flowing = false;

@@ -243,7 +243,8 @@ export class Viewing implements FeedListener {
     if (frames.leadIn) return this.buffer.prepend(frames.first, frames.payloads);
     this.advanceScreen();
     const { playhead } = this;
-    if (!this.jump && playhead.position < this.buffer.oldest) return this.restartForKeyFrame();
+    // Frames with no key frame cannot be decoded. A seek is sure to bring a lead-in.
+    if (!this.jump && playhead.position < this.buffer.oldest) return this.startAgain(0);
     if (this.environment.now() >= this.admittedAt + PROVEN_SERVICE_MS) this.backoff.reset();
     if (this.interrupted) this.place.gateIfStalled(this.buffer.end);
     this.patient = this.interrupted = false;
@@ -256,6 +257,7 @@ export class Viewing implements FeedListener {
   }
 
   onLost(retry: number): void {
+    if (this.feed.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
     this.lost = this.interrupted = !this.patient;
     this.patient = false;
@@ -264,6 +266,7 @@ export class Viewing implements FeedListener {
 
   onNotice(notice: Notice): void {
     if (notice.type === "interrupted") {
+      if (this.feed.owesFirstFrame) return this.startAgain(0);
       this.interrupted = true;
       this.saver.interrupted = notice.frame;
       return this.saveAsVictim();
@@ -391,13 +394,16 @@ export class Viewing implements FeedListener {
     this.feed.ask(play, end, order.patience === LEAST_PATIENCE_MS);
   }
 
-  /** Frames have come that cannot be decoded. A seek is sure to bring a lead-in. */
-  private restartForKeyFrame(): void {
-    this.halt();
+  /** For a run that has shown nothing. A recovery is too slow for it, and has no place to save. */
+  private startAgain(retry: number): void {
+    this.feed.abandonFrames();
     this.playhead.hold();
-    if (this.paused) return;
-    const retryAt = this.backoff.afterFailure(0);
-    this.jump = { target: this.position, speed: this.speed, optional: false, retryAt };
+    this.interrupted = false;
+    const retryAt = this.backoff.afterFailure(retry);
+    if (this.jump) this.jump.optional = false;
+    else if (!this.paused)
+      this.jump = { target: this.position, speed: this.speed, optional: false, retryAt };
+    this.askAt = retryAt;
   }
 
   private recover(): void {

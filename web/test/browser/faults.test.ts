@@ -1,11 +1,11 @@
-// One student's page while real nodes die and freeze. The tests share the page, and run in order.
+// Students' pages while real nodes die and freeze. The tests share the pages, and run in order.
 
 import assert from "node:assert/strict";
-import { after, before, test, type TestContext } from "node:test";
+import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import type { EdgeMessage } from "../../player/core/protocol.js";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { launchBrowser, shareStream, Viewer } from "./viewer.js";
 
 const START = 1500;
 const TWO_REPLICAS = ["store-1", "store-2"];
@@ -13,15 +13,19 @@ const TWO_REPLICAS = ["store-1", "store-2"];
 let cluster: Cluster;
 let browser: Browser;
 let viewer: Viewer;
+let companion: Viewer;
 /** The stream server that the edge last named. */
 let source = "";
 
 before(async () => {
   cluster = await Cluster.start(["--stream-servers", "4"]);
   browser = await launchBrowser();
-  const token = await cluster.convoy("token", "ana");
-  const attributes = `lecture="3" start="${START / 25}" token="${token}"`;
-  viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes);
+  const open = async (student: string): Promise<Viewer> => {
+    const token = await cluster.convoy("token", student);
+    const attributes = `lecture="3" start="${START / 25}" token="${token}"`;
+    return Viewer.openEmbedded(browser, cluster.origin, attributes);
+  };
+  [viewer, companion] = [await open("ana"), await open("ben")];
   viewer.page.on("websocket", (socket) =>
     socket.on("framereceived", ({ payload }) => {
       const message =
@@ -33,19 +37,13 @@ before(async () => {
 
 after(async () => {
   await viewer?.close();
+  await companion?.close();
   await browser?.close();
   await cluster?.stop();
 });
 
 async function signalAll(nodes: string[], signal: NodeJS.Signals): Promise<void> {
   for (const node of nodes) await cluster.kill(node, signal);
-}
-
-/** Plays until frames have been painted that cannot have been in the buffer. */
-async function playOn(context: TestContext): Promise<void> {
-  const seen = await viewer.page.evaluate(() => painted.length);
-  await viewer.watch(Math.ceil((await viewer.diagnostics()).secondsAhead * 25) + 15);
-  context.diagnostic(`the picture stood still for ${await viewer.longestWait(seen)} ms`);
 }
 
 test("with no quorum a student is told, goes back at a failure, and returns with a click", async () => {
@@ -71,16 +69,33 @@ test("with no quorum a student is told, goes back at a failure, and returns with
   await status.getByText(/./).waitFor({ state: "detached" });
 });
 
+// The lecture is a synthetic hour, so it cannot end before the two have met, however slow that is.
+test("a second student joins the stream, and they share one after a drain too", async () => {
+  const time = await viewer.page.evaluate(() => player.currentTime);
+  await companion.page.evaluate((there) => {
+    player.currentTime = there;
+    player.play();
+  }, time);
+  await companion.watch(1);
+  const drained = await shareStream(viewer, companion);
+  await cluster.convoy("drain", await cluster.nameOf(drained));
+  for (const each of [viewer, companion]) await each.leave(drained);
+  await shareStream(viewer, companion);
+  await cluster.convoy("undrain", await cluster.nameOf(drained));
+});
+
 for (const role of ["stream server", "edge"]) {
   for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
-    test(`no frame is skipped or repeated when the ${role} gets ${signal}`, async (t) => {
-      await viewer.until(() => player.diagnostics?.stream);
-      const starts = await viewer.runStarts(false);
-      const node =
-        role === "edge" ? await cluster.nameOf((await viewer.diagnostics()).edge!) : source;
+    test(`they miss no frame, and share a stream again, after ${signal} to the ${role}`, async (t) => {
+      const runStarts = () => Promise.all([viewer.runStarts(false), companion.runStarts(false)]);
+      const [starts, seen] = [await runStarts(), await viewer.page.evaluate(() => painted.length)];
+      const edge = await cluster.nameOf(await shareStream(viewer, companion));
+      const node = role === "edge" ? edge : source;
       await cluster.kill(node, signal);
-      await playOn(t);
-      assert.deepEqual(await viewer.runStarts(false), starts);
+      await Promise.all([viewer.outlastBuffer(), companion.outlastBuffer()]);
+      t.diagnostic(`the picture stood still for ${await viewer.longestWait(seen)} ms`);
+      await shareStream(viewer, companion);
+      assert.deepEqual(await runStarts(), starts);
       if (signal === "SIGSTOP") await cluster.kill(node, "SIGCONT");
     });
   }

@@ -113,6 +113,17 @@ export class Viewer {
     await this.until((wanted) => painted.length >= wanted, count + frames);
   }
 
+  /** Waits for frames that cannot be in the buffer yet. */
+  async outlastBuffer(): Promise<void> {
+    await this.watch(Math.ceil((await this.diagnostics()).secondsAhead * 25) + 15);
+  }
+
+  /** Waits for frames from another edge. */
+  async leave(edge: string): Promise<void> {
+    await this.until((old) => (player.diagnostics?.edge ?? old) !== old, edge);
+    await this.outlastBuffer();
+  }
+
   async until<Argument>(
     holds: (argument: Argument) => unknown,
     argument?: Argument,
@@ -183,5 +194,17 @@ export class Viewer {
       return found;
     });
     return lags.sort((a, b) => a - b)[2]!;
+  }
+}
+
+/**
+ * Waits until the two are on one stream, and returns its edge. On a crowded machine nodes stall of
+ * their own accord. That is one more failure, after which the two may be apart for a while.
+ */
+export async function shareStream(first: Viewer, second: Viewer): Promise<string> {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await first.watch(5)) {
+    const [one, other] = [await first.diagnostics(), await second.diagnostics()];
+    if (one.shared && one.edge === other.edge && one.stream === other.stream) return one.edge!;
+    assert(Date.now() < deadline, `still apart: ${JSON.stringify([one, other])}`);
   }
 }

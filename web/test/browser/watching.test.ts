@@ -3,7 +3,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { Cluster, TONE_HERTZ } from "./cluster.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { launchBrowser, shareStream, Viewer } from "./viewer.js";
 
 const TITLE = `<img src=x onerror="alert(1)"> & "Fourier"`;
 const CAPTIONS = `WEBVTT
@@ -238,40 +238,29 @@ test("the catalogue lists what the token permits, keeps titles as text, and fits
 });
 
 // Last, as the cluster does not get its nodes back.
-test("two viewers merge, and share a stream again after a drain and two crashes", async (t) => {
+test("two viewers merge, and see every picture through a drain and two crashes", async (t) => {
   const first = await embed(t, `lecture="${lecture}"`);
   const second = await embed(t, `lecture="${lecture}"`);
+  await second.until(() => player.duration > 0);
   await first.play();
   await first.watch(40);
-  await second.play();
+  // A click can take seconds on a crowded machine, and each of them takes 12 s to steer away.
+  await second.page.evaluate(() => player.play());
+  await second.watch(1);
   assert.notEqual((await first.diagnostics()).stream, (await second.diagnostics()).stream);
   const viewers = [first, second];
   for (const viewer of viewers) await assertSoundIsRight(t, viewer);
-  // On a crowded machine nodes stall of their own accord. That is one more failure, after which the
-  // two may be apart for a while. If they never meet again, the lecture ends and `until` fails.
-  const together = async (): Promise<string> => {
-    for (;;) {
-      for (const viewer of viewers) await viewer.until(() => player.diagnostics?.shared);
-      for (const viewer of viewers) await viewer.watch(50);
-      const [one, other] = [await first.diagnostics(), await second.diagnostics()];
-      if (one.shared && one.edge === other.edge && one.stream === other.stream) return one.edge!;
-    }
-  };
-  const leave = async (edge: string): Promise<string> => {
-    for (const viewer of viewers) {
-      await viewer.until((old) => (player.diagnostics?.edge ?? old) !== old, edge);
-    }
-    return together();
-  };
 
-  const drained = await together();
+  const drained = await shareStream(first, second);
   await cluster.convoy("drain", await cluster.nameOf(drained));
-  await leave(drained);
+  for (const viewer of viewers) await viewer.leave(drained);
   await cluster.convoy("undrain", await cluster.nameOf(drained));
   await cluster.kill(await cluster.convoy("stats", "--busiest", "stream"));
-  const killed = await together();
+  for (const viewer of viewers) await viewer.outlastBuffer();
+  await first.until(() => player.diagnostics?.edge);
+  const killed = (await first.diagnostics()).edge!;
   await cluster.kill(await cluster.nameOf(killed));
-  await leave(killed);
+  for (const viewer of viewers) await viewer.leave(killed);
 
   await assertSoundIsRight(t, second);
   for (const viewer of viewers) {
