@@ -12,7 +12,7 @@ written from the docs by a model that had not read that checker's code.
 | Cut with nftables, by the socket's group id | A proxy | Nodes keep their addresses, and one direction of TCP really vanishes, acknowledgements included |
 | A victim is whoever the failed node was feeding | Whoever reports a lost feed | The cluster's word must excuse nothing |
 
-## Every full-size run
+## The first eleven scenarios: every full-size run
 
 One machine of 32 cores, shared with builds and other clusters. Each run had a newer build. The audit's
 own timer never fired 40 ms late in a scenario that broke a promise, so no violation matches a stall of
@@ -27,7 +27,7 @@ the whole machine. The generator's threads lagged by up to 260 ms.
 | 5, `eb94a40`, seed 3, three scenarios on 22 cores | 35–37 | `stream`: 3,461 rate, 3 reconnect. `stream-cuts`: 255 rate. `tls`: 4,235 rate, 894 start, 1,543 resume, and 56 streams became 119 |
 | 6, `f8858bf`, seed 1, run once by a second model | 4–6 | `quorum`: 1 resume |
 
-## What it found
+### What they found
 
 - **A busy edge took healthy stream servers for dead** (run 2). A recovery left 3,000 save timers in
   step, and the servers' bytes waited unread behind those saves. Silence now counts only up to when the
@@ -41,13 +41,13 @@ the whole machine. The generator's threads lagged by up to 260 ms.
   may be the cause. We have not separated that from the machine's load. `ca0af8d` keeps the batching.
   Run 6 had no rate violation (worst window 2.6% in `stream` and `stream-cuts`, 4.3% in `tls`, 4.5% in
   `overload`). Its machine was far quieter too, so it does not show that the fix alone did this.
-- **A viewer with no acknowledged position goes on unsaved** (run 6, open). `v0020` started at 18.23 s,
+- **A viewer with no acknowledged position goes on unsaved** (run 6). `v0020` started at 18.23 s,
   after the quorum was lost at 17.01 s. Its stream server died at 20.00 s, its save of frame 24927 was
   refused at 20.29 s, and it went on from that frame 5 ms later. `Recovery::rewind_unsaved` skips
   viewers who have nothing to go back to, and the judge demands an acknowledgement. The promise does not
   cover this case, so the violation stands. No frame was lost, and its place was saved at 27.19 s.
 
-## Where the judge was wrong
+### Where the judge was wrong
 
 Each was changed only after reading the viewer's events. Each correction removed violations.
 
@@ -78,3 +78,57 @@ Both frozen screens pass because `check_rate` does not measure from the end of a
 So run 6's records got a separate pass for the longest time that any playing screen showed nothing, up to
 the viewer's action or the run's end. It was 2.23 s in `tls` and at most 1.29 s elsewhere, so no screen
 froze past the limit. Six viewers halted a lost feed, and where they went on was not checked.
+
+## A stricter judge
+
+A third model, which had not read `src/check` either, rewrote the judge. It read the player, to learn what
+each row means. Every hole below has a doctored record in `test_judge.py`. All but the last were found by
+reading the old judge, not by a run.
+
+| A bad record that passed | Now |
+|---|---|
+| A victim's screen that never moves again, after a recovery or a halt | A stall may be open, and silence is measured from the end of an excuse |
+| Going on from an unacknowledged place after a halt, or after a stall with no `feed_lost` | Both are checked |
+| A stall on the healthy old edge, before a late handover to the failed one | The excuse starts at the handover |
+| A reconnect to the same edge, or by a bystander | Any lost connection needs the failure of that edge |
+| A victim's socket that stays dead after a pause or a skip that the buffer absorbed | Only a halt, a new feed or leaving ends the debt |
+| A slow acknowledgement to *anybody* within 3 s of an edge's failure, and none at all to its victims or in an outage | Only that edge's viewers get longer, and every save has a deadline |
+| A save of any position at all, or of one old position for ever | It must be a place where the screen stood, at most 5 s of play ago |
+| An acknowledgement for another lecture, as cover for this one | Only this lecture's count |
+| "Unreachable" in place of a refusal, and a slow answer to a retried resume | Both break the start promise |
+| A resume from the old place after a seek while paused, and a jump to a refused seek's target | Both break the order |
+| A lecture that ends early, and a frame shown but never received | The same |
+| A rewind of a bystander, of a viewer with video, or past the acknowledged position | Each is a violation |
+| A cluster that refuses nearly everybody | A refusal needs full slots or a full edge |
+| 2,900 streams for 3,000 victims, each merged away after one message | A new stream counts for at least 1 s |
+
+The last one passed as "277 streams became 292". We looked only because the report's new figure for merged
+viewers alone said 1 to 20. A client sees a stream from its first message to its last, so streams of one
+message never overlap.
+
+### Checks that became looser
+
+| Before | Now | Why |
+|---|---|---|
+| A victim with no acknowledged position always failed | They may go back to frame 0 | No position reads as 0 |
+| The frame after a stall was acknowledged before the socket flowed | For one who had over 1 s of video, acted or halted: their place at the loss before the socket flows, and the frame after the stall before the screen goes on | They stand somewhere new when the video runs out |
+| A save within 0.5 s of a pause, seek or stop | Until 3 s after the failure of their own edge. It must now be of the right place | They have no connection to send it on |
+| All victims' streams counted | Those who seek or start anew count neither before nor after | In `restless`, 500 act at each fault |
+| Streams before: the most at once in the last second | Those that the victims were on | Streams that had just begun did not overlap: 4 counted as 3 |
+| 1.2 times, always | One more for each further edge, if an audience fits on no successor | In `full-edges`, 1,050 shared a stream, and no edge had room for over 525 |
+| A stream server's victim never changes edge | Unless their only loss is `handover_failed` | The next edge had admitted them already. One of 2,901 victims, in `clocks` |
+| All of the burst plays within 30 s | That is an aim. A refusal needs 87% of the slots taken, and some of the refused get in every 10 s | The 30 s were the audit's own figure, and nothing promises them |
+
+The last four, and counting promised slots as taken, were changed after a run had failed on them.
+
+### Where the new judge was wrong
+
+| It took | For |
+|---|---|
+| A gap of 0.1 s that ended as the feed was lost | The stall |
+| A victim's save of the first missing frame, after a skip or a resume | A place where the screen never stood |
+| A refused seek of a stalled viewer, whose place was saved | A missing save |
+| A handshake that succeeds, and is followed by `unauthorized` | An expired token being accepted |
+
+One run of `restless` had 158 rate violations while we judged old records on its cores. The edges logged
+stalls of up to 160 ms in those seconds. `nice` had not protected them, so each job now has its own cores.

@@ -61,7 +61,8 @@ def run_scenario(name: str, folder: Path, options: argparse.Namespace) -> Result
     viewers = judge_records(stage.records, stage.history)
     broken += check_admissions(stage, viewers) + scenario.check(stage, viewers)
     broken += read_back(stage, viewers)
-    return report.sum_up(viewers, stage.history, broken) | result | {"notes": stage.notes}
+    result |= {"aims": stage.aims, "notes": stage.notes}
+    return report.sum_up(viewers, stage.history, broken) | result
 
 
 def run_isolated(name: str, cores: list[int], options: argparse.Namespace) -> Result:
@@ -112,6 +113,7 @@ def describe(result: Result) -> str:
             "  {slots_used_percent}% of slots, load average {load_average}, generator lag "
             "{generator[lag_ms]:.0f} ms, {seconds} s".format(**result),
         ]
+    lines += [f"  Aim: {aim}" for aim in result.get("aims", [])]
     lines += [f"  See {result['evidence']}"] if "evidence" in result else []
     return "\n".join(lines)
 

@@ -1,5 +1,6 @@
 """What a scenario checks beyond its record, and that it really did what it set out to do."""
 
+import math
 import time
 from bisect import bisect_left
 from concurrent.futures import ThreadPoolExecutor
@@ -7,13 +8,14 @@ from itertools import pairwise
 
 from bare import Broken, read_position
 from crowd import ENOUGH_WAITS, check_jitter
-from findings import RECOVERY_LIMIT, Findings, Violation
+from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Violation
 from record import parse, rows_by_student
 from recovery import FREE_ATTEMPTS, check_attempts
 from stage import PREFIX, Stage
 from traffic import SETTLED
 
 SCARCE_SLOTS = 0.8  # New plays are refused from 88% of each server, and samples are 0.5 s apart.
+RETAKEN_SLOTS = 0.87
 FULL_EDGE = 0.9
 MEMORY_GROWTH_MIB = 16
 
@@ -60,11 +62,7 @@ def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     broken += unless(late, "healing", "nobody was admitted in the last 5 s")
     full = FULL_EDGE * stage.cluster.shape.edge_capacity
     scarce = {
-        "no_slot": [
-            s.time
-            for s in samples
-            if s.used_slots + s.promised_slots >= SCARCE_SLOTS * s.live_slots
-        ],
+        "no_slot": [s.time for s in samples if s.taken() >= SCARCE_SLOTS],
         "edge_full": [s.time for s in samples if s.fullest_edge >= full],
     }
     for viewer in viewers:
@@ -116,16 +114,27 @@ def memory_stayed_bounded(stage: Stage, _: list[Findings]) -> list[Violation]:
     return unless(growth <= MEMORY_GROWTH_MIB, "memory", f"an edge grew by {growth} MiB")
 
 
-def rush_was_admitted(deadline: float, stage: Stage, viewers: list[Findings]) -> list[Violation]:
-    """Nobody leaves meanwhile, so only merges can have made room for those who were refused."""
+def admissions_resumed(until: float, stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """None of the rush leaves before then, so it is merges that make room for the refused."""
     rush = [viewer for viewer in viewers if viewer.student.startswith("r")]
-    starts = sorted(viewer.starts[0][0] for viewer in rush if viewer.starts)
-    waiting = len(rush) - bisect_left(starts, deadline)
-    stage.note(
-        f"half of the rush was playing at {starts[len(starts) // 2]:.1f}, the last at {starts[-1]:.1f}"
-    )
-    broken = unless(not waiting, "admission", f"{waiting} of the rush waited until {deadline}")
-    return broken + were_refused("no_slot", stage, rush)
+    starts = [(v, v.starts[0][0] if v.starts else math.inf) for v in rush]
+    refusals = sorted(r.time for v in rush for r in v.refusals if r.reason == "no_slot")
+    if not refusals or refusals[0] > until:
+        return [Violation("audit", 0, "the rush found slots enough")]
+    late = sorted(at for v, at in starts if v.refusals and v.refusals[0].time < at <= until)
+    waiting = sum(at > until for _, at in starts)
+    stage.aims.append(f"all of the rush play by {until} s: {waiting or 'none'} still waited")
+    broken = [
+        Violation("admission", last, f"none of the refused got in for {following - last:.1f} s")
+        for last, following in pairwise([refusals[0], *late, *[until] * bool(waiting)])
+        if following - last > BACK_OFF_LIMIT
+    ]
+    for before, after in pairwise(stage.watch.between(refusals[0], until)):
+        fullest = max(before.taken(), after.taken())
+        asked = bisect_left(refusals, after.time) - bisect_left(refusals, before.time)
+        if asked and fullest < RETAKEN_SLOTS:
+            broken.append(Violation("admission", before.time, f"{asked} refused at {fullest:.0%}"))
+    return broken
 
 
 def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:

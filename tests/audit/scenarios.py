@@ -110,7 +110,7 @@ SCENARIOS = {
     "burst": Scenario(
         RUSH_PAUSES + 23,
         adapt=burst,
-        check=partial(checks.rush_was_admitted, RUSH_PAUSES),
+        check=partial(checks.admissions_resumed, RUSH_PAUSES),
         class_size=0,
         alone=True,
     ),

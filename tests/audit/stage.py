@@ -23,6 +23,7 @@ class Stage:
         self.records = [cluster.folder / f"record-{n + 1}.csv" for n in range(traffic.parts)]
         self.start = round(time.time() + 2, 3)
         self.notes: list[str] = []
+        self.aims: list[str] = []
         self.watch = Watch(cluster, self.now)
         self.loads: list[subprocess.Popen[bytes]] = []
         self.clients: dict[str, Future[str]] = {}

@@ -20,6 +20,9 @@ class Sample(NamedTuple):
     fullest_edge: int  # In viewers.
     largest_edge_mib: int
 
+    def taken(self) -> float:
+        return (self.used_slots + self.promised_slots) / self.live_slots if self.live_slots else 1
+
 
 class Watch:
     def __init__(self, cluster: Cluster, now: Callable[[], float]) -> None:
