@@ -5,6 +5,12 @@
 #include <cmath>
 
 namespace convoy::check {
+namespace {
+
+// The longest that a frame takes from an edge to a viewer.
+constexpr Duration kLastHop = 100ms;
+
+}  // namespace
 
 void RateChecker::start_run(Duration time, SpeedPercent speed) {
   end_run(time);
@@ -93,11 +99,19 @@ void RateChecker::file_episode() {
           : fmt::format("{:+.2f}% from nominal {}, in windows that end from {:.3f} s on",
                         100 * episode.worst, name_of(place_), to_seconds(episode.first_end));
   // Every window in it must span a failure or the recovery from one. A failure from before the last
-  // recovery is spent, unless that was made of frames in flight and another outage followed.
-  const Duration spent = last_passed_recovery_ - (recoveries_.empty() ? 0s : kInFlight);
+  // recovery is spent, unless that was made of frames in flight: then another outage followed, or
+  // the node that sent them had just failed.
+  const bool lost_again = !recoveries_.empty();
+  const Duration spent = last_passed_recovery_ - (lost_again ? kInFlight : kLastHop);
   const Duration from = std::max(episode.first_start - kRecoveryLimit, spent);
-  witness_.suspicion(Promise::kRate, episode.last_start, std::move(what), from, episode.first_end,
-                     std::max(episode.last_start - kRecoveryLimit - from, Duration{}));
+  const Duration served_since =
+      std::max(from - kRecoveryLimit, lost_again ? 0us : last_passed_recovery_ + 1us);
+  witness_.findings.add(
+      Suspicion{.violation = witness_.describe(Promise::kRate, episode.last_start, std::move(what)),
+                .from = from,
+                .to = episode.first_end,
+                .services = witness_.services_since(served_since),
+                .slide = std::max(episode.last_start - kRecoveryLimit - from, Duration{})});
 }
 
 }  // namespace convoy::check

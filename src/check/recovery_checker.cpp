@@ -34,7 +34,7 @@ void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame
                                    frame, acknowledged.value_or(0)));
   }
   witness_.suspicion(Promise::kOrder, time, fmt::format("sent back to frame {}", frame),
-                     (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time, 0s,
+                     (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time,
                      NoQuorum::kNeededToo);
 }
 

@@ -162,7 +162,7 @@ void ResumeChecker::check_deadlines(Duration time) {
     save.awaited = false;
     witness_.suspicion(Promise::kResume, save.sent,
                        fmt::format("a save of frame {} was not acknowledged in 5 s", save.position),
-                       save.sent - kRecoveryLimit, save.sent + kSaveInterval, 0s,
+                       save.sent - kRecoveryLimit, save.sent + kSaveInterval,
                        NoQuorum::kExcusesAlone);
   }
 }

@@ -28,9 +28,9 @@ void Witness::delay(Promise promise, Duration time, std::string what) {
 }
 
 void Witness::suspicion(Promise promise, Duration time, std::string what, Duration from,
-                        Duration to, Duration slide, NoQuorum no_quorum) {
+                        Duration to, NoQuorum no_quorum) {
   findings.add(Suspicion{describe(promise, time, std::move(what)), from, to,
-                         services_since(from - kRecoveryLimit), slide, no_quorum});
+                         services_since(from - kRecoveryLimit), /*slide=*/{}, no_quorum});
 }
 
 Violation Witness::describe(Promise promise, Duration time, std::string what) const {

@@ -32,7 +32,7 @@ class Witness {
   void delay(Promise promise, Duration time, std::string what);
   // A violation unless a node that was serving the viewer failed between `from` and `to`.
   void suspicion(Promise promise, Duration time, std::string what, Duration from, Duration to,
-                 Duration slide = {}, NoQuorum no_quorum = NoQuorum::kIrrelevant);
+                 NoQuorum no_quorum = NoQuorum::kIrrelevant);
 
   Violation describe(Promise promise, Duration time, std::string what) const;
   std::vector<Service> services_since(Duration time) const;

@@ -192,6 +192,10 @@ void Feed::on_refused(Time now, LinkId link, const wire::Refused& refused) {
     return fail_request(now, refused.reason, refused.retry);
   }
   edge_full_ = refused;
+  // Starting over costs a victim more than hearing out the next edge does.
+  if (request_->play().reason == wire::PlayReason::kRecover) {
+    refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + kUrgentHedge);
+  }
   request_->release(link);
 }
 

@@ -73,6 +73,17 @@ TEST_F(Failure, TwoStallsInARowEachNeedTheirOwn) {
   EXPECT_THAT(violations({again}), Contains(broke("rate", "from nominal")));
 }
 
+TEST_F(Failure, OfTheEdgeAsItSentTheRecoverysFirstFrameExcusesAShortStall) {
+  interrupt(50ms);
+  edge.at = elapsed() - 50ms;
+  now += 600ms;
+  flow(15s);
+  EXPECT_THAT(violations({server, edge}), IsEmpty());
+  EXPECT_THAT(violations({server}), Contains(broke("rate", "from nominal")));
+  edge.at -= 200ms;
+  EXPECT_THAT(violations({server, edge}), Contains(broke("rate", "from nominal")));
+}
+
 TEST_F(Failure, MayComeWhileTheLastRecoverysFramesAreInFlight) {
   interrupt(200ms);
   edge.at = elapsed() - 20ms;
