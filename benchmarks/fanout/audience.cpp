@@ -22,6 +22,7 @@ Audience::Audience(const AudienceSettings& settings, const auth::TokenKeys& keys
       loop_({.edge_tls = settings.certificate ? net::make_unshared_client_tls(*settings.certificate)
                                               : nullptr,
              .handshake_timeout = 30s,
+             .handshake_threads = 1,
              .gather_time = 1ms}) {
   loop_.add(*this);
 }

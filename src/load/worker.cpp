@@ -15,6 +15,9 @@ Duration thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
+// Real viewers bring their own processors. These must leave most of a small machine to the cluster.
+std::size_t handshake_threads() { return std::clamp<std::size_t>(usable_cores() / 8, 1, 4); }
+
 Duration clock_offset_of(const HeardMap& map) {
   return map.published.clock - map.heard.time_since_epoch();
 }
@@ -41,7 +44,10 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
                const net::Tls& tls, const HeardMap& map)
     : mint_(mint),
       start_(settings.start),
-      loop_({.cluster_secret = auth::random_secret(), .edge_tls = tls, .gather_time = 1ms}),
+      loop_({.cluster_secret = auth::random_secret(),
+             .edge_tls = tls,
+             .handshake_threads = handshake_threads(),
+             .gather_time = 1ms}),
       router_(map.published.map),
       clock_offset_(clock_offset_of(map)),
       swarm_(loop_, trace, *this, with_own_record(std::move(settings))),
