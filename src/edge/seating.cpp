@@ -7,7 +7,6 @@ namespace {
 
 using stream_link::Priority;
 
-constexpr Duration kLeastTimeToOpen = 50ms;
 // Shorter than a player waits before it asks a second edge.
 constexpr Duration kLongestQueue = 100ms;
 // Longer than those who were refused stay away.
@@ -59,7 +58,7 @@ SharedStream& Seating::open_for_request(Time now, const Viewer& viewer, Priority
                                         bool popular) {
   const Viewer::Request& request = *viewer.request;
   const bool handover = request.play.reason == wire::PlayReason::kHandover;
-  const Time deadline = std::max(request.deadline(), now + kLeastTimeToOpen);
+  const Time deadline = std::max(request.deadline(), now + wire::kShortestAnswer);
   SharedStream& stream = table_.create(now, request.group(), viewer.lecture, *request.play.frame);
   Time queue_until;
   if (handover) {
@@ -67,7 +66,7 @@ SharedStream& Seating::open_for_request(Time now, const Viewer& viewer, Priority
     stream.plan_from = stream.start_time + StreamTable::kSettlingTime;
   } else if (popular && now < short_of_slots_until_) {
     // A scarce slot should go to all who want this frame, not to the next one to ask.
-    stream.start_time = deadline - kLeastTimeToOpen;
+    stream.start_time = deadline - wire::kShortestAnswer;
     queue_until = std::min(now + kLongestQueue, stream.start_time);
   }
   table_.open_source(now, stream, !handover, priority, deadline, queue_until);

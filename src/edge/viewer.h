@@ -37,9 +37,8 @@ struct Viewer {
     std::optional<PositionVersion> stored;  // What that read found.
 
     GroupKey group() const { return {play.lecture, play.speed}; }
-    // A healthy store or server needs the least of these times.
     Time deadline() const {
-      return arrived + std::clamp<Duration>(play.within, 50ms, wire::kLongestAnswer);
+      return arrived + std::clamp(play.within, wire::kShortestAnswer, wire::kLongestAnswer);
     }
   };
   // Where a victim of a failure is in saving the place where they stand.

@@ -46,9 +46,11 @@ void Request::advance(Time now, EdgeLink* present) {
 Time Request::hedge_time() const {
   if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
-  // A second silent edge has less of the viewer's time to spend.
-  return attempts_.back().asked + context_.reading_lag +
-         (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 4);
+  // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
+  const Time asked = attempts_.back().asked;
+  const Time usual = asked + (attempts_.size() == 1 ? hedge_after_ : hedge_after_ / 4);
+  const Time last_useful = answer_by_ - context_.handshake_time() - wire::kShortestAnswer;
+  return std::clamp(last_useful, asked + hedge_after_ / 4, usual) + context_.reading_lag;
 }
 
 Time Request::expiry(const Attempt& attempt) const {

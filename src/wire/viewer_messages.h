@@ -31,6 +31,8 @@ enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
 // From a request's arrival to its first frame or refusal. The rest of the promised 500 ms is for
 // the way there and back.
 inline constexpr Duration kLongestAnswer = 300ms;
+// A healthy store or stream server needs this long.
+inline constexpr Duration kShortestAnswer = 50ms;
 
 struct Play {
   RequestId request = 0;
