@@ -18,7 +18,7 @@ constexpr Duration kSlowAdmission = 100ms;
 std::size_t places_for(const wire::Play& play, std::size_t capacity) {
   if (play.reason == PlayReason::kStart) return capacity;
   // A connection for saving alone is asked for after a failure too.
-  const bool victim = play.reason == PlayReason::kRecover || !play.feed;
+  const bool victim = play.reason == PlayReason::kRecover || play.after_failure || !play.feed;
   return capacity + capacity / (victim ? 2 : 10);
 }
 
@@ -185,7 +185,7 @@ void Edge::Reception::refuse(Time now, Viewer& viewer, RefusalReason reason) {
   if (!viewer.viewing && std::exchange(viewer.holds_place, false)) --places_taken_;
   ++stats_.refused;
   // A victim has 3 s in all, and the next map may name an edge with room.
-  const Duration soonest = play.reason == PlayReason::kRecover ? 200ms : 1s;
+  const Duration soonest = play.reason == PlayReason::kRecover || play.after_failure ? 200ms : 1s;
   outbox_.tell(now, viewer,
                wire::Refused{play.request, reason, random_between(random_, soonest, 3 * soonest)});
 }

@@ -20,13 +20,17 @@ constexpr Duration kLongestPromise = 10min;
 constexpr Duration kCountEvery = 50ms;
 constexpr Duration kLongestHandover = 5s;
 
+Priority priority_of(const wire::Play& play) {
+  if (play.reason == wire::PlayReason::kStart) return stream_link::NEW_PLAY;
+  return play.after_failure ? stream_link::RECOVERY : stream_link::PRESENT_VIEWER;
+}
+
 }  // namespace
 
 void Seating::place(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
   if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
-    const bool is_new = play.reason == wire::PlayReason::kStart;
-    return apply(now, viewer, is_new ? stream_link::NEW_PLAY : stream_link::PRESENT_VIEWER);
+    return apply(now, viewer, priority_of(play));
   }
   // Going back to a stream that would close without this viewer saves nothing.
   const bool alone = viewer.stream != nullptr && viewer.stream->members().size() <= 1;

@@ -117,6 +117,7 @@ void Viewing::ask_jump(Time now, const Jump& jump) {
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
+  play.after_failure = jump.after_failure;
   feed_.ask(now, play, jump.target.value_or(near_), /*urgent=*/true);
 }
 
@@ -293,7 +294,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
 void Viewing::start_again(Time now, Time when) {
   if (paused_ || jump_) return;
   screen_.hold();
-  jump_ = {.target = screen_.position(), .speed = speed_, .retry_at = when};
+  jump_ = {.target = screen_.position(), .speed = speed_, .after_failure = true, .retry_at = when};
   if (when <= now) return ask_jump(now, *jump_);
   context_.events.on_refused(now, kUnreachable, when - now);
 }

@@ -56,6 +56,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("viewing", play.viewing);
   io.optional("epoch", play.epoch);
   io.optional("feed", play.feed, true);
+  io.optional("after_failure", play.after_failure);
   io.optional("within_ms", play.within, kLongestAnswer);
   io.optional("patience_ms", play.patience);
   io.optional("stream", play.stream);

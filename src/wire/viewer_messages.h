@@ -43,6 +43,7 @@ struct Play {
   std::uint64_t viewing = 0;
   std::uint64_t epoch = 0;
   bool feed = true;
+  bool after_failure = false;
   Duration within = kLongestAnswer;
   Duration patience{};
   StreamId stream = 0;

@@ -127,6 +127,31 @@ TEST_F(Playback, AFullEdgeTurnsAwayNewPlaysButNotVictims) {
   EXPECT_EQ(victim.frames.at(0).frame, 9U);
 }
 
+TEST_F(Playback, ASeekThatAFailureCutShortMayUseTheReserve) {
+  start(1, 10);
+  for (Frame i = 0; i < 9; ++i) play(i * 5000);
+  world.run_for(1s);
+  wire::Play seek{.lecture = 7, .frame = 60'000, .reason = wire::PlayReason::kSeek, .viewing = 5};
+  const Client& ordinary = connect(seek);
+  seek.after_failure = true;
+  const Client& victim = connect(seek);
+  world.run_for(400ms);
+  EXPECT_EQ(ordinary.told<wire::Refused>().at(0).reason, RefusalReason::kNoSlot);
+  EXPECT_EQ(victim.frames.at(0).frame, 60'000U);
+}
+
+TEST_F(Playback, AContinueIsRefusedWithinTheTimeThatThePlayerHasLeft) {
+  start();
+  store.latency = 200ms;
+  const Client& hurried = connect({.lecture = 7, .within = 80ms});
+  const Client& other = play(std::nullopt);
+  world.run_for(100ms);
+  EXPECT_EQ(hurried.told<wire::Refused>().at(0).reason, RefusalReason::kNoQuorum);
+  world.run_for(300ms);
+  EXPECT_TRUE(hurried.frames.empty());
+  EXPECT_FALSE(other.frames.empty());
+}
+
 TEST_F(Playback, ABadMessageClosesOnlyThatConnection) {
   start();
   Client& bad = play(0);

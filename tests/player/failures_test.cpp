@@ -197,6 +197,7 @@ TEST_F(Failures, ASeekThatIsAdmittedAndGetsNoFrameIsAskedElsewhereInTime) {
   wait(200ms);
   ASSERT_FALSE(b.plays.empty());
   EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kSeek);
+  EXPECT_TRUE(b.plays.back().after_failure);
   b.admit();
   stream(b, 1);
   EXPECT_EQ(shown.back(), 5000);
