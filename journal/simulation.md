@@ -51,6 +51,37 @@ because their bytes lay unread behind 3,000 victims who were saving in step; her
 And a refused viewer could start on one second of buffer and then stall; random seeds judge only
 wrong answers when slots run short.
 
-At commits `8e46ef4` and `cc4533e`, seeds 0 to 6,399 pass. Sweeps just before the first failed about one seed in 5,000 to
-10,000, each time for a new reason, so more are likely. One of those, a rate violation, vanished
-with the next change before we had looked at it.
+At commit `cc4533e`, sweeps failed about one seed in 5,000 to 10,000, each time for a new reason. One of
+those, a rate violation, vanished with the next change before we had looked at it.
+
+## Taking the excuses away
+
+An audit with real processes then found a viewer who went on unsaved, which 6,400 seeds had passed.
+The seeds that lost a quorum or ran short of slots were judged only for wrong answers, so whole
+branches of the recovery had never been held to a promise. The checker also excused a late first frame
+near any failure, and a dial cost one round trip where TLS takes three.
+
+We removed that excuse, put the 10 ms between nodes back, charged for handshakes, and added two
+weathers in which every promise is judged: no quorum, and overload. We expected the start promise to
+fall apart without its excuse. It failed in 1 seed of 4,000. The new weathers failed in 18 of 600 runs.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Screens stalled under overload, with no fault | Newcomers took the slots of viewers who were playing from their buffers | [Promised slots](scarce-slots.md) |
+| "Continue" was refused after 520–600 ms | A second edge gave the store its full 300 ms, though the player had spent 150 on the first | A request says how much time is left |
+| A first frame after 522 ms, with TLS | The player guessed a handshake at two round trips | Three |
+| A resume took 749 ms | It waited for the next frame of an edge that had just died | Only a frame in hand absorbs an action |
+| A seek took 941–1,062 ms | The edge died between `admitted` and the first frame, and the player began a calm recovery | It asks again at once, with a victim's priority |
+| A rewind passed the acknowledged position | The acknowledgement came from the old edge, during a handover | The player goes back further by itself |
+| 3.7 s without a frame | A retried save hid the store's refusal, and the victim was detached as slow | A refusal stands until an acknowledgement |
+| 3.1 s without a frame | The player waited twice more for a store that had just refused | It goes back at once, and an acknowledged place needs no save |
+| 3.0 and 3.5 s without a frame | One edge was silent and one full, and the player gave up just before the third answered | It hears that edge out |
+| A seek was saved after 1.2 s | Full edges refused a connection for saving alone | Those get the victims' room |
+| A refusal after 536 ms | Two edges failed in turn, and the third was asked too late to answer | The hedge is timed from the deadline too |
+
+We could have ended every late start by letting the player call its own time-out a refusal. That would
+turn each slow start into a kept promise, so the checker still counts it as broken.
+
+Three more were false alarms. A stopped viewing's connection was reported as the one serving the viewer.
+The save of a rewound place was not counted as a save. And an edge that froze 7 ms before its first
+recovered frame arrived was taken for a failure already spent.
