@@ -205,6 +205,10 @@ for (const victim of ["edge", "stream server"]) {
     rig.run(475);
     assert.deepEqual(rig.starts(), [1010, 50_013]);
     assert.deepEqual(
+      rig.plays.map(({ after_failure }) => after_failure),
+      [undefined, undefined, true],
+    );
+    assert.deepEqual(
       rig.plays.map(({ reason }) => reason),
       ["start", "seek", "seek"],
     );
@@ -222,4 +226,29 @@ test("a refused seek is tried again if the one before it never got a frame", () 
   rig.a.refusal = undefined;
   rig.run(2000);
   assert.deepEqual(rig.starts(), [1010, 60_013]);
+});
+
+test("after a slow failure, a distant viewer asks a third edge while it can still answer", () => {
+  const rig = new Rig(1010, { edges: ["a", "b", "c"] });
+  rig.routes.handshake = 100;
+  rig.a.state = rig.b.state = "frozen";
+  rig.run(210);
+  rig.a.state = "dead";
+  rig.run(500);
+  assert.equal(rig.plays[2]!.at - rig.plays[0]!.at, 470 - 100 - 50);
+});
+
+test("a distant victim hears out the edge after a full one", () => {
+  const [rig] = playing({ edges: ["a", "b", "c"] });
+  rig.routes.handshake = 400;
+  rig.a.state = "dead";
+  rig.b.state = rig.c.state = "frozen";
+  rig.run(900);
+  rig.b.state = "well";
+  const { request } = rig.plays.at(-1)!;
+  rig.openConnections[0]!.say({ type: "refused", request, reason: "edge_full", retry_ms: 200 });
+  rig.run(500);
+  assert.equal(rig.troubles.length, 0);
+  rig.run(100);
+  assert.equal(rig.troubles[0]?.reason, "edge_full");
 });

@@ -245,8 +245,7 @@ export class Feed implements LinkEvents {
   private onRefused(link: Link, refused: Message<"refused">): void {
     if (this.request?.id !== refused.request) return;
     if (refused.reason !== "edge_full") return this.failRequest(refused.reason, refused.retry_ms);
-    this.request.edgeFull = refused;
-    this.request.giveUpOn(link);
+    this.request.onEdgeFull(link, refused, this.routes.handshake);
   }
 
   private routeNews(link: Link, news: StreamNews): void {

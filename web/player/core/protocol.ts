@@ -23,6 +23,7 @@ export interface Play {
   viewing?: number;
   epoch?: number;
   feed?: boolean;
+  after_failure?: boolean;
   within_ms?: number;
   patience_ms?: number;
   stream?: number;

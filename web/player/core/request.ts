@@ -17,6 +17,7 @@ const CALM_HEDGE_MS = 700;
 const LATEST_URGENT_REFUSAL_MS = 470;
 // An edge takes this long at most, unless it is told less.
 const USUAL_WITHIN_MS = 300;
+const LEAST_WITHIN_MS = 50;
 // Leaves a victim time for another round, with a newer route.
 const LATEST_CALM_REFUSAL_MS = 1000;
 
@@ -35,7 +36,7 @@ export class Request {
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
   private attempts: Attempt[] = [];
-  private readonly refuseAt: number;
+  private refuseAt: number;
 
   constructor(
     private readonly environment: Environment,
@@ -65,10 +66,8 @@ export class Request {
       if (wait.exceeds(limit)) this.giveUpOn(link);
     }
     const now = this.environment.now();
-    // A second silent edge has less of the viewer's time to spend.
-    const hedgeAfter = this.hedgeAfter(routes.handshake) / (this.attempts.length > 1 ? 4 : 1);
     // Beats are no answer: an edge that cannot hear still sends them.
-    if (now < (this.attempts.at(-1)?.asked ?? -Infinity) + hedgeAfter) return;
+    if (now < this.hedgeTime(routes.handshake)) return;
     const edge = this.edges.shift();
     if (edge === undefined) return;
     const left = Math.max(Math.round(this.refuseAt - now - routes.handshake), 0);
@@ -82,6 +81,14 @@ export class Request {
     this.attempts.push({ link, dialled, limit, asked: now, wait: new Wait(this.environment) });
   }
 
+  onEdgeFull(link: Link, refused: Message<"refused">, handshake: number): void {
+    this.edgeFull = refused;
+    this.giveUpOn(link);
+    if (this.play.reason !== "recover") return;
+    // Starting over costs a victim more than hearing out the next edge does.
+    this.refuseAt = Math.max(this.refuseAt, this.environment.now() + handshake + URGENT_HEDGE_MS);
+  }
+
   giveUpOn(link: Link): void {
     if (this.attempts.some((attempt) => attempt.link === link && attempt.dialled)) link.close();
     this.attempts = this.attempts.filter((attempt) => attempt.link !== link);
@@ -92,6 +99,15 @@ export class Request {
     for (const { link } of this.attempts) {
       if (link !== winner) this.giveUpOn(link);
     }
+  }
+
+  private hedgeTime(handshake: number): number {
+    const asked = this.attempts.at(-1)?.asked ?? -Infinity;
+    const wait = this.hedgeAfter(handshake);
+    // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
+    if (this.attempts.length > 1) return asked + wait / 4;
+    const lastUseful = this.urgent ? this.refuseAt - handshake - LEAST_WITHIN_MS : Infinity;
+    return Math.min(Math.max(lastUseful, asked + wait / 4), asked + wait);
   }
 
   private hedgeAfter(handshake: number): number {

@@ -41,6 +41,8 @@ interface Jump {
   speed: number;
   /** Video was playing before it, and goes on if it is refused. Otherwise it is tried again. */
   optional: boolean;
+  /** It was admitted once already, and may use the room that is kept for victims. */
+  afterFailure?: true;
   retryAt?: number;
 }
 
@@ -338,9 +340,9 @@ export class Viewing implements FeedListener {
   }
 
   private askJump(jump: Jump): void {
-    const { target, speed } = jump;
+    const { target: frame, speed, afterFailure: after_failure } = jump;
     this.jump = { ...jump, retryAt: undefined };
-    this.feed.ask({ ...this.identity(), frame: target, speed }, this.position, true);
+    this.feed.ask({ ...this.identity(), frame, speed, after_failure }, this.position, true);
   }
 
   private halt(): void {
@@ -400,9 +402,10 @@ export class Viewing implements FeedListener {
     this.playhead.hold();
     this.interrupted = false;
     const retryAt = this.backoff.afterFailure(retry);
+    const { position: target, speed } = this;
     if (this.jump) this.jump.optional = false;
     else if (!this.paused)
-      this.jump = { target: this.position, speed: this.speed, optional: false, retryAt };
+      this.jump = { target, speed, optional: false, afterFailure: true, retryAt };
     this.askAt = retryAt;
   }
 

@@ -9,6 +9,7 @@ import { type Connection, LECTURE, Network, ONE_WAY_MS, routeTo, STEP_MS } from 
 
 export class Rig extends Network {
   readonly viewing: Viewing;
+  readonly routes: Routes;
   readonly painted: { frame: number; at: number }[] = [];
   readonly troubles: Trouble[] = [];
   private readonly painter = new Painter(
@@ -31,7 +32,8 @@ export class Rig extends Network {
     { limits = DEFAULT_LIMITS, edges = ["a", "b"], seed = 1 } = {},
   ) {
     super(seed);
-    this.viewing = new Viewing(this, new Routes(this, routeTo(...edges), ONE_WAY_MS), {
+    this.routes = new Routes(this, routeTo(...edges), ONE_WAY_MS);
+    this.viewing = new Viewing(this, this.routes, {
       lecture: LECTURE,
       frame,
       near: 0,
