@@ -24,6 +24,7 @@ class Scenario:
     prepare: Callable[[Cluster], None] = lambda cluster: None
     check: Callable[[Stage, list[Findings]], list[Violation]] = lambda stage, viewers: []
     class_size: int = 3000
+    sampling: float = 0.5  # Seconds between two readings of the nodes' counters.
     alone: bool = False  # It needs all the cores.
 
 
@@ -112,6 +113,7 @@ SCENARIOS = {
         adapt=burst,
         check=partial(checks.admissions_resumed, RUSH_PAUSES),
         class_size=0,
+        sampling=0.05,  # Merges free slots so fast that a peak may last only 0.1 s.
         alone=True,
     ),
 }

@@ -17,14 +17,14 @@ PREFIX = "audit:"  # Of the names in tokens. The record leaves it out.
 
 
 class Stage:
-    def __init__(self, cluster: Cluster, traffic: Traffic) -> None:
+    def __init__(self, cluster: Cluster, traffic: Traffic, sampling: float) -> None:
         self.cluster, self.traffic = cluster, traffic
         self.history = History(end=traffic.seconds, slots=cluster.shape.slots)
         self.records = [cluster.folder / f"record-{n + 1}.csv" for n in range(traffic.parts)]
         self.start = round(time.time() + 2, 3)
         self.notes: list[str] = []
         self.aims: list[str] = []
-        self.watch = Watch(cluster, self.now)
+        self.watch = Watch(cluster, self.now, sampling)
         self.loads: list[subprocess.Popen[bytes]] = []
         self.clients: dict[str, Future[str]] = {}
         self.threads = ThreadPoolExecutor(32)

@@ -25,8 +25,8 @@ class Sample(NamedTuple):
 
 
 class Watch:
-    def __init__(self, cluster: Cluster, now: Callable[[], float]) -> None:
-        self.cluster, self.now = cluster, now
+    def __init__(self, cluster: Cluster, now: Callable[[], float], interval: float) -> None:
+        self.cluster, self.now, self.interval = cluster, now, interval
         self.over = threading.Event()
         self.class_sources: dict[str, tuple[str, str]] = {}
         self.samples: list[Sample] = []
@@ -46,7 +46,7 @@ class Watch:
 
     def sample_nodes(self, end: float, slowest_speed: float) -> None:
         cluster, slots = self.cluster, self.cluster.shape.slots
-        while not self.over.wait(0.5) and self.now() < end:
+        while not self.over.wait(self.interval) and self.now() < end:
             servers = [stats for node in cluster.up("stream") if (stats := cluster.stats(node))]
             for stats in servers:
                 if max(stats["used_slots"], stats["peak_streams"] * slowest_speed) > slots:
