@@ -16,7 +16,7 @@ Duration thread_cpu_time() {
 }
 
 // Real viewers bring their own processors. These must leave most of a small machine to the cluster.
-std::size_t handshake_threads() { return std::clamp<std::size_t>(usable_cores() / 8, 1, 4); }
+std::size_t handshake_threads() { return std::min<std::size_t>(usable_cores() / 8, 4); }
 
 Duration clock_offset_of(const HeardMap& map) {
   return map.published.clock - map.heard.time_since_epoch();

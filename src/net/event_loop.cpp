@@ -36,7 +36,7 @@ constexpr Duration kLongestReadingLag = 1500ms;
 // a pause that is long enough to look like their failure, they get time to speak.
 constexpr Duration kSharedPause = 250ms;
 constexpr Duration kTimeToSpeak = 200ms;
-constexpr Duration kCostlyReadTimePerTurn = 1ms;
+constexpr Duration kCostlyWorkTimePerTurn = 1ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
 
@@ -94,7 +94,7 @@ struct EventLoop::State {
   }
 
   void wait(const Batch& last, Time deadline) {
-    if (!last.drained || !connections.costly_reads.empty()) return;
+    if (!last.drained || connections.has_costly_work()) return;
     const Time next_turn = last.heard_until + options.gather_time;
     if (options.gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
       std::this_thread::sleep_until(next_turn);
@@ -174,7 +174,7 @@ void EventLoop::run() {
   Time turn_due = kNever;
   Time peers_awake;
   while (true) {
-    state.connections.do_costly_reads(now() + kCostlyReadTimePerTurn);
+    state.connections.do_costly_work(now() + kCostlyWorkTimePerTurn);
     batch = state.handle_ready_events(batch.heard_until);
     const Time turn = batch.heard_until;
     if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;

@@ -8,8 +8,8 @@
 namespace convoy::net {
 namespace {
 
-// On a core that they share, the loop gets three times the time of such a thread.
-constexpr int kNiceness = 5;
+// On a core that they share, the loop gets nine times the time of such a thread.
+constexpr int kNiceness = 10;
 
 }  // namespace
 
@@ -39,10 +39,14 @@ void HandshakePool::work(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     submitted_.wait(lock, stop, [this] { return !waiting_.empty(); });
     if (stop.stop_requested()) return;
-    const auto step = waiting_.extract(waiting_.begin());
-    lock.unlock();
-    on_stepped_(step.key().id, step.mapped()->shake_hands());
+    step(std::move(lock));
   }
+}
+
+void HandshakePool::step(std::unique_lock<std::mutex> lock) {
+  const auto first = waiting_.extract(waiting_.begin());
+  lock.unlock();
+  on_stepped_(first.key().id, first.mapped()->shake_hands());
 }
 
 }  // namespace convoy::net

@@ -19,7 +19,7 @@ namespace convoy::net {
 // `withdraw`, the caller must keep the session and its socket alive and touch neither.
 class HandshakePool {
  public:
-  // Called on one of the pool's threads, and never after the destructor has returned.
+  // Called on the thread that took the step, and never after the destructor has returned.
   using OnStepped = std::function<void(LinkId, Transfer)>;
 
   HandshakePool(std::size_t threads, OnStepped on_stepped);
@@ -36,8 +36,13 @@ class HandshakePool {
   // False if the step has begun, so that `on_stepped` is still to come.
   bool withdraw(Rank rank);
 
+  // A pool of no threads leaves the steps to its caller, who takes them when there is time.
+  bool needs_caller() const { return thread_count_ == 0 && !waiting_.empty(); }
+  void step_on_caller() { step(std::unique_lock(mutex_)); }
+
  private:
   void work(const std::stop_token& stop);
+  void step(std::unique_lock<std::mutex> lock);
 
   std::size_t thread_count_;
   OnStepped on_stepped_;

@@ -49,8 +49,12 @@ void ConnectionTable::flush() {
   unflushed.clear();
 }
 
-void ConnectionTable::do_costly_reads(Time end) {
-  while (!costly_reads.empty() && EventLoop::now() < end) {
+void ConnectionTable::do_costly_work(Time end) {
+  while (has_costly_work() && EventLoop::now() < end) {
+    if (costly_reads.empty()) {
+      handshake_pool.step_on_caller();
+      continue;
+    }
     const auto connection = std::move(costly_reads.front());
     costly_reads.pop_front();
     connection->read_from_queue();

@@ -28,8 +28,10 @@ struct ConnectionTable {
   TcpConnection* find(LinkId id) const;
   // Writes what has been queued since the last call.
   void flush();
-  // Until `end`: the first input after a TLS handshake, and input too long for one wake-up.
-  void do_costly_reads(Time end);
+  // The first input after a TLS handshake, input too long for one wake-up, and the steps of
+  // handshakes if no thread takes them.
+  bool has_costly_work() const { return !costly_reads.empty() || handshake_pool.needs_caller(); }
+  void do_costly_work(Time end);
 
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;

@@ -13,6 +13,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+std::optional<Grant> admit(std::string_view token) { return Grant{std::string(token)}; }
+
 // Once shut, it holds each of a server's handshakes in the middle of its first step.
 class Gate {
  public:
@@ -54,9 +56,7 @@ struct TlsHandshakes : testing::Test {
   EventLoop players{{.edge_tls = keys.client(), .handshake_timeout = 60s}};
   EventLoop loop{
       {.handshake_timeout = 60s, .handshake_threads = 1, .max_unfinished_handshakes = 3}};
-  Address address = loop.listen_viewers(
-      {kFreePort, [](std::string_view name) { return Grant{std::string(name)}; }, {}, server},
-      edge);
+  Address address = loop.listen_viewers({kFreePort, admit, {}, server}, edge);
 
   ~TlsHandshakes() override { gate.open(); }
 
@@ -157,6 +157,37 @@ TEST_F(TlsHandshakes, WorkWithOlderClientsAndAfterARetryForAnotherCurve) {
   EXPECT_TRUE(joins(TLS1_2_VERSION, "P-256"));
   EXPECT_TRUE(joins(TLS1_3_VERSION, "P-521:P-256"));
   EXPECT_FALSE(joins(TLS1_3_VERSION, "P-521"));
+}
+
+TEST(TlsHandshakesWithoutThreads, DoNotDelayAMessageThatArrivesBehindThem) {
+  constexpr std::size_t kNewcomers = 100;
+  const TemporaryKeys keys;
+  Recorder edge;
+  Recorder player;
+  EventLoop loop({.handshake_timeout = 60s, .handshake_threads = 0});
+  EventLoop players({.edge_tls = keys.client(), .handshake_timeout = 60s, .handshake_threads = 0});
+  const Address address = loop.listen_viewers({kFreePort, admit, {}, keys.server()}, edge);
+  const auto let_players_work = [&] {
+    const Time end = EventLoop::now() + 200ms;
+    run_until(players, [&] { return EventLoop::now() > end; });
+  };
+  const LinkId present = players.dial_edge(address, "good", "", player);
+  run_beside(loop, [&] { run_until(players, [&] { return !player.opened.empty(); }); });
+
+  // They are accepted before their loop runs, so all their greetings arrive together.
+  for (std::size_t count = 0; count < kNewcomers; ++count) {
+    players.dial_edge(address, "good", "", player);
+  }
+  run_until(loop, [&] { return loop.counters().http.connections == kNewcomers; });
+  let_players_work();
+  players.send(present, Encoding::kText, make_bytes("urgent"));
+  let_players_work();
+  run_until(loop, [&] { return !edge.messages.empty(); });
+
+  // A player writes its request when the edge has answered its greeting.
+  let_players_work();
+  EXPECT_LT(players.counters().viewers.writes, kNewcomers / 2);
+  run_beside(loop, [&] { run_until(players, [&] { return player.opened.size() > kNewcomers; }); });
 }
 
 TEST(HandshakePools, TakeUrgentStepsFirstAndThenTheNewest) {
