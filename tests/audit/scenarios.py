@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 import checks
+import power
 import scripts
 from cluster import Cluster
 from faults import CUTS, GAP, fail_carriers, fault_times
@@ -99,6 +100,7 @@ SCENARIOS = {
     "store": Scenario(41, scripts.store),
     "store-cuts": Scenario(42, scripts.store_cuts),
     "full-disk": Scenario(35, scripts.full_disk, prepare=scripts.give_a_small_disk),
+    "power": Scenario(25, power.lose_power, prepare=power.give_own_disks),
     "quorum": Scenario(36, partial(scripts.without_quorum, role="stream")),
     "devices": Scenario(40, scripts.devices),
     "control": Scenario(40, scripts.control),
