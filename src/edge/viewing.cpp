@@ -22,16 +22,20 @@ void Viewing::start(Time now) {
   const wire::Save save = *std::exchange(waiting_, std::nullopt);
   in_flight_ = true;
   if (superseded_) return give_way(now, save);
-  auto done = [self = shared_from_this(), save](Time then, const PositionStore::Result& result) {
+  // During an attempt the claim owns this viewing, so the viewing must not own the claim.
+  auto done = [self = shared_from_this(), claim = std::weak_ptr(claim_), save](
+                  Time then, const PositionStore::Result& result) {
+    if (!result.quorum) self->claim_ = claim.lock();
     self->on_written(then, save, result);
   };
-  if (claim_) return claim_->attempt(now, save.sequence, save.position, std::move(done));
+  if (const auto claim = std::exchange(claim_, nullptr)) {
+    return claim->attempt(now, save.sequence, save.position, std::move(done));
+  }
   store_.write(now, key_, {{epoch_, id_, save.sequence}, save.position}, std::move(done));
 }
 
 void Viewing::on_written(Time now, const wire::Save& save, const PositionStore::Result& result) {
   if (!result.quorum) return finish(now, wire::Unsaved{save.sequence});
-  claim_.reset();
   const auto& [version, position] = *result.record;
   if (version.viewing != id_) return give_way(now, save);
   // This viewing may have claimed a higher epoch through another edge.

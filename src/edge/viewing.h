@@ -32,7 +32,7 @@ class Viewing : public std::enable_shared_from_this<Viewing> {
   PositionKey key_;
   std::uint64_t id_;
   std::uint64_t epoch_;
-  std::shared_ptr<Claim> claim_;  // Null once it is decided.
+  std::shared_ptr<Claim> claim_;  // Null during an attempt, and once it is decided.
   Answer answer_;
   std::optional<wire::Save> waiting_;
   bool in_flight_ = false;
