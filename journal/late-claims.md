@@ -4,6 +4,9 @@ A viewing claims an epoch above the one it reads. If the store has no quorum whe
 starts, that read comes late, and may find the epoch of a *newer* viewing on another device. Epochs
 alone cannot tell the two apart. This came up on paper, and `tests/edge/saving_test.cpp` pins it.
 
+Version 0.1.0 settled it with a clock, as the first three sections tell. That could lose a position,
+and [the rule now uses none](#taking-the-clock-out).
+
 | Option | Flaw |
 |---|---|
 | A late claim always gives way | After an outage nobody who started during it could save |
@@ -71,14 +74,102 @@ lecture's.
 We considered sending the viewing's age instead of trusting its id. A request that waits in a frozen
 edge's socket then looks young, which is a commoner way to lose the same thing.
 
+## Taking the clock out
+
+That rule left four ways for an older viewing to win against another device's, if the clock jumped:
+the two began within 2 s; the clock went back and made it up before a claim on a new connection; the
+older one's edge never saw the jump; or its write was already on the way. We had called them narrow.
+Each took a dozen lines to show in a test. Then `ordering_model_test.cpp` raced devices over three
+real edges and a store that delays anything (both columns with the test of `afd5e78`, which still
+moved the clock; simulated):
+
+| 10,000 seeds each | Seeds that lost a position: clock | Tick and ticket |
+|---|---|---|
+| Two devices, with faults | 331 | 0 |
+| Three devices, with faults | 560 | 0 |
+| Two devices that name no previous viewing | 367 | 0 |
+| Three devices, **no fault and right clocks** | 13 | 0 |
+| One device, with faults | 1 | 0 |
+
+[The store's page](../docs/store.md#which-viewing-owns-a-position) states the new rule. These are
+the designs that we passed on the way, all on paper:
+
+| Option | Flaw |
+|---|---|
+| A cluster clock on disk that never goes back, as this entry used to propose | It still has to be read late or stale, and does nothing for a write on its way |
+| Read the position before admitting | Exact, but every first frame waits for the store, and an outage has no answer |
+| Read it at admission, without waiting | A newer viewing can come and claim while that read is on its way. So no viewing now writes in its first 105 ms, and the read counts for 100 |
+| A tentative epoch, then a confirmed one | Two claims in step both pass the first stage, and the slower one's second write lands last. More stages only move the race. It needs a second register |
+| A conditional write at the replicas | The replica that lacks the newer record accepts, and repair spreads that |
+| A ticket for each position | Doubles the store. One for each student adds 400,000 records to 20 million |
+| A tick in each shard | A key that moves meets another tick. Instead, a claim that cannot read the one tick marks its epoch as undated |
+| Refuse starts until the edge has seen a tick | Trades one sitting's saves for not playing at all |
+
+The ticket brought a fault of its own. A viewing that claims through two edges can hold two epochs,
+and the stale edge's write then buried a later, acknowledged save. So replicas now merge two records
+of one viewing by sequence. We took each part out again to see that it is needed (the five rows above
+added up, 50,000 seeds):
+
+| Without | Seeds that lost a position | Newest viewings told `superseded` |
+|---|---|---|
+| Nothing | 0 | 32,753 |
+| The second look at the ticket | 332 | 32,567 |
+| Merging by sequence | 3,014 | 32,753 |
+| The undated mark | 593 | 30,148 |
+| The glimpse at admission | 0 | 52,417 |
+| The device's previous viewing | 0 | 45,086 |
+| The 105 ms pause | 0, but one test in `saving_test.cpp` fails | 33,604 |
+
+The last column is high because the model's devices start within milliseconds of each other, over
+and over. The clock gave 21,440, and only 11 against our 13,878 in the row with no fault: with right
+clocks it does order such starts, and we no longer can.
+
+## What it costs
+
+**Giving way.** We expected the tick to make a false `superseded` rare. With players that name no
+previous viewing, as after loading a page, 43 of 200 disaster seeds had one. After a power loss an
+edge knows no tick until the store has a quorum, and no rule can help it: it cannot tell "the other
+viewing, the power loss, my start" from "my start while cut off, the other viewing, the power loss".
+It needs evidence from somewhere, and two sources were cheap. One replica's word is enough to prove
+that a record or a tick existed, even while it catches up. And a device can remember its last id.
+
+| Whole-cluster seeds, simulated | Runs in which a student with one device was told `superseded` |
+|---|---|
+| Clock (0.1.0) | About 40 of 1,280 disasters with wrong clocks, none with right ones |
+| Tick from a quorum only; devices forget | 43 of 200 disasters |
+| One replica is enough; devices forget | 44 of 1,000 disasters, 14 of 1,000 without a quorum, 9 of 500 store storms, 1 of 500 calm |
+| The same with four ticks a second | 41, 14, 6 and 0: not worth four times the writes |
+| **One replica is enough; devices remember** | **None in 10,000 seeds of every weather, 2,000 of them disasters with wrong clocks** |
+
+So the load generator's students now keep their last id from one player to the next, and so does the
+web player. A player that does not is worse off than under 0.1.0 with right clocks: it loses no
+acknowledged position, but more often a sitting's saves. Using a continued viewing's own read as
+proof saved a read, and made no difference that these seeds could show.
+
+**The store and the first save.** Real processes on a busy shared machine: `convoy up`, then
+`convoy load` with 1,000 starts in 5 s, each stopped after a second, so two saves each. Counts are per
+replica, from `convoy stats`, and include the idle edges' writes of the tick. The new cluster opened
+the data of the old one, and both were played by 0.1.0's players, with no violation.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Reads, starting from a frame (three runs) | 1,000 | 3,197 |
+| Reads, continuing (one run) | 2,000 | 3,197 |
+| Writes | 2,000 | 3,033-3,036 |
+| First frame p99, from a frame | 7.1-8.2 ms | 7.0-7.2 ms |
+| First frame p99, continuing | 15 ms | 28 ms (14 against 22 in an earlier pair) |
+| Save p99, which is a first save | 23-25 ms | 139-147 ms |
+
+At first each edge read the tick again as soon as the last read was answered. That shared almost
+nothing: 870 reads for 1,000 starts. An edge now reads it at most 20 times a second.
+
 ## What remains
 
-An older viewing can still win against *another* player's, if the cluster's clock jumps and:
-
-- the two began within 2 s of each other, or share a tag (1 pair in 2,048);
-- it goes back and passes the older id again before that viewing claims on a new connection;
-- the older viewing's edge is cut off from the directors, and does not see the jump; or
-- the older viewing's write was already on its way, or on one replica, with the same epoch.
-
-These come from reasoning; no seed has shown one. A cluster clock that is kept on disk and never
-goes back would remove them and most of the needless giving way. It is not built.
+- One pair of devices in 262,144 is taken for a single device, which matters only if they start the
+  same lecture within one tick or one outage. An id has 53 bits, and players echo nothing else.
+  This is not only theory. At `e7666c6` we ran 250,000 seeds of the model, and one lost a position
+  this way (seed 14,410 with no fault: serial numbers 13 apart, in one tick). A wider id would make
+  it rarer, and needs a change in every player.
+- The 100 ms and the 105 ms are counted by two edges' monotonic timers. One that stands still while
+  time passes, as in a paused virtual machine, could stretch the first.
+- Two viewings that begin in one outage cannot be ordered. The first to claim keeps the position.
