@@ -78,7 +78,9 @@ void Viewing::stop(Time now) {
 }
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
-  const Jump jump{target, speed, was_playing && (!jump_ || jump_->optional)};
+  const bool optional = was_playing && (!jump_ || jump_->optional);
+  // With nothing to fall back on, this request is the victim's only way to go on.
+  const Jump jump{target, speed, optional, !optional && (lost_ || interrupted_)};
   screen_.hold();
   if (!admitted() || !target) return ask_jump(now, jump);
   if (!paused_ && *target >= feed_.lecture_frames()) {

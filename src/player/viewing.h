@@ -42,7 +42,7 @@ class Viewing : private Feed::Listener {
     SpeedPercent speed = kNormalSpeed;
     // Video was playing before it, and goes on if it is refused. Otherwise it is tried again.
     bool optional = false;
-    bool after_failure = false;  // It was admitted once already.
+    bool after_failure = false;
     Time retry_at = kNever;
   };
 

@@ -203,6 +203,17 @@ TEST_F(Failures, ASeekThatIsAdmittedAndGetsNoFrameIsAskedElsewhereInTime) {
   EXPECT_EQ(shown.back(), 5000);
 }
 
+TEST_F(Failures, AResumeDuringARecoveryAsksAsAVictim) {
+  a.shared = true;
+  watch(0, 10);
+  player->pause(now());
+  a.say(wire::Interrupted{10});
+  wait();
+  player->resume(now());
+  wait();
+  EXPECT_TRUE(a.plays.back().after_failure);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

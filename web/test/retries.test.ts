@@ -194,6 +194,19 @@ test("an edge that is asked late is told how little time is left", () => {
   assert(recoveries.length > 0 && recoveries.every(({ within_ms }) => within_ms === undefined));
 });
 
+test("a resume during a recovery asks as a victim", () => {
+  const [rig, connection] = playing();
+  connection.interrupt();
+  rig.run(25);
+  rig.viewing.pause();
+  rig.viewing.resume();
+  rig.run(25);
+  assert.deepEqual(
+    rig.plays.map(({ after_failure }) => after_failure),
+    [undefined, true],
+  );
+});
+
 for (const victim of ["edge", "stream server"]) {
   test(`a seek whose ${victim} dies before the first frame is repeated, not recovered`, () => {
     const [rig, connection] = playing();

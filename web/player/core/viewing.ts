@@ -41,7 +41,7 @@ interface Jump {
   speed: number;
   /** Video was playing before it, and goes on if it is refused. Otherwise it is tried again. */
   optional: boolean;
-  /** It was admitted once already, and may use the room that is kept for victims. */
+  /** It may use the room that is kept for victims. */
   afterFailure?: true;
   retryAt?: number;
 }
@@ -313,7 +313,9 @@ export class Viewing implements FeedListener {
   }
 
   private move(target: number, speed: number, wasPlaying: boolean): void {
-    const jump = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
+    const jump: Jump = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
+    // With nothing to fall back on, this request is the victim's only way to go on.
+    if (!jump.optional && this.interrupted) jump.afterFailure = true;
     this.playhead.hold();
     if (target >= this.options.lecture.frames) this.paused = true;
     if (this.id === 0 && !this.paused) return this.askJump(jump);
