@@ -82,8 +82,8 @@ froze past the limit. Six viewers halted a lost feed, and where they went on was
 ## A stricter judge
 
 A third model, which had not read `src/check` either, rewrote the judge. It read the player, to learn what
-each row means. Every hole below has a doctored record in `test_judge.py`. All but the last were found by
-reading the old judge, not by a run.
+each row means. Every hole below has a doctored record in `test_judge.py`. Most were found by reading the old
+judge. The missed class, which has no doctored record, and the last were found in runs.
 
 | A bad record that passed | Now |
 |---|---|
@@ -99,12 +99,31 @@ reading the old judge, not by a run.
 | A resume from the old place after a seek while paused, and a jump to a refused seek's target | Both break the order |
 | A lecture that ends early, and a frame shown but never received | The same |
 | A rewind of a bystander, of a viewer with video, or past the acknowledged position | Each is a violation |
+| A fault that missed the class, which had moved 0.5 s before | It fails the scenario. The carrier is read after the load's next write, which puts faults 0.1 s later |
 | A cluster that refuses nearly everybody | A refusal needs full slots or a full edge |
-| 2,900 streams for 3,000 victims, each merged away after one message | A new stream counts for at least 1 s |
+| 2,900 streams for 3,000 victims, each merged away after one message | Streams that open within 1 s count together |
 
 The last one passed as "277 streams became 292". We looked only because the report's new figure for merged
 viewers alone said 1 to 20. A client sees a stream from its first message to its last, so streams of one
 message never overlap.
+
+### What the new scenarios found
+
+Single runs on 8 cores of a shared machine, except where it says otherwise.
+
+| Scenario | Seen | Afterwards |
+|---|---|---|
+| `burst`, a quarter of the size | No stream ever passes frame 0, so each freed slot went to one viewer. Admissions fell to about one a second, and 4,053 of 5,000 still waited after 30 s | 245 waited |
+| `resume` | One companion was 1.9 s behind at an edge's freeze. The 3,000 others got about 2,900 streams, one after another, and the last waited 1.79 s. Seen in both runs | One stream, 1.07 s |
+| `no-buffer` | A viewer who had just skipped back named their old stream, and the gathering began at their frame. The median victim waited 2.28 s. Two first frames took 507 and 1,153 ms | 0.52 s for the slowest |
+| `no-buffer`, after that fix | An admitted seek was asked again when its edge died, and refused although the victims' slots were free. The screen stood for 3.15 s | No violation |
+| `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | See below |
+
+The full `burst` needs the machine to itself. On 8 cores the generator's reads lagged by 3.8 s, viewers took
+healthy edges for dead, and their recoveries took every slot. That cluster never came back, and it rewound
+8 viewers with a healthy store. A later build on 20 busy cores broke the start promise 937 times and the rate
+1,988 times. On 32 quiet cores two runs kept the five promises, with starts within 347 and 367 ms. After
+30 s, 74 and 0 of the 20,000 still waited.
 
 ### Checks that became looser
 
@@ -118,8 +137,12 @@ message never overlap.
 | 1.2 times, always | One more for each further edge, if an audience fits on no successor | In `full-edges`, 1,050 shared a stream, and no edge had room for over 525 |
 | A stream server's victim never changes edge | Unless their only loss is `handover_failed` | The next edge had admitted them already. One of 2,901 victims, in `clocks` |
 | All of the burst plays within 30 s | That is an aim. A refusal needs 87% of the slots taken, and some of the refused get in every 10 s | The 30 s were the audit's own figure, and nothing promises them |
+| A stream server's victim is never detached | They may be, if they go on at the same edge | It is the same connection. Two of 3,044, who had held back `interrupted` during a handover |
+| Every stream that is new to the victims lasts at least 1 s | The streams at once, or those opened within 1 s if more | Three that merged into the successors' own streams within a second counted as six |
+| The burst's slots were read every 0.5 s | Every 0.05 s, with the same limit | Peaks last about 0.1 s. Read so, every refusal lay beside a reading of 87.6% or more |
 
-The last four, and counting promised slots as taken, were changed after a run had failed on them.
+All but the first four, and counting promised slots as taken, were changed after a run had failed on them.
+The checks of the burst, of detached victims and of short streams were new that day.
 
 ### Where the new judge was wrong
 

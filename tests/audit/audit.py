@@ -16,7 +16,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 import report
-from checks import check_admissions, check_clients, check_nodes, read_back
+from checks import check_admissions, check_clients, check_nodes, check_targets, read_back
 from cluster import Cluster
 from judge import judge_records
 from report import Result
@@ -61,7 +61,7 @@ def run_scenario(name: str, folder: Path, options: argparse.Namespace) -> Result
     cluster.kill(*cluster.nodes)
     viewers = judge_records(stage.records, stage.history)
     broken += check_admissions(stage, viewers) + scenario.check(stage, viewers)
-    broken += read_back(stage, viewers)
+    broken += check_targets(stage, viewers) + read_back(stage, viewers)
     result |= {"aims": stage.aims, "notes": stage.notes}
     return report.sum_up(viewers, stage.history, broken) | result
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 from bare import Broken, read_position
-from crowd import ENOUGH_WAITS, check_jitter
+from crowd import ENOUGH_WAITS, check_jitter, hits_of
 from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Violation
 from record import parse, rows_by_student
 from recovery import FREE_ATTEMPTS, check_attempts
@@ -70,6 +70,17 @@ def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
             times = scarce.get(reason)
             if times is not None and bisect_left(times, at - 1.5) == bisect_left(times, at + 1.5):
                 broken.append(Violation("admission", at, f"{viewer.student}: {reason}, with room"))
+    return broken
+
+
+def check_targets(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """The class may move just before a fault. Only a successor's death may miss most of it."""
+    broken, last = [], -math.inf
+    for fault in stage.history.faults:
+        victims = sum(viewer.student.startswith("c") for viewer, _ in hits_of(fault, viewers))
+        if fault.time > last + 1 and victims < stage.traffic.class_size / 4:
+            broken.append(Violation("audit", fault.time, f"{fault.label} missed the class"))
+        last = fault.time
     return broken
 
 

@@ -8,9 +8,9 @@ from history import Fault, History
 
 STREAM_GROWTH_LIMIT = 1.2
 AFTERMATH = 10.0
-# A viewer sees a stream only from its first message to its last. Without this, thousands that are
-# each merged away after one message would never overlap.
-LEAST_LIFE = 1.0
+# Streams that open within this long count together. A viewer sees one only from its first message
+# to its last, so thousands that are each merged away after one message would never overlap.
+OPENING = 1.0
 LEAST_JITTER = 0.1  # Of the median wait, between the shortest tenth and the longest.
 ENOUGH_WAITS = 20
 
@@ -39,17 +39,18 @@ def hits_of(fault: Fault, viewers: list[Findings]) -> list[tuple[Findings, Hit]]
     return [(viewer, hit) for viewer in viewers for hit in viewer.hits if hit.fault == fault]
 
 
-def streams_around(fault: Fault, victims: list[Findings]) -> tuple[float, float]:
+def streams_around(
+    fault: Fault, victims: list[Findings], everyone: list[Findings]
+) -> tuple[float, float]:
     """A victim who moves elsewhere needs a stream anyway, so counts neither before nor after."""
     end = fault.time + AFTERMATH
     staying = [v for v in victims if not any(fault.time < moved <= end for moved in v.moves)]
-    spans = stream_spans(staying)
+    spans, whole = stream_spans(staying), stream_spans(everyone)
     lost = {hit.stream for _, hit in hits_of(fault, staying)}
     before = {stream: slots for (stream, _), (_, _, slots) in spans.items() if stream in lost}
-    lasting = [
-        [a, max(b, a + LEAST_LIFE) if a > fault.time else b, n] for a, b, n in spans.values()
-    ]
-    return sum(before.values()), most_at_once(lasting, fault.time, end)
+    opened = [[a, a + OPENING, n] for a, _, n in map(whole.__getitem__, spans) if a > fault.time]
+    after = max(most_at_once(some, fault.time, end) for some in (list(spans.values()), opened))
+    return sum(before.values()), after
 
 
 def forced_splits(fault: Fault, hits: list[Hit]) -> int:
@@ -65,7 +66,7 @@ def forced_splits(fault: Fault, hits: list[Hit]) -> int:
 def check_fault(fault: Fault, viewers: list[Findings]) -> list[Violation]:
     hits = hits_of(fault, viewers)
     broken = [] if hits else [Violation("audit", fault.time, f"{fault.label} hit nobody")]
-    before, after = streams_around(fault, [viewer for viewer, _ in hits])
+    before, after = streams_around(fault, [viewer for viewer, _ in hits], viewers)
     if after > STREAM_GROWTH_LIMIT * before + forced_splits(fault, [hit for _, hit in hits]):
         broken.append(Violation("stampede", fault.time, f"{before:g} streams became {after:g}"))
     rewinds = defaultdict(set)

@@ -6,6 +6,7 @@ from traffic import SETTLED
 
 GAP = 12  # Between faults, so that a rate window fits.
 OUTAGE = 4
+RECORD_LAG = 0.1  # The load writes its record at each whole second, and that names the carrier.
 CUTS = {"cut off": (True, True), "mute": (True, False), "deafen": (False, True)}
 
 
@@ -48,7 +49,7 @@ def fail(stage: Stage, how: str, node: str, second: float, remark: str = "") -> 
 
 
 def fail_carrier(stage: Stage, how: str, role: str, second: float, remark: str = "") -> None:
-    stage.at(second - (how in CUTS))
+    stage.at(second - (how in CUTS) + RECORD_LAG)
     fail(stage, how, stage.carrier(role), second, remark)
 
 

@@ -140,6 +140,8 @@ class Recovery:
             moved = losses and hit.recovered and len({source.values[0] for source in sources}) > 1
             if causes == ["handover_failed"]:
                 spans.append((hit.since, hit.socket))  # The next edge had admitted them already.
+            elif causes == ["slow_reader"] and not moved:
+                spans.append((hit.since, hit.socket))  # Detached, and asked on the same connection.
             elif moved and not hit.fault.edges and not hit.left_out:
                 found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
         for time, kind, values in self.between(0, math.inf, "feed_lost", "feed_started"):

@@ -37,8 +37,8 @@ def sum_up_fault(fault: Fault, viewers: list[Findings]) -> Result:
         "screen_ms": screen,
         "aim_ms": aim,
         "aim_met": max(socket["max"], screen["max"]) <= aim,
-        "streams": streams_around(fault, [viewer for viewer, _ in hits]),
-        "merged_streams": streams_around(fault, merged),
+        "streams": streams_around(fault, [viewer for viewer, _ in hits], viewers),
+        "merged_streams": streams_around(fault, merged, viewers),
     }
 
 

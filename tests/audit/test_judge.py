@@ -39,6 +39,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     ),
     "a reconnect": (s.reconnecting(), EDGE_FAILURE),
     "a failure in a handover": (IN_A_HANDOVER, HISTORY),
+    "a detached victim": (changed(s.reconnecting("edge"), "feed_lost", 15, "slow_reader"), HISTORY),
     "a rewind": (s.rewinding(), NO_QUORUM),
     "a rewind to the start": (UNSAVED, replace(NO_QUORUM, without_quorum=[(-1, 16)])),
     "a buffer that lasts": (s.buffered(), HISTORY),
@@ -115,6 +116,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (changed(honest(), "served_by", 15, "other", "stream-2"), HISTORY, "moved to another edge"),
     (s.reconnecting(edge="edge"), HISTORY, "reconnect: closed"),
     (s.reconnecting(), CALM, "reconnect: closed"),
+    (changed(s.reconnecting(), "feed_lost", 15, "slow_reader"), HISTORY, "moved to another edge"),
+    (changed(s.reconnecting("edge"), "feed_lost", 15, "slow_reader"), CALM, "reconnect: slow"),
     (IN_A_HANDOVER, CALM, "reconnect: handover_failed"),
     (added(IN_A_HANDOVER, event(15.2, "feed_lost", "closed")), HISTORY, "moved to another edge"),
     # Saves
