@@ -5,7 +5,9 @@
 namespace convoy::player {
 namespace {
 constexpr Duration kSuspicion = 5s;
-}
+// A long route names fewer for each band, and two dead edges and a full one would use them up.
+constexpr std::size_t kLeastChoices = 4;
+}  // namespace
 
 EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
     : context_(context), lecture_(lecture) {
@@ -22,6 +24,10 @@ std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent 
   };
   if (!route_.bands.empty()) std::ranges::for_each(route_.edges_for(frame, now - received_), add);
   if (!hosts.bands.empty()) std::ranges::for_each(hosts.edges_for(frame, 0s), add);
+  for (const wire::Route::Band& band : route_.bands) {
+    if (edges.size() >= kLeastChoices) break;
+    std::ranges::for_each(band.edges, add);
+  }
   if (present != nullptr) add(present->address());
   for (const auto& [suspect, until] : suspects_) {
     const auto found = std::ranges::find(edges, suspect);

@@ -345,6 +345,7 @@ void Feed::advance(Time now) {
   }
   if (request_ && (request_->exhausted() || (edge_full_ && refuse_at_ <= now))) {
     chooser_.distrust_route();
+    for (const Address& edge : request_->silent_edges()) chooser_.suspect(now, edge);
     const std::optional<wire::Refused> full = std::exchange(edge_full_, std::nullopt);
     full ? fail_request(now, full->reason, full->retry) : fail_request(now, {}, kUnreachableRetry);
   }

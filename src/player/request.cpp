@@ -28,6 +28,13 @@ EdgeLink* Request::find(LinkId link) const {
   return nullptr;
 }
 
+std::vector<Address> Request::silent_edges() const {
+  std::vector<Address> edges;
+  edges.reserve(attempts_.size());
+  for (const Attempt& attempt : attempts_) edges.push_back(attempt.link->address());
+  return edges;
+}
+
 void Request::advance(Time now, EdgeLink* present) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
   if (hedge_time() > now) return;

@@ -20,6 +20,8 @@ class Request {
   bool started() const { return next_edge_ > 0; }
   // Every edge has been asked, and none is left to answer.
   bool exhausted() const { return attempts_.empty() && next_edge_ == edges_.size(); }
+  // Those that have been asked and have not answered.
+  std::vector<Address> silent_edges() const;
   EdgeLink* find(LinkId link) const;
 
   // Drops overdue edges and asks the next one if that is due: over `present`, if that leads there.

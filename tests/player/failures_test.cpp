@@ -214,6 +214,27 @@ TEST_F(Failures, AResumeDuringARecoveryAsksAsAVictim) {
   EXPECT_TRUE(a.plays.back().after_failure);
 }
 
+TEST_F(Failures, AVictimWhoseBandHasNoEdgeLeftAsksAnotherBands) {
+  bands = {{0, {"a", "dead"}}, {5000, {"b", "a"}}};
+  watch(0, 10);
+  a.host.kill();
+  wait(20ms);
+  ASSERT_FALSE(b.plays.empty());
+  EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kRecover);
+}
+
+TEST_F(Failures, AnEdgeThatStayedSilentThroughOneRoundIsAskedLastInTheNext) {
+  a.host.freeze();
+  make_player();
+  player->play(now(), 7, 0);
+  wait(200ms);
+  b.refuse(wire::RefusalReason::kEdgeFull);
+  wait(300ms);
+  player->seek(now(), 100);
+  wait();
+  EXPECT_EQ(b.plays.back().frame, 100);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

@@ -90,9 +90,7 @@ class PlayerTest : public ::testing::Test, public PlayerHost, public ViewerEvent
     return frames;
   }
 
-  wire::Route route(Time, GroupKey group) override {
-    return {group.speed, kLectureFrames, {{0, {"a", "b"}}}};
-  }
+  wire::Route route(Time, GroupKey group) override { return {group.speed, kLectureFrames, bands}; }
   std::string token(Time time) override {
     dials.push_back(time);
     return present_token;
@@ -121,6 +119,7 @@ class PlayerTest : public ::testing::Test, public PlayerHost, public ViewerEvent
   ScriptedEdge b{world, "b"};
   Host& client = world.host("client", /*own_clock=*/false);
   std::unique_ptr<Player> player;
+  std::vector<wire::Route::Band> bands{{0, {"a", "b"}}};
   std::string present_token = "student";
   std::vector<Time> dials;
   std::vector<Frame> shown;

@@ -125,6 +125,7 @@ export class Feed implements LinkEvents {
     }
     if (request?.exhausted) {
       const { edgeFull } = request;
+      for (const edge of request.silentEdges) this.routes.suspect(edge);
       this.failRequest(
         edgeFull?.reason ?? "unreachable",
         edgeFull?.retry_ms ?? UNREACHABLE_RETRY_MS,

@@ -55,6 +55,11 @@ export class Request {
     return this.edges.length === 0 && this.attempts.length === 0;
   }
 
+  /** Those that have been asked and have not answered. */
+  get silentEdges(): string[] {
+    return this.attempts.map((attempt) => attempt.link.edge);
+  }
+
   wasPutTo(link: Link | undefined): boolean {
     return this.attempts.some((attempt) => attempt.link === link);
   }

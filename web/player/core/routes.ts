@@ -11,6 +11,8 @@ export function edgesFor(route: Route, frame: number, age: number): string[] {
   const band = route.bands.filter(({ start }) => start <= phase).at(-1) ?? route.bands.at(-1);
   return band?.edges ?? [];
 }
+// A long route names fewer for each band, and two dead edges and a full one would use them up.
+const LEAST_CHOICES = 4;
 
 /** What the player knows about one lecture's edges. */
 export class Routes {
@@ -53,7 +55,9 @@ export class Routes {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     const routed = edgesFor(route, frame, now - received);
-    const edges = [...new Set(routed.concat(present ?? [], this.former))];
+    const choices = [...new Set([...routed, ...this.all()])];
+    choices.splice(Math.max(routed.length, LEAST_CHOICES));
+    const edges = [...new Set(choices.concat(present ?? [], this.former))];
     return edges.sort((one, other) => this.suspicion(one, now) - this.suspicion(other, now));
   }
 
