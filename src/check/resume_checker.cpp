@@ -84,6 +84,10 @@ bool ResumeChecker::is_on_screen(Frame position, std::optional<Frame> stall) con
 void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame position,
                                  std::optional<Frame> stall) {
   check_deadlines(time);
+  // The student's next player counts from 1 again, and gets no answers to the last one's saves.
+  if (sequence < std::exchange(last_sequence_, sequence)) {
+    for (Save& earlier : saves_) earlier.sequence = 0;
+  }
   Save save{time, sequence, witness_.lecture, position, viewing_};
   const bool on_screen = is_on_screen(position, stall);
   if (owed_ && (owed_->position ? owed_->position == position : on_screen)) owed_.reset();
@@ -144,7 +148,7 @@ std::optional<Frame> ResumeChecker::acknowledged(LectureId lecture) const {
 }
 
 std::vector<ResumeChecker::Save>::iterator ResumeChecker::find_save(std::uint64_t sequence) {
-  // From the back, as a student's next player counts from 1 again.
+  // From the back, as a resend may repeat a number.
   const auto found = std::find_if(saves_.rbegin(), saves_.rend(),
                                   [&](const Save& save) { return save.sequence == sequence; });
   return found == saves_.rend() ? saves_.end() : std::prev(found.base());

@@ -61,6 +61,7 @@ class ResumeChecker {
   std::optional<Frame> screen_;
   Duration frame_length_{};
   Duration played_unsaved_{};
+  std::uint64_t last_sequence_ = 0;
   std::uint32_t viewing_ = 0;
   bool superseded_ = false;
 };

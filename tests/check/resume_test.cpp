@@ -137,6 +137,17 @@ TEST_F(Resume, AnAcknowledgementMustRepeatThePosition) {
   EXPECT_THAT(violations(), ElementsAre(broke("resume", "acknowledged as frame 9")));
 }
 
+TEST_F(Resume, ALateAnswerIsNotTakenForOneToAnEarlierPlayersSave) {
+  play(0);
+  acknowledges = false;
+  stop();
+  events.on_play(now, kLecture + 1, 0, speed);
+  for (std::uint64_t each = 1; each <= 3; ++each) events.on_save_sent(now, each, 314);
+  events.on_saved(now, 3, 314);
+  events.on_saved(now, 2, 314);
+  EXPECT_EQ(findings.violations.total(), 0);
+}
+
 TEST_F(Resume, TheNewestViewingMayNotBeSuperseded) {
   acknowledges = false;
   play(0);
