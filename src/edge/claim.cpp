@@ -50,10 +50,9 @@ void Claim::attempt(Time now, std::uint64_t sequence, Frame position, Done done)
            [self = shared_from_this()](Time later) { self->find_epoch(later); });
 }
 
-// In an outage this read fails sooner than a write would, and a viewer may be waiting to hear.
 void Claim::find_epoch(Time now) {
   if (highest_epoch_) return find_tick(now, {});
-  desk_.store().read(now, key_, then(&Claim::find_tick));
+  desk_.store().read_patiently(now, key_, then(&Claim::find_tick));
 }
 
 // The tick's shard may be down while this student's is up, so the claim goes on without one.
@@ -77,7 +76,7 @@ void Claim::read_owner(Time now, const Result& ticket) {
   if (ticket.record->version.viewing != record_.version.viewing) return try_again(now, {});
   // It is higher than the one written if this viewing is also claiming through another edge.
   record_.version.epoch = ticket.record->version.epoch;
-  desk_.store().read(now, key_, then(&Claim::judge_owner));
+  desk_.store().read_patiently(now, key_, then(&Claim::judge_owner));
 }
 
 void Claim::judge_owner(Time now, const Result& stored) {
@@ -99,7 +98,7 @@ bool Claim::may_displace(const PositionVersion& owner) const {
 void Claim::read_ticket(Time now, const Result& stored) {
   if (stored.record->version.viewing != record_.version.viewing) return try_again(now, {});
   record_ = *stored.record;
-  desk_.store().read(now, ticket_key(key_.student), then(&Claim::check_ticket));
+  desk_.store().read_patiently(now, ticket_key(key_.student), then(&Claim::check_ticket));
 }
 
 // A rival with a higher ticket may have read the position before this write, and have its own on

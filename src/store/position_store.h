@@ -70,6 +70,8 @@ class PositionStore {
 
   virtual ~PositionStore() = default;
   virtual void read(Time now, const PositionKey& key, Callback done) = 0;
+  // For a read that is part of a save: it has a write's deadline, so a slow disk does not fail it.
+  virtual void read_patiently(Time now, const PositionKey& key, Callback done) = 0;
   virtual void write(Time now, const PositionKey& key, const PositionRecord& record,
                      Callback done) = 0;
 };

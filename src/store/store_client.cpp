@@ -25,7 +25,15 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
           network, layout_, [this](Time, const Layout& layout) { adopt(layout); }, kPatience) {}
 
 void StoreClient::read(Time now, const PositionKey& key, Callback done) {
-  submit(now, key, {.deadline = now + kReadDeadline, .done = std::move(done), .is_read = true});
+  submit(now, key,
+         {.deadline = now + kReadDeadline,
+          .done = std::move(done),
+          .is_read = true,
+          .patient = false});
+}
+
+void StoreClient::read_patiently(Time now, const PositionKey& key, Callback done) {
+  submit(now, key, {.deadline = now + kWriteDeadline, .done = std::move(done), .is_read = true});
 }
 
 void StoreClient::write(Time now, const PositionKey& key, const PositionRecord& record,
@@ -200,9 +208,9 @@ Time StoreClient::expire(std::vector<Operation>& operations, Duration reading_la
   Time earliest = kNever;
   for (Operation& operation : operations) {
     if (!operation.done) continue;
-    // A failed write sends a victim back, so its answer must not be waiting unread. A read has a
-    // viewer waiting for a refusal.
-    if (operation.deadline + (operation.is_read ? 0s : reading_lag) <= next_review_) {
+    // A failed save sends a victim back, so its answer must not be waiting unread. Any other read
+    // has a viewer waiting for a refusal.
+    if (operation.deadline + (operation.patient ? reading_lag : 0s) <= next_review_) {
       failed_.push_back(
           {.glimpse = operation.glimpse, .done = std::exchange(operation.done, nullptr)});
     } else {

@@ -36,6 +36,7 @@ class StoreClient final : public PositionStore, public Actor {
   StoreClient(Network& network, std::vector<Address> seeds);
 
   void read(Time now, const PositionKey& key, Callback done) override;
+  void read_patiently(Time now, const PositionKey& key, Callback done) override;
   void write(Time now, const PositionKey& key, const PositionRecord& record,
              Callback done) override;
   Time poll(Time now) override;
@@ -52,6 +53,7 @@ class StoreClient final : public PositionStore, public Actor {
     Time deadline;
     Callback done;  // Empty once called.
     bool is_read = false;
+    bool patient = true;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;
   };

@@ -25,6 +25,9 @@ class FakeStore : public PositionStore {
   void read(Time, const PositionKey& key, Callback done) override {
     answer(key, std::nullopt, kReadDeadline, std::move(done));
   }
+  void read_patiently(Time, const PositionKey& key, Callback done) override {
+    answer(key, std::nullopt, kWriteDeadline, std::move(done));
+  }
   void write(Time, const PositionKey& key, const PositionRecord& record, Callback done) override {
     answer(key, record, kWriteDeadline, std::move(done));
   }

@@ -63,6 +63,9 @@ class Model {
     void read(Time, const PositionKey& key, Callback done) override {
       model.operate(*this, key, std::nullopt, kReadDeadline, std::move(done));
     }
+    void read_patiently(Time, const PositionKey& key, Callback done) override {
+      model.operate(*this, key, std::nullopt, kWriteDeadline, std::move(done));
+    }
     void write(Time, const PositionKey& key, const PositionRecord& record, Callback done) override {
       model.operate(*this, key, record, kWriteDeadline, std::move(done));
     }

@@ -65,6 +65,14 @@ TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
 
 INSTANTIATE_TEST_SUITE_P(Table, Replicas, ::testing::ValuesIn(kReplicaFaults));
 
+TEST(Positions, SlowDisksDelayAFirstSaveAndDoNotRefuseIt) {
+  Simulation simulation(kSeed, {});
+  for (StoreNode& replica : simulation.cluster().replicas) replica.disk().latency = 320ms;
+  const std::size_t audience = add_cohort(simulation, "c", 20, 12s);
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::unsaved), 0);
+}
+
 // Students stop at all moments round the cut, with slow disks, so some writes are only half done.
 TEST(Positions, SurvivePowerLossOnEveryMachine) {
   constexpr int kStudents = 300;
