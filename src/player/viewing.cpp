@@ -224,7 +224,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
     return close(now, screen_.position());
   }
   const Time retry_at = backoff_.after_failure(now, retry, context_.random);
-  if (!jump_) {
+  if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
     ask_at_ = retry_at;
     return;
@@ -392,8 +392,9 @@ void Viewing::send_save(Time now) {
   feed_.ask(now, play, screen_.position(), /*urgent=*/true);
 }
 
+// A recovery would carry the save, but a jump may go on being refused.
 bool Viewing::needs_link_for_saving() const {
-  return !feed_.connected() && !feed_.asking() && !jump_ && !lost_;
+  return !feed_.connected() && !feed_.asking() && (jump_ || !lost_);
 }
 
 Time Viewing::deadline(Time now) const {

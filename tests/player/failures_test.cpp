@@ -235,6 +235,21 @@ TEST_F(Failures, AnEdgeThatStayedSilentThroughOneRoundIsAskedLastInTheNext) {
   EXPECT_EQ(b.plays.back().frame, 100);
 }
 
+TEST_F(Failures, APausedPlaceIsSavedWhileItsResumeKeepsBeingRefused) {
+  watch(0, 10);
+  a.host.freeze();
+  player->pause(now());
+  wait(100ms);
+  player->resume(now());
+  wait(200ms);
+  for (std::size_t answered = 0; now() < shown_at.back() + 5s; wait()) {
+    if (std::exchange(answered, b.plays.size()) == b.plays.size()) continue;
+    b.plays.back().feed ? b.refuse(wire::RefusalReason::kNoSlot) : b.admit();
+  }
+  ASSERT_FALSE(b.saves.empty());
+  EXPECT_EQ(b.saves.back().position, 10);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

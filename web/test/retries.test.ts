@@ -194,6 +194,19 @@ test("an edge that is asked late is told how little time is left", () => {
   assert(recoveries.length > 0 && recoveries.every(({ within_ms }) => within_ms === undefined));
 });
 
+test("a paused place is saved while its resume keeps being refused", () => {
+  const [rig] = playing();
+  rig.a.state = "frozen";
+  rig.b.refusal = "no_slot";
+  rig.run(500);
+  rig.viewing.pause();
+  const place = rig.viewing.position;
+  rig.viewing.resume();
+  rig.run(8000);
+  const saves = rig.sent.filter(({ edge }) => edge === "b");
+  assert(saves.some((message) => message.type === "save" && message.position === place));
+});
+
 test("a resume during a recovery asks as a victim", () => {
   const [rig, connection] = playing();
   connection.interrupt();

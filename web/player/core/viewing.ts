@@ -223,7 +223,7 @@ export class Viewing implements FeedListener {
     }
     const retryAt = this.backoff.afterFailure(retry);
     const retrying = !this.jump?.optional || this.paused;
-    if (!this.jump) {
+    if (!this.jump || this.jump.retryAt !== undefined) {
       this.patient = false;
       this.askAt = retryAt;
     } else if (this.paused && this.id !== 0) {
@@ -432,7 +432,8 @@ export class Viewing implements FeedListener {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
       if (save) this.feed.save(save);
-    } else if (!this.feed.asking && !this.jump && !this.lost) {
+    } else if (!this.feed.asking && (this.jump || !this.lost)) {
+      // A recovery would carry the save, but a jump may go on being refused.
       if (this.environment.now() < this.askAt) return;
       const { position } = this.playhead;
       this.feed.ask({ ...this.identity(), feed: false, frame: position }, position, true);

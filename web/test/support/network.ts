@@ -218,7 +218,8 @@ export class Connection implements Socket {
 
   private answerPlay(play: PlayMessage): void {
     const { request, frame = this.network.stored ?? 0 } = play;
-    const reason = this.edge.refusal;
+    const needsNoSlot = play.feed === false && this.edge.refusal === "no_slot";
+    const reason = needsNoSlot ? undefined : this.edge.refusal;
     if (reason) return this.say({ type: "refused", request, reason, retry_ms: 400 });
     const due_in_ms = play.due_in_ms && play.due_in_ms + this.edge.lateness;
     const viewing = play.reason === "start" ? this.network.beginViewing() : play.viewing!;
