@@ -117,7 +117,9 @@ Single runs on 8 cores of a shared machine, except where it says otherwise.
 | `resume` | One companion was 1.9 s behind at an edge's freeze. The 3,000 others got about 2,900 streams, one after another, and the last waited 1.79 s. Seen in both runs | One stream, 1.07 s |
 | `no-buffer` | A viewer who had just skipped back named their old stream, and the gathering began at their frame. The median victim waited 2.28 s. Two first frames took 507 and 1,153 ms | 0.52 s for the slowest |
 | `no-buffer`, after that fix | An admitted seek was asked again when its edge died, and refused although the victims' slots were free. The screen stood for 3.15 s | No violation |
-| `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | See below |
+| `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | Not seen in the next run, which predates the fix |
+| `restless` | One viewer played from memory and awaited a stream when the edge died. Frames flowed again with the screen one frame past the acknowledged place | Not run again here |
+| `devices`, once claims used no clock | Two devices started in one outage, and the older saved first. The newer was told that it was superseded | Not run again here |
 
 The full `burst` needs the machine to itself. On 8 cores the generator's reads lagged by 3.8 s, viewers took
 healthy edges for dead, and their recoveries took every slot. That cluster never came back, and it rewound
@@ -137,7 +139,7 @@ healthy edges for dead, and their recoveries took every slot. That cluster never
 | 1.2 times, always | One more for each further edge, if an audience fits on no successor | In `full-edges`, 1,050 shared a stream, and no edge had room for over 525 |
 | A stream server's victim never changes edge | Unless their only loss is `handover_failed` | The next edge had admitted them already. One of 2,901 victims, in `clocks` |
 | All of the burst plays within 30 s | That is an aim. A refusal needs 87% of the slots taken, and some of the refused get in every 10 s | The 30 s were the audit's own figure, and nothing promises them |
-| A stream server's victim is never detached | They may be, if they go on at the same edge | It is the same connection. Two of 3,044, who had held back `interrupted` during a handover |
+| Nobody is detached by a healthy edge | They may be, from a failed server's stream, if they go on at that edge | It is the same connection. Two viewers each in `clocks` and `restless` had held back `interrupted` during a handover |
 | Every stream that is new to the victims lasts at least 1 s | The streams at once, or those opened within 1 s if more | Three that merged into the successors' own streams within a second counted as six |
 | The burst's slots were read every 0.5 s | Every 0.05 s, with the same limit | Peaks last about 0.1 s. Read so, every refusal lay beside a reading of 87.6% or more |
 

@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Hit, Run
-from history import History, end_of_overlap
+from history import History, Span, end_of_overlap
 from record import ACTIONS, Event
 from saving import REACH
 
@@ -129,6 +129,21 @@ class Recovery:
             for hit in hits:
                 hit.rewound = frame
 
+    def detachments_in_place(self) -> list[Span]:
+        """Detached from a failed server's stream, and admitted again over the same connection."""
+        spans = []
+        for time, _, values in self.between(0, math.inf, "feed_lost"):
+            before = self.between(0, time, "served_by")[-1:]
+            after = [e for e in self.between(time, math.inf, "served_by") if e.time > time][:1]
+            if values[0] == "slow_reader" and before and after:
+                edge, server = before[0].values[:2]
+                down = any(f.time < time and f.holds("", server, time) for f in self.history.faults)
+                losses = self.between(time, after[0].time, "feed_lost")
+                causes = {loss.values[0] for loss in losses} - {"interrupted", "slow_reader"}
+                if down and not causes and after[0].values[0] == edge:
+                    spans.append((time, after[0].time))
+        return spans
+
     def check_connection(self, found: Findings) -> None:
         """Only the failure of their own edge, or a true lack of slots, may make a viewer ask anew."""
         spans = [(h.since, h.socket) for h in found.hits if h.fault.edges or h.left_out]
@@ -140,10 +155,9 @@ class Recovery:
             moved = losses and hit.recovered and len({source.values[0] for source in sources}) > 1
             if causes == ["handover_failed"]:
                 spans.append((hit.since, hit.socket))  # The next edge had admitted them already.
-            elif causes == ["slow_reader"] and not moved:
-                spans.append((hit.since, hit.socket))  # Detached, and asked on the same connection.
             elif moved and not hit.fault.edges and not hit.left_out:
                 found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
+        spans += self.detachments_in_place()
         for time, kind, values in self.between(0, math.inf, "feed_lost", "feed_started"):
             dropped = values[0] != "interrupted" if kind == "feed_lost" else values[3] == "true"
             if dropped and end_of_overlap(spans, time, time) is None:
