@@ -118,9 +118,18 @@ bool measure(const Options& options) {
   const local::ResourceUsage after = server->usage();
 
   Tally total;
-  for (auto& tally : tallies) total.add(tally.get());
+  Tally before_burst;
+  for (std::size_t share = 0; share < tallies.size(); ++share) {
+    total.add(tallies[share].get());
+    if (share + 1 == options.threads) before_burst = total;
+  }
   auto result = describe(options, total, (after.cpu_seconds - before.cpu_seconds) / options.seconds,
                          static_cast<double>(after.peak_memory_bytes - idle.peak_memory_bytes));
+  if (options.burst > 0) {
+    result["bystanders"] = {{"worst_lateness_ms", before_burst.worst_lateness / 1ms},
+                            {"violations", before_burst.findings.violations.total() +
+                                               before_burst.findings.suspicions.size()}};
+  }
   if (flooded > 0)
     result["flood_per_second"] = std::lround(static_cast<double>(flooded) / options.seconds);
   std::cout << result << std::endl;

@@ -26,9 +26,9 @@ struct LoopOptions {
   Tls edge_tls;
   // For a link to open, or for an HTTP request to arrive in full.
   Duration handshake_timeout = 5s;
-  // For TLS handshakes, on the cores that the loop leaves. With none, the loop gives them a short
-  // time in each turn: on its one core, a thread would take time that playing viewers need.
-  std::size_t handshake_threads = std::min<std::size_t>(usable_cores() - 1, 8);
+  // For TLS handshakes. With none, the loop gives them a short time in each turn: on a single core
+  // a thread has nothing to add.
+  std::size_t handshake_threads = usable_cores() > 1 ? std::min<std::size_t>(usable_cores(), 8) : 0;
   // One more TLS connection closes the oldest whose handshake is unfinished.
   std::size_t max_unfinished_handshakes = 10'000;
   // While events or deadlines keep coming, turns start this far apart, instead of one for each.
