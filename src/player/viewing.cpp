@@ -309,6 +309,10 @@ void Viewing::go_back_alone(Time now) {
 
 void Viewing::rewind(Time now, Frame frame) {
   context_.events.on_rewound(now, frame);
+  // A refused resume will be tried again from where the screen is.
+  if (jump_ && jump_->retry_at != kNever && jump_->target == screen_.position()) {
+    jump_->target = std::min(screen_.position(), frame);
+  }
   screen_.move_to(std::min(screen_.position(), frame));
   save(now, screen_.position());
   buffer_.continue_from(frame);
