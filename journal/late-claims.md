@@ -173,3 +173,16 @@ nothing: 870 reads for 1,000 starts. An edge now reads it at most 20 times a sec
 - The 100 ms and the 105 ms are counted by two edges' monotonic timers. One that stands still while
   time passes, as in a paused virtual machine, could stretch the first.
 - Two viewings that begin in one outage cannot be ordered. The first to claim keeps the position.
+
+## Two devices in one outage
+
+The tick stands still while the store has no quorum, so two viewings that both began then could not be
+ordered, and the first to claim won. We had written that down as a limit. The audit's `devices`
+scenario, which had passed with the clock, then failed: a laptop left playing took the position from
+the phone that the student was watching.
+
+Comparing the two viewings' ages would order them, but only while neither changes edge, and the older
+one's age would have to be stored. Instead a claim that finds no quorum leaves its ticket on whichever
+replica is up, and a later start glimpses it there. That is the proof that already served for a
+position, and it costs one more read for each start that is not a "continue". The model passed 30,000
+seeds with it.

@@ -5,7 +5,7 @@
 namespace convoy {
 namespace {
 
-// No viewing writes a position this soon after its admission. So whoever is glimpsed at one's own
+// No viewing writes anything this soon after its admission. So whoever is glimpsed at one's own
 // admission began earlier. The margin is for timers that differ in pace.
 constexpr Duration kFirstWrite = PositionStore::kGlimpseTime + 5ms;
 constexpr int kMostTickets = 4;
@@ -37,6 +37,12 @@ std::shared_ptr<Claim> Claim::prepare(Time now, ClaimDesk& desk, const PositionK
     if (stored.quorum) claim->note_epoch(stored);
     if (here && stored.glimpse) claim->owner_at_start_ = stored.glimpse->version.viewing;
   });
+  desk.store().read(now, ticket_key(key.student),
+                    [claim, here = start.here](Time, const Result& ticket) {
+                      if (!ticket.glimpse) return;
+                      claim->glimpsed_ticket_epoch_ = ticket.glimpse->version.epoch;
+                      if (here) claim->rival_at_start_ = ticket.glimpse->version.viewing;
+                    });
   return claim;
 }
 
@@ -88,7 +94,8 @@ void Claim::judge_owner(Time now, const Result& stored) {
 // acknowledged. Claiming wrongly loses a position that has.
 bool Claim::may_displace(const PositionVersion& owner) const {
   const std::uint64_t id = record_.version.viewing;
-  if (owner.viewing == id || owner.viewing == owner_at_start_) return true;
+  if (owner.viewing == id || owner.viewing == owner_at_start_ || owner.viewing == rival_at_start_)
+    return true;
   // A tick that has not come yet is from another store, which the player knew before this one.
   const Tick before = tick_before(id);
   return follows(id, owner.viewing) ||
@@ -118,11 +125,21 @@ PositionStore::Callback Claim::then(Step step) {
   return [self = shared_from_this(), step](Time now, const Result& result) {
     if (!result.quorum) {
       self->highest_epoch_.reset();
+      self->leave_mark(now);
       return self->end(now, result);
     }
     self->note_epoch(result);
     std::invoke(step, *self, now, result);
   };
+}
+
+// The tick stands still in an outage. A ticket on any replica that is left shows those who start
+// later that this viewing came first.
+void Claim::leave_mark(Time now) {
+  if (std::exchange(marked_, true)) return;
+  const PositionVersion mark{next_epoch(glimpsed_ticket_epoch_, std::nullopt),
+                             record_.version.viewing};
+  desk_.store().write(now, ticket_key(key_.student), {mark}, [](Time, const Result&) {});
 }
 
 void Claim::note_epoch(const Result& result) {

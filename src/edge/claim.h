@@ -62,6 +62,7 @@ class Claim : public std::enable_shared_from_this<Claim> {
   bool may_displace(const PositionVersion& owner) const;
   void try_again(Time now, Duration pause);
   PositionStore::Callback then(Step step);
+  void leave_mark(Time now);
   void note_epoch(const Result& result);
   void end(Time now, const Result& result);
 
@@ -69,6 +70,9 @@ class Claim : public std::enable_shared_from_this<Claim> {
   PositionKey key_;
   Time admitted_;
   std::optional<std::uint64_t> owner_at_start_;
+  std::optional<std::uint64_t> rival_at_start_;  // Who held the ticket then.
+  std::uint64_t glimpsed_ticket_epoch_ = 0;
+  bool marked_ = false;
   std::optional<Tick> tick_after_start_;
   std::optional<std::uint64_t> highest_epoch_;
 

@@ -298,9 +298,9 @@ TEST_F(Saving, AStartCostsAFewOperationsAndALaterSaveOne) {
     return store.operations[{"ana", 7}] + store.operations[ticket_key("ana")];
   };
   Client& client = watch_and_save(100);
-  EXPECT_EQ(operations(), 5);
-  save(client, 200);
   EXPECT_EQ(operations(), 6);
+  save(client, 200);
+  EXPECT_EQ(operations(), 7);
 }
 
 TEST_F(Saving, AClassThatStartsTogetherSharesItsReadsOfTheTick) {

@@ -178,6 +178,24 @@ TEST_F(OneStudent, SeeksToAndPastTheEndAndBackNeverStick) {
   EXPECT_EQ(saved_position(), 125);
 }
 
+TEST_F(OneStudent, TheNewerOfTwoDevicesThatBeganInOneOutageOwnsThePosition) {
+  act(2s, Action::kPlay, 0);
+  const std::size_t laptop = simulation.add({builder.build(), 30s, 0s, /*other_devices=*/true});
+  TraceBuilder later(kSeed);
+  later.add_cohort(1, 5s, 0, 700);
+  later.add(15s, 0, Action::kStop, 0);
+  const std::size_t phone = simulation.add({later.build(), 26s});
+  simulation.run_until(1s);
+  cluster.kill(cluster.replicas[0]);
+  cluster.kill(cluster.replicas[1]);
+  // The phone's tries have failed for now, so the laptop is the first to claim.
+  simulation.run_until(6200ms);
+  cluster.repair(cluster.replicas[0]);
+  cluster.repair(cluster.replicas[1]);
+  finish_with_no_harm_to(simulation, {laptop, phone});
+  EXPECT_EQ(saved_position(), 950);
+}
+
 TEST_F(OneStudent, TheNewerOfTwoDevicesOwnsThePosition) {
   act(0s, Action::kPlay, 0);
   act(20s, Action::kStop);
