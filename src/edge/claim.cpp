@@ -87,6 +87,10 @@ void Claim::read_owner(Time now, const Result& ticket) {
 
 void Claim::judge_owner(Time now, const Result& stored) {
   if (stored.record && !may_displace(stored.record->version)) return end(now, stored);
+  // A later save may have come through another edge, and a rival's write may yet hide it.
+  if (stored.record && stored.record->version.viewing == record_.version.viewing) {
+    record_ = merged(record_, *stored.record);
+  }
   desk_.store().write(now, key_, record_, then(&Claim::read_ticket));
 }
 

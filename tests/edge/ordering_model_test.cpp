@@ -90,7 +90,6 @@ class Model {
     std::uint64_t acknowledged = 0;
     bool superseded = false;
     // A viewing that was free to do so has overwritten its record.
-    bool displaced = false;
   };
 
   struct Device {
@@ -239,9 +238,8 @@ class Model {
       const Sitting& owner = sittings_.at(record->position / kSavesPerViewing);
       for (Sitting& sitting : sittings_) {
         if (sitting.lecture != lecture || sitting.acknowledged == 0) continue;
-        sitting.displaced = sitting.displaced || &sitting != &owner;
         const bool went_back =
-            !sitting.displaced && record->version.sequence < sitting.acknowledged;
+            &owner == &sitting && record->version.sequence < sitting.acknowledged;
         if (owner.admitted >= sitting.began && !went_back) continue;
         if (&owner == &sitting && !went_back) continue;
         outcome_.losses.push_back(fmt::format(
