@@ -195,10 +195,11 @@ void Edge::Reception::begin_viewing(Time now, Viewer& viewer, const Viewer::Requ
   const bool fresh = play.reason == PlayReason::kStart;
   const std::uint64_t id =
       fresh ? next_viewing_id(claims_.ticker().last_seen(), play.viewing, random_) : play.viewing;
+  const std::uint64_t epoch = !fresh && is_plausible(play.epoch) ? play.epoch : 0;
   viewer.acknowledged = fresh ? 0 : play.acknowledged.value_or(0);
   viewer.viewing =
       std::make_shared<Viewing>(now, claims_, PositionKey{viewer.grant.student, play.lecture}, id,
-                                fresh ? 0 : play.epoch, Claim::Start{fresh, request.stored},
+                                epoch, Claim::Start{fresh, request.stored},
                                 [this, link = viewer.link, id](Time then, const auto& answer) {
                                   on_save_answered(then, link, id, answer);
                                 });

@@ -38,6 +38,8 @@ std::uint64_t next_epoch(std::uint64_t highest, std::optional<Tick> tick) {
   return is_dated(epoch) == tick.has_value() ? epoch : (epoch / kUndated + 1) * kUndated;
 }
 
+bool is_plausible(std::uint64_t epoch) { return epoch / kPerTick <= kLastTick; }
+
 bool began_before(std::uint64_t epoch, Tick tick) {
   return is_dated(epoch) && epoch / kPerTick < tick;
 }

@@ -24,6 +24,8 @@ bool follows(std::uint64_t id, std::uint64_t earlier);
 // The lowest epoch above `highest` that records `tick`, or a later one, as read after the viewing
 // began. With no `tick`, it records that nobody can tell when that was.
 std::uint64_t next_epoch(std::uint64_t highest, std::optional<Tick> tick);
+// False for one so high that later epochs would not fit a message. No edge gave that out.
+bool is_plausible(std::uint64_t epoch);
 // True only if the viewing that claimed `epoch` began before `tick` came.
 bool began_before(std::uint64_t epoch, Tick tick);
 

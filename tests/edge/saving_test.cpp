@@ -293,6 +293,19 @@ TEST_F(Saving, AViewingOfTheFirstReleaseSavesOnAndIsThenOutranked) {
   EXPECT_EQ(continues_at(), 20U);
 }
 
+TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
+  Client& broken = connect({.lecture = 7,
+                            .frame = 0,
+                            .reason = wire::PlayReason::kSeek,
+                            .viewing = 1,
+                            .epoch = wire::kLargestInteger},
+                           "ana");
+  world.run_for(100ms);
+  save(broken, 5);
+  const Client& next = watch_and_save(100);
+  EXPECT_EQ(next.told<wire::Saved>().at(0).position, 100U);
+}
+
 TEST_F(Saving, AStartCostsAFewOperationsAndALaterSaveOne) {
   const auto operations = [this] {
     return store.operations[{"ana", 7}] + store.operations[ticket_key("ana")];
