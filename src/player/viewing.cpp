@@ -9,6 +9,7 @@ namespace {
 // Started from the buffer, the screen would stall if no slot were free.
 constexpr Duration kLeastVideoWithNoStream = 3s;
 constexpr Duration kLeastVideoInAnOutage = 500ms;
+constexpr Duration kLeastVideoToWaitAgain = kLeastVideoWithNoStream + 1s;
 constexpr Duration kStandingReach = 1s;
 // Admission alone does not reset the back-off, or an edge that admits and then drops its viewers
 // would start a storm.
@@ -263,9 +264,15 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
     context_.events.on_feed_halted(now);
     return start_again(now, backoff_.after_failure(now, retry, context_.random));
   }
-  // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
-  lost_ = interrupted_ = !std::exchange(patient_, false);
-  if (!lost_) context_.events.on_feed_halted(now);
+  // A viewer who was waiting for a stream to pass has no companions, and can simply ask again while
+  // they have time to wait.
+  const bool can_wait =
+      paused_ || screen_.position() + frames_in(kLeastVideoToWaitAgain, speed_) < buffer_.end();
+  lost_ = interrupted_ = !(std::exchange(patient_, false) && can_wait);
+  if (!lost_) {
+    context_.events.on_feed_halted(now);
+    if (screen_.running()) save(now, screen_.position());
+  }
   ask_at_ = backoff_.after_failure(now, retry, context_.random);
 }
 

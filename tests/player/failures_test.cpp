@@ -250,6 +250,22 @@ TEST_F(Failures, APausedPlaceIsSavedWhileItsResumeKeepsBeingRefused) {
   EXPECT_EQ(b.saves.back().position, 10);
 }
 
+TEST_F(Failures, AViewerWhoWaitedWithLittleVideoSavesBeforeGoingOn) {
+  watch(0, 300);
+  player->skip(now(), -250);
+  wait();
+  ASSERT_GT(a.plays.back().patience, 0s);
+  a.admit();
+  for (int beat = 0; beat < 22; ++beat) {
+    a.say(wire::Beat{});
+    wait(300ms);
+  }
+  a.host.kill();
+  wait();
+  EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kRecover);
+  EXPECT_TRUE(b.plays.back().save);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

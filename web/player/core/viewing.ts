@@ -12,6 +12,7 @@ import { afterAction, afterProgress, type BufferState, LEAST_PATIENCE_MS } from 
 // An action that leaves less video than this goes to the cluster, which can refuse it outright.
 // Started from the buffer, the screen would stall if no slot were free.
 const LEAST_VIDEO_WITH_NO_STREAM_MS = 3000;
+const LEAST_VIDEO_TO_WAIT_AGAIN_MS = LEAST_VIDEO_WITH_NO_STREAM_MS + 1000;
 const LEAST_VIDEO_IN_AN_OUTAGE_MS = 500;
 // Admission alone does not reset the back-off, or an edge that admits and then drops its viewers
 // would start a storm.
@@ -260,8 +261,12 @@ export class Viewing implements FeedListener {
 
   onLost(retry: number): void {
     if (this.feed.owesFirstFrame) return this.startAgain(retry);
-    // A viewer who was waiting for a stream to pass has no companions, and simply asks again.
-    this.lost = this.interrupted = !this.patient;
+    // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
+    // while they have time to wait.
+    const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
+    const waits = this.patient && (this.paused || ahead > LEAST_VIDEO_TO_WAIT_AGAIN_MS);
+    this.lost = this.interrupted = !waits;
+    if (waits && this.playhead.running) this.saveAsVictim();
     this.patient = false;
     this.askAt = this.backoff.afterFailure(retry);
   }
