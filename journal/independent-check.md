@@ -117,9 +117,9 @@ Single runs on 8 cores of a shared machine, except where it says otherwise.
 | `resume` | One companion was 1.9 s behind at an edge's freeze. The 3,000 others got about 2,900 streams, one after another, and the last waited 1.79 s. Seen in both runs | One stream, 1.07 s |
 | `no-buffer` | A viewer who had just skipped back named their old stream, and the gathering began at their frame. The median victim waited 2.28 s. Two first frames took 507 and 1,153 ms | 0.52 s for the slowest |
 | `no-buffer`, after that fix | An admitted seek was asked again when its edge died, and refused although the victims' slots were free. The screen stood for 3.15 s | No violation |
-| `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | Not seen in the next run, which predates the fix |
-| `restless` | One viewer played from memory and awaited a stream when the edge died. Frames flowed again with the screen one frame past the acknowledged place | Not run again here |
-| `devices`, once claims used no clock | Two devices started in one outage, and the older saved first. The newer was told that it was superseded | Not run again here |
+| `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | Not seen in two more runs, the second with the fix |
+| `restless` | One viewer played from memory and awaited a stream when the edge died. Frames flowed again with the screen one frame past the acknowledged place. The same viewer in both runs | Open at `9dcc3ab` |
+| `devices`, once claims used no clock | Two devices started in one outage, and the older saved first. The newer was told that it was superseded | Open at `71421d4`, which needs the older to have tried a save before the newer starts. The audit's has not |
 
 The full `burst` needs the machine to itself. On 8 cores the generator's reads lagged by 3.8 s, viewers took
 healthy edges for dead, and their recoveries took every slot. That cluster never came back, and it rewound
