@@ -118,7 +118,7 @@ Single runs on 8 cores of a shared machine, except where it says otherwise.
 | `no-buffer` | A viewer who had just skipped back named their old stream, and the gathering began at their frame. The median victim waited 2.28 s. Two first frames took 507 and 1,153 ms | 0.52 s for the slowest |
 | `no-buffer`, after that fix | An admitted seek was asked again when its edge died, and refused although the victims' slots were free. The screen stood for 3.15 s | No violation |
 | `restless` | A pause's save went into a frozen edge. It was not sent again in the 11.6 s for which the resume was refused | Not seen in two more runs, the second with the fix |
-| `restless` | One viewer played from memory and awaited a stream when the edge died. Frames flowed again with the screen one frame past the acknowledged place. The same viewer in both runs | Open at `9dcc3ab` |
+| `restless` | One viewer played from memory and awaited a stream when the edge died. Frames flowed again with the screen one frame past the acknowledged place. The same viewer in both runs | No violation in one run of `ade482c` |
 | `devices`, once claims used no clock | Two devices started in one outage, and the older saved first. The newer was told that it was superseded | Open at `71421d4`, which needs the older to have tried a save before the newer starts. The audit's has not |
 
 The full `burst` needs the machine to itself. On 8 cores the generator's reads lagged by 3.8 s, viewers took
