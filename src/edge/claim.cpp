@@ -38,12 +38,18 @@ std::shared_ptr<Claim> Claim::prepare(Time now, ClaimDesk& desk, const PositionK
     if (here && stored.glimpse) claim->owner_at_start_ = stored.glimpse->version.viewing;
   });
   desk.store().read(now, ticket_key(key.student),
-                    [claim, here = start.here](Time, const Result& ticket) {
-                      if (!ticket.glimpse) return;
-                      claim->glimpsed_ticket_epoch_ = ticket.glimpse->version.epoch;
-                      if (here) claim->rival_at_start_ = ticket.glimpse->version.viewing;
+                    [claim, here = start.here](Time later, const Result& ticket) {
+                      claim->note_ticket_at_start(later, ticket, here);
                     });
   return claim;
+}
+
+void Claim::note_ticket_at_start(Time now, const Result& ticket, bool began_here) {
+  if (ticket.glimpse) {
+    glimpsed_ticket_epoch_ = ticket.glimpse->version.epoch;
+    if (began_here) rival_at_start_ = ticket.glimpse->version.viewing;
+  }
+  if (!ticket.quorum && now >= admitted_ + kFirstWrite) leave_mark(now);
 }
 
 void Claim::attempt(Time now, std::uint64_t sequence, Frame position, Done done) {

@@ -50,6 +50,7 @@ class Claim : public std::enable_shared_from_this<Claim> {
   using Result = PositionStore::Result;
   using Step = void (Claim::*)(Time now, const Result& result);
 
+  void note_ticket_at_start(Time now, const Result& ticket, bool began_here);
   // In the order of an attempt.
   void find_epoch(Time now);
   void find_tick(Time now, const Result& stored);

@@ -89,7 +89,6 @@ class Model {
     std::uint64_t sent = 0;
     std::uint64_t acknowledged = 0;
     bool superseded = false;
-    // A viewing that was free to do so has overwritten its record.
   };
 
   struct Device {
