@@ -206,6 +206,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   buffer_.continue_from(admitted.frame);
   if (!jump_) return;
   jump_.reset();
+  jump_backoff_.reset();
   patient_ = interrupted_ = gated_ = false;
   speed_ = play.speed;
   screen_.move_to(admitted.frame);
@@ -224,12 +225,12 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
     context_.events.on_stop(now);
     return close(now, screen_.position());
   }
-  const Time retry_at = backoff_.after_failure(now, retry, context_.random);
   if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
-    ask_at_ = retry_at;
+    ask_at_ = backoff_.after_failure(now, retry, context_.random);
     return;
   }
+  const Time retry_at = jump_backoff_.after_failure(now, retry, context_.random);
   // A viewer who has paused since is waiting for nothing, and the resume will ask again.
   if (paused_) return;
   context_.events.on_refused(now, name, retry);

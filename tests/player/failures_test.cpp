@@ -266,6 +266,22 @@ TEST_F(Failures, AViewerWhoWaitedWithLittleVideoSavesBeforeGoingOn) {
   EXPECT_TRUE(b.plays.back().save);
 }
 
+TEST_F(Failures, RefusalsBeforeAStartDoNotDelayARecoveryAfterIt) {
+  make_player();
+  player->play(now(), 7, 0);
+  for (std::size_t refusals = 0; refusals < 6; ++refusals) {
+    while (a.plays.size() == refusals) wait();
+    a.refuse(wire::RefusalReason::kNoSlot);
+  }
+  while (a.plays.size() == 6) wait();
+  a.admit();
+  stream(a, 2);
+  a.host.kill();
+  wait();
+  ASSERT_FALSE(b.plays.empty());
+  EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kRecover);
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);
