@@ -158,11 +158,11 @@ void Seating::look_again(Time now, Viewer& viewer) {
 
 std::uint64_t Seating::millislots_promised(Time now) const {
   std::uint64_t sum = 0;
-  Place covered;
+  std::optional<Place> covered;
   for (const auto& [place, parked] : parked_) {
     if (place < covered || parked.viewer->patient_until - now > kLongestPromise) continue;
     sum += stream_link::millislots_for(parked.viewer->lecture, place.group.speed);
-    covered = {place.group, place.frame + frames_in(kCompanionReach, place.group.speed)};
+    covered = Place{place.group, place.frame + frames_in(kCompanionReach, place.group.speed)};
   }
   return sum;
 }
