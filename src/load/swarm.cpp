@@ -100,7 +100,7 @@ class Swarm::Viewer final : public PlayerHost {
   }
 
   void release_player() {
-    last_viewing_ = player_->last_viewing();
+    if (swarm_.settings_.remember_viewings) last_viewing_ = player_->last_viewing();
     player_.reset();
     std::string().swap(token_);
     alarm_ = kNever;

@@ -92,7 +92,7 @@ class Trial {
   }
 
   assertSaved(): void {
-    if (this.superseded || !this.rig.viewing.place.shownAny) return;
+    if (this.superseded || this.rig.painted.length === 0) return;
     assert.equal(this.rig.stored, this.rig.viewing.position, "the place was not saved");
   }
 
@@ -142,7 +142,7 @@ function runTrial(seed: number): void {
   trial.run(5000);
   assert(rig.now() - rig.painted.at(-1)!.at < STALL_MS, "it has stopped");
   rig.viewing.stop();
-  trial.run(5000);
+  trial.run(1000);
   trial.assertSaved();
   assert.deepEqual(rig.openConnections, []);
 }

@@ -68,6 +68,7 @@ std::array<std::size_t, 2> add_unruly(Simulation& simulation, Random& random) {
     Audience audience =
         restless(random, simulation.cluster().shape(), "unruly", 4, 0s, kAudienceLeaves);
     audience.other_devices = true;
+    audience.remember_viewings = &device == devices.data();
     device = simulation.add(std::move(audience));
   }
   Host& machine = simulation.machine_of(devices[0]);

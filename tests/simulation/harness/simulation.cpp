@@ -55,6 +55,7 @@ std::size_t Simulation::add(Audience audience) {
   settings.round_trip = 2 * (shape.latency + shape.viewer_distance);
   settings.rules.frame_bytes = shape.frame_bytes;
   settings.rules.other_devices = audience.other_devices;
+  settings.remember_viewings = audience.remember_viewings;
   settings.seed = world_.random()();
   settings.record = record();
   crowd.swarm = std::make_unique<load::Swarm>(audience.adapt ? audience.adapt(machine) : machine,

@@ -14,6 +14,7 @@ struct Audience {
   Duration end{};
   Duration timeshift = kDefaultTimeshift;
   bool other_devices = false;
+  bool remember_viewings = true;
   // Stands between the players and their machine's network.
   std::function<Network&(Network&)> adapt;
 };
