@@ -14,9 +14,9 @@ struct Audience {
   Duration end{};
   Duration timeshift = kDefaultTimeshift;
   bool other_devices = false;
-  bool remember_viewings = true;
   // Stands between the players and their machine's network.
   std::function<Network&(Network&)> adapt;
+  bool remember_viewings = true;
 };
 
 // A cluster, its audiences and the checks on both, all decided by one seed.
