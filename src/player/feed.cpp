@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kUrgentHedge = 150ms;
 // Asking two edges parts companions, so a request that no viewer's action waits for holds on.
 constexpr Duration kCalmHedge = 700ms;
-// An edge answers a save in 1.3 s even with no quorum. One that does not may have gone deaf.
+// An edge answers a save in 1 s even with no quorum. One that does not may have gone deaf.
 constexpr Duration kSaveAnswerLimit = 2500ms;
+// A first save has five steps, each of which may take that second. It is not worth a stream.
+constexpr Duration kClaimAnswerLimit = 6s;
 // Just inside the promised 500 ms.
 constexpr Duration kLatestRefusal = 470ms;
 // Leaves a victim time for another round, with a newer map.
@@ -109,6 +111,7 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
   } else if (std::holds_alternative<wire::Saved>(message) ||
              std::holds_alternative<wire::Unsaved>(message)) {
     save_sent_ = kNever;
+    claimed_ = claimed_ || std::holds_alternative<wire::Saved>(message);
     listener_.on_notice(now, message);
   } else if (link_ && link_->id() == link) {
     on_present_edge(now, message);
@@ -328,7 +331,8 @@ Time Feed::silence_deadline() const {
   const auto after = [this](Time since, Duration limit) {
     return since == kNever ? kNever : since + limit + context_.reading_lag;
   };
-  return std::min({silent, after(save_sent_, kSaveAnswerLimit),
+  return std::min({silent,
+                   after(save_sent_, flowing_ && !claimed_ ? kClaimAnswerLimit : kSaveAnswerLimit),
                    after(flowing_ ? first_frame_due_ : kNever, kFirstFrameLateness)});
 }
 

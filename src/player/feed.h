@@ -116,6 +116,7 @@ class Feed {
   Time first_frame_due_ = kNever;
   Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
   bool serves_viewer_ = true;
+  bool claimed_ = false;
   bool shared_ = false;
   bool flowing_ = false;
   bool stray_ = false;  // The present edge sends frames that nobody wants.

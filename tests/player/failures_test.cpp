@@ -282,6 +282,15 @@ TEST_F(Failures, RefusalsBeforeAStartDoNotDelayARecoveryAfterIt) {
   EXPECT_EQ(b.plays.back().reason, wire::PlayReason::kRecover);
 }
 
+TEST_F(Failures, AFirstSaveGetsLongerThanALaterOneBeforeItsEdgeIsGivenUp) {
+  a.acknowledges = false;
+  watch(0, 100);
+  EXPECT_THAT(notes, IsEmpty());
+  a.acknowledge();
+  stream(a, 100);
+  EXPECT_THAT(notes, ElementsAre("silent"));
+}
+
 TEST_F(Failures, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   make_player();
   client.set_distance(40ms);

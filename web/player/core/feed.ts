@@ -7,6 +7,8 @@ import type { Routes } from "./routes.js";
 
 // An edge answers a save even with no quorum. One that does not may have gone deaf.
 const SAVE_ANSWER_MS = 2500;
+// A first save has five steps, each of which may take a second. It is not worth a stream.
+const CLAIM_ANSWER_MS = 6000;
 const SILENCE_MS = 700;
 const IDLE_SILENCE_MS = 11_000;
 const UNREACHABLE_RETRY_MS = 200;
@@ -53,6 +55,7 @@ export class Feed implements LinkEvents {
   private handoverDue = 0;
   /** Since the oldest save after the edge last answered one. */
   private saveWait?: Wait;
+  private claimed = false;
   /** The present edge sends frames that nobody wants. */
   private stray = false;
 
@@ -150,6 +153,7 @@ export class Feed implements LinkEvents {
         return this.onRefused(link, message);
       case "saved":
       case "unsaved":
+        this.claimed ||= message.type === "saved";
         this.saveWait = undefined;
         return this.listener.onNotice(message);
       case "route":
@@ -180,7 +184,8 @@ export class Feed implements LinkEvents {
 
   private isEdgeSilent(): boolean {
     const limit = this.isOwed() ? SILENCE_MS : IDLE_SILENCE_MS;
-    return Boolean(this.link?.silence.exceeds(limit) || this.saveWait?.exceeds(SAVE_ANSWER_MS));
+    const saveLimit = this.flowing && !this.claimed ? CLAIM_ANSWER_MS : SAVE_ANSWER_MS;
+    return Boolean(this.link?.silence.exceeds(limit) || this.saveWait?.exceeds(saveLimit));
   }
 
   private begin(play: Play, edges: string[], urgent: boolean): void {
