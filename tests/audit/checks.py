@@ -33,7 +33,7 @@ def check_nodes(stage: Stage) -> list[Violation]:
     stats = {node: cluster.stats(node) for node in set(cluster.nodes) - cluster.down - {"etcd"}}
     for node, counts in stats.items():
         broken += unless(counts.get("ready"), "healing", f"{node} is not ready")
-        for name in ("used_slots", "viewers"):
+        for name in ("used_slots", "promised_slots", "viewers"):
             broken += unless(
                 not counts.get(name), "leak", f"{node} counts {counts.get(name)} {name}"
             )
@@ -140,6 +140,8 @@ def admissions_resumed(until: float, stage: Stage, viewers: list[Findings]) -> l
         for last, following in pairwise([refusals[0], *late, *[until] * bool(waiting)])
         if following - last > BACK_OFF_LIMIT
     ]
+    # A trickle of admissions needs no merges: viewers of other lectures leave too.
+    broken += unless(len(late) > waiting, "admission", f"{len(late)} got in, and {waiting} did not")
     for before, after in pairwise(stage.watch.between(refusals[0], until)):
         fullest = max(before.taken(), after.taken())
         asked = bisect_left(refusals, after.time) - bisect_left(refusals, before.time)

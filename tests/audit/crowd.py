@@ -1,7 +1,8 @@
 """Judges what no single viewer can show: caps, stampedes, and retries that come in step."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
 
 from findings import Findings, Hit, Stream, Violation
 from history import Fault, History
@@ -39,12 +40,22 @@ def hits_of(fault: Fault, viewers: list[Findings]) -> list[tuple[Findings, Hit]]
     return [(viewer, hit) for viewer in viewers for hit in viewer.hits if hit.fault == fault]
 
 
+def until_moved(fault: Fault, victims: list[Findings]) -> Iterator[Findings]:
+    """A seek or a new start needs a stream anyway. One that precedes the recovery replaces it."""
+    for victim in victims:
+        moved = next((t for t in victim.moves if fault.time < t <= fault.time + AFTERMATH), None)
+        if moved is None:
+            yield victim
+        elif any(hit.recovered and hit.socket <= moved for _, hit in hits_of(fault, [victim])):
+            streams = {stream: span for stream, span in victim.streams.items() if span[0] < moved}
+            yield replace(victim, streams=streams)
+
+
 def streams_around(
     fault: Fault, victims: list[Findings], everyone: list[Findings]
 ) -> tuple[float, float]:
-    """A victim who moves elsewhere needs a stream anyway, so counts neither before nor after."""
     end = fault.time + AFTERMATH
-    staying = [v for v in victims if not any(fault.time < moved <= end for moved in v.moves)]
+    staying = list(until_moved(fault, victims))
     spans, whole = stream_spans(staying), stream_spans(everyone)
     lost = {hit.stream for _, hit in hits_of(fault, staying)}
     before = {stream: slots for (stream, _), (_, _, slots) in spans.items() if stream in lost}

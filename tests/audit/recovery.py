@@ -53,6 +53,8 @@ class Recovery:
             hit.left_out, deadline = True, back + BACK_OFF_LIMIT
         if (resumed := max(hit.socket, hit.screen)) > deadline:
             found.broke("resume", failed, f"{label}: nothing for {resumed - failed:.2f} s")
+        if stall and (spare := self.video_unshown(stall)) > REACH:
+            found.broke("resume", failed, f"{label}: stalled with {spare:.2f} s of video")
         if losses:
             self.check_retries(self.between(losses[0].time, hit.socket, *RETRY_SIGNS), found)
         if problem := self.unsaved_place(hit, losses[0].time if losses else None, stall):
@@ -77,6 +79,13 @@ class Recovery:
                     stalls.append(Stall(run.times[i], end, run.frames[i + 1] if going else None))
         return stalls[-1] if stalls else None
 
+    def video_unshown(self, stall: Stall) -> float:
+        """In seconds. A screen that waits for the viewer's action is held to the start promise."""
+        if stall.is_hiccup(None) or self.between(stall.start, stall.end, *ACTIONS):
+            return 0
+        place = self.place_at(stall.start + STALL)
+        return place.spare if place else 0
+
     def unsaved_place(self, hit: Hit, lost: float | None, stall: Stall | None) -> str | None:
         flowing = next((t for run in self.socket for t in run.times if t >= hit.socket), math.inf)
         actions = self.between(hit.since, flowing, *ACTIONS)
@@ -92,9 +101,10 @@ class Recovery:
         if self.history.lacks_quorum(hit.fault.time, flowing):
             return None
         acknowledged = self.acknowledged(flowing)
-        if actions and self.between(lost, flowing, "saved"):
-            return None
-        if acknowledged is None or acknowledged < noticed.frame:
+        places = [noticed.frame]
+        if self.between(lost, flowing, "saved"):
+            places += [int(action.values[0]) for action in actions if action.kind == "seek"]
+        if acknowledged is None or acknowledged < min(places):
             return f"frames flowed at {noticed.frame}, acknowledged {acknowledged}"
         return None
 
@@ -153,7 +163,7 @@ class Recovery:
             sources = self.between(0, hit.since, "served_by")[-1:]
             sources += self.between(hit.since, hit.socket, "served_by")
             moved = losses and hit.recovered and len({source.values[0] for source in sources}) > 1
-            if causes == ["handover_failed"]:
+            if causes == ["handover_failed"] and (moved or not hit.recovered):
                 spans.append((hit.since, hit.socket))  # The next edge had admitted them already.
             elif moved and not hit.fault.edges and not hit.left_out:
                 found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")

@@ -123,6 +123,27 @@ def buffered() -> Record:
     )
 
 
+def seeking_later(stream: int) -> Record:
+    """Recovers on that stream, and at 24 s seeks to another."""
+    return added(
+        without(honest(stream=stream), "", 24),
+        *[event(24, "seek", 5000), *feed(24.1, 5000, "stream-2")],
+        *watch(24.1, 31, 5000, stream=stream + 100),
+    )
+
+
+def refused_with_video(took: float = 0.05) -> Record:
+    """Holds 5 s of video and is refused a seek. An older save is answered before its place."""
+    return added(
+        without(without(without(buffered(), "", 15.4), "save", 15), "shown", 15),
+        *[event(15.05, "seek", 5000), event(15.055, "refused", "no_slot", 1_000_000)],
+        *[*save(15.02, 351, took=0.1), *save(15.1, 353, took)],
+        event(15.5, "served_by", "edge", "stream-2"),
+        *without(show(15.01, 31, 350), "save", 15, 16),
+        *receive(15.5, 31, 475, stream=2),
+    )
+
+
 def stalling(until: float) -> Record:
     """Holds 0.4 s of video when the feed fails, halts it, and stalls until a new one flows."""
     return in_order(

@@ -8,14 +8,18 @@ import tempfile
 import unittest
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import Mock
 
 import stories as s
+from checks import admissions_resumed
 from crowd import check_caps, check_crowd, check_fault, check_jitter
+from findings import Findings, Refusal
 from history import Fault, History
 from record import HEADER, checksum
 from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
 from stories import added, changed, delayed, event, honest, without
 from viewer import judge_viewer
+from watch import blocking_promises
 
 SCARCITY = replace(HISTORY, without_capacity=[(15, 21)])
 BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
@@ -23,6 +27,11 @@ DEAF_EDGE = History(31, [Fault(14, "deafen edge", edges=["deaf"])])
 HANDED_OVER = added(s.reconnecting(), event(14.98, "served_by", "deaf", "stream-1"))
 UNSAVED = without(s.rewinding(0), "saved", 0, 15)
 IN_A_HANDOVER = changed(s.reconnecting(), "feed_lost", 15, "handover_failed")
+BACK_AT_THE_OLD_EDGE = changed(s.reconnecting("edge"), "feed_lost", 15, "handover_failed")
+FROZEN_WITH_VIDEO = added(
+    without(without(s.refused_with_video(), "shown", 15.25), "save", 15.25),
+    *[*s.save(15.3, 356), *s.show(17, 31, 356)],
+)
 AFTER_ANOTHER_LECTURE = added(
     delayed(without(s.rewinding(), "saved", 0, 15), "", 0, 99, 0.3),
     *[event(0, "play", 8, 400, 100), event(0.1, "stop"), *s.save(0.1, 400)],
@@ -43,6 +52,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a rewind": (s.rewinding(), NO_QUORUM),
     "a rewind to the start": (UNSAVED, replace(NO_QUORUM, without_quorum=[(-1, 16)])),
     "a buffer that lasts": (s.buffered(), HISTORY),
+    "a refused seek with video": (s.refused_with_video(), HISTORY),
     "a stall after a halt": (s.stalling(17), HISTORY),
     "a handover in flight": (HANDED_OVER, DEAF_EDGE),
     "a seek while paused": (s.seeking_while_paused(), CALM),
@@ -103,6 +113,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (without(s.buffered(), "save", 15, 20), HISTORY, "frames flowed at 353, acknowledged 326"),
     (without(without(honest(), "feed_lost", 0), "save", 15, 15.3), HISTORY, "went on from 475"),
     (without(honest(), "saved", 15, 15.6), NO_QUORUM, "went on from 475"),
+    (s.refused_with_video(0.6), HISTORY, "frames flowed at 353, acknowledged 351"),
+    (FROZEN_WITH_VIDEO, HISTORY, "stalled with 4.76 s of video"),
     (s.rewinding(), HISTORY, "order: rewound although the store had a quorum"),
     (s.rewinding(), replace(NO_QUORUM, faults=[]), "order: rewound although no failure"),
     (
@@ -118,6 +130,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (s.reconnecting(), CALM, "reconnect: closed"),
     (changed(s.reconnecting(), "feed_lost", 15, "slow_reader"), HISTORY, "moved to another edge"),
     (changed(s.reconnecting("edge"), "feed_lost", 15, "slow_reader"), CALM, "reconnect: slow"),
+    (BACK_AT_THE_OLD_EDGE, HISTORY, "reconnect: handover_failed"),
     (IN_A_HANDOVER, CALM, "reconnect: handover_failed"),
     (added(IN_A_HANDOVER, event(15.2, "feed_lost", "closed")), HISTORY, "moved to another edge"),
     # Saves
@@ -182,6 +195,12 @@ class CrowdTest(unittest.TestCase):
         viewers = [judge_viewer("ada", events, HISTORY) for events in records]
         self.assertEqual([v.text for v in check_fault(FAULT, viewers)], ["1 streams became 4"])
 
+    def test_a_later_seek_hides_no_stampede_and_is_none_itself(self) -> None:
+        apart = [judge_viewer("ada", s.seeking_later(10 + n), HISTORY) for n in range(3)]
+        self.assertEqual([v.text for v in check_fault(FAULT, apart)], ["1 streams became 3"])
+        together = [judge_viewer("ada", e, HISTORY) for e in (s.seeking_later(2), honest())]
+        self.assertEqual(check_fault(FAULT, together), [])
+
     def test_only_a_lack_of_room_excuses_a_stream_on_each_successor(self) -> None:
         for room, edges, broken in ((2, "abc", 0), (3, "abc", 1), (None, "abc", 1), (2, "abb", 1)):
             fault = replace(EDGE_FAILURE.faults[0], room=room)
@@ -205,6 +224,19 @@ class CrowdTest(unittest.TestCase):
     def test_an_empty_record_proves_nothing(self) -> None:
         texts = [violation.text for violation in check_crowd([], HISTORY)]
         self.assertEqual(texts, ["kill stream hit nobody", "nobody received a frame"])
+
+
+class AdmissionTest(unittest.TestCase):
+    def test_most_of_a_refused_rush_must_get_in(self) -> None:
+        stage = Mock(**{"watch.between.return_value": []})
+        refused = [Refusal(14, "no_slot", 0)]
+        for each_second, broken in ((4, []), (1, ["30 got in, and 70 did not"])):
+            times = (15 + number / each_second for number in range(100))
+            rush = [Findings("r", starts=[(time, 0)], refusals=refused) for time in times]
+            self.assertEqual([v.text for v in admissions_resumed(44, stage, rush)], broken)
+
+    def test_only_promises_that_keep_a_play_out_count_as_taken(self) -> None:
+        self.assertEqual([blocking_promises(promised, 50) for promised in (2, 3, 10)], [0, 0, 7])
 
 
 class CommandTest(unittest.TestCase):

@@ -10,12 +10,18 @@ from typing import NamedTuple
 from cluster import Cluster
 
 NOTICEABLE_STALL = 0.04
+PROMISE_ALLOWANCE = 0.06  # A server admits new plays to 88%, or to 94% with its promises counted.
+
+
+def blocking_promises(promised: float, slots: int) -> float:
+    """How many of one server's promised slots keep a new play out."""
+    return max(0, promised - PROMISE_ALLOWANCE * slots)
 
 
 class Sample(NamedTuple):
     time: float
     used_slots: float
-    promised_slots: float  # To viewers who are playing from their buffers.
+    promised_slots: float  # To viewers who play from their buffers, as far as they block others.
     live_slots: int
     fullest_edge: int  # In viewers.
     largest_edge_mib: int
@@ -56,7 +62,7 @@ class Watch:
                 Sample(
                     self.now(),
                     sum(stats["used_slots"] for stats in servers),
-                    sum(stats["promised_slots"] for stats in servers),
+                    sum(blocking_promises(stats["promised_slots"], slots) for stats in servers),
                     len(servers) * slots,
                     max((cluster.stats(edge).get("viewers", 0) for edge in edges), default=0),
                     max(map(cluster.resident_mib, edges), default=0),
