@@ -172,7 +172,9 @@ nothing: 870 reads for 1,000 starts. An edge now reads it at most 20 times a sec
   it rarer, and needs a change in every player.
 - The 100 ms and the 105 ms are counted by two edges' monotonic timers. One that stands still while
   time passes, as in a paused virtual machine, could stretch the first.
-- Two viewings that begin in one outage cannot be ordered. The first to claim keeps the position.
+- Two viewings that begin in one outage cannot be ordered if no replica is in reach of both.
+- Two starts that name the same previous viewing in one tick get the same id.
+- The race at the end of this file.
 
 ## Two devices in one outage
 
@@ -186,3 +188,28 @@ one's age would have to be stored. Instead a claim that finds no quorum leaves i
 replica is up, and a later start glimpses it there. That is the proof that already served for a
 position, and it costs one more read for each start that is not a "continue". The model passed 30,000
 seeds with it.
+
+At first only a failed save left the ticket. The audit's bare client saves later than a player does, and
+still failed, so a failed read at admission now leaves it too.
+
+## What a review found
+
+A second model read the model test's judge, and saw that it stopped looking at a viewing once a rival had
+written over it. **The zeros above were measured with that blind spot.** Without it, a viewing's own earlier
+save came back over its acknowledged one: in 37 of 10,000 races with no fault, and 4 of the runs with
+faults. Merging records is not associative. A stale claim from the viewing's old edge holds a higher
+epoch, and if a rival's unacknowledged write comes between the two, nothing remembers the later save.
+
+A claim now carries forward the viewing's own record when it reads one. That leaves 5 of 20,000 races
+with no fault and none with faults: those in which the save is acknowledged between the claim's read and
+its write. By our reading the rival is then a newer viewing, whose next try takes the position anyway.
+Closing it needs a record that says whether its claim was confirmed, which is a new stored format. The
+judge stays strict, and the default 500 seeds do not meet the case.
+
+## Slow disks
+
+A claim has five steps where there were two, and its reads had the 300 ms of a "continue". With 150 ms for
+each sync, real processes refused first saves again and again: a viewer's slowest acknowledgement took
+4.3 s at the median and 20 s at worst, against 0.53 and 3.4 s in 0.1.0. With a write's deadline for every
+step it takes 1.56 and 1.89 s, and none is refused (one run each). That in turn let a claim outlast the
+2.5 s after which a player gives up its edge, which two random seeds showed, so a first save now gets 6 s.

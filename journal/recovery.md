@@ -1,6 +1,6 @@
 # Recovering together, against plain reconnecting
 
-All figures are simulated, in virtual time, at commit `896afd2`: `build/plain_reconnect SEED`, seeds
+All figures are simulated, in virtual time, at commit `9058f67`: `build/plain_reconnect SEED`, seeds
 1 to 3. Code takes no time there, so handshakes and the work of opening streams are free. That
 flatters plain reconnecting.
 
@@ -23,34 +23,43 @@ No player has a buffer. Ranges are over the three seeds, and seconds run from th
 | Slots | Failure | Recovery | Streams opened | Peak streams | Median s | Worst s | Violations |
 |---|---|---|---|---|---|---|---|
 | 1,200 (85% used) | kill | gathered | 325 | 1,020 | 0.21 | 0.21 | 0 |
-| | | plain, default planner | 2,248–2,373 | 1,200 (all) | 0.32 | over 26 | 1,039–1,154 |
-| | | plain, `snapshot` | 1,969–2,086 | 1,200 (all) | 0.45 | over 26 | 1,349–1,459 |
-| | freeze | gathered | 325–403 | 1,020–1,080 | 0.81 | 0.91 | 0 |
-| | | plain, default planner | 3,225–3,303 | 1,048–1,168 | 0.81 | 0.93 | 0 |
-| | | plain, `snapshot` | 3,256–3,319 | 1,200 (all) | 0.85–0.97 | 1.29–1.64 | 0 |
+| | | plain, default planner | 2,166–2,554 | 1,200 (all) | 0.32–0.33 | over 26 | 873–1,256 |
+| | | plain, `snapshot` | 2,012–2,149 | 1,200 (all) | 0.45 | over 26 | 1,291–1,433 |
+| | freeze | gathered | 325 | 1,020 | 0.81–0.82 | 0.90–0.91 | 0 |
+| | | plain, default planner | 3,225 | 1,084–1,164 | 0.81–0.82 | 0.90–0.94 | 0 |
+| | | plain, `snapshot` | 3,225–3,232 | 1,199–1,200 | 0.85–0.93 | 1.41–4.81 | 0–6 |
 | 6,000 | kill | gathered | 325 | 1,020 | 0.21 | 0.21 | 0 |
-| | | plain, default planner | 3,225 | 1,313–1,355 | 0.21 | 0.21 | 0 |
-| | | plain, `snapshot` | 3,225 | 2,141–2,163 | 0.21 | 0.21 | 0 |
-| | freeze | gathered | 325–403 | 1,020–1,085 | 0.81 | 0.91 | 0 |
-| | | plain, default planner | 3,225–3,303 | 1,039–1,237 | 0.81 | 0.91 | 0 |
-| | | plain, `snapshot` | 3,243–3,298 | 1,437–1,633 | 0.80–0.82 | 0.91 | 0 |
+| | | plain, default planner | 3,225 | 1,317–1,365 | 0.21 | 0.21 | 0 |
+| | | plain, `snapshot` | 3,225 | 2,121–2,174 | 0.21 | 0.21 | 0 |
+| | freeze | gathered | 325 | 1,020 | 0.81–0.82 | 0.90–0.91 | 0 |
+| | | plain, default planner | 3,225 | 1,083–1,293 | 0.81–0.82 | 0.90–0.91 | 0 |
+| | | plain, `snapshot` | 3,225 | 1,522–1,606 | 0.80–0.82 | 0.90–0.91 | 0 |
 
 "Over 26" means that some had no frame until the other viewers left, 26 s after the failure. The peak
 is sampled every 10 ms, so it misses streams that live for less.
 
 ## What it shows
 
-Gathering opens a tenth of the streams. After a kill it never has more running than before. With
-little room, plain reconnecting leaves about a third of the victims out for more than 3 s, and 65 to
-96 of the violations fall on the lone viewers, who lose the race for slots.
+Gathering opens a tenth of the streams. It never has more running than before. With
+little room, plain reconnecting breaks 818 to 1,351 promises to the 3,000 victims, and 55 to
+99 more to the lone viewers, who lose the race for slots.
 
 **Our guess was wrong** that plain reconnecting would always need 3,000 streams at once. Companions
 ask for the same frame, so the planner merges them within milliseconds, and with room to spare the
 only cost is the churn. Our reading of the bad case is that it feeds itself: whoever is refused comes
 back a second behind their companions, and then holds a slot until a chase closes that gap.
 
-After a freeze, the worst peak is 65 streams above the 325 that the victims had, which is exactly 1.2
-times. It came with 78 extra opens in one seed of three. We did not find out why.
+## The stampede that gathering had in it
+
+At `896afd2`, one freeze of three opened 78 streams too many, and we did not find out why. The audit later
+met what may be the same fault, at full size. There was one meeting place for each old stream, at the frame
+of the first to come. If that one lagged by about 2 s, nobody else was near enough to join, and 3,000
+companions each got a stream of their own, 170 at a time. If the laggard was just within reach, 2,200 waited
+1.8 s for the stream to come from that frame instead.
+
+Meeting places are now found by frame as well as by old stream, and reach 400 ms. The extra opens are gone
+from all three seeds. The audit's judge had passed the stampede too, as each stream lasted one message and
+so overlapped no other.
 
 ## What the failures themselves taught
 

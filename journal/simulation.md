@@ -78,10 +78,21 @@ fall apart without its excuse. It failed in 1 seed of 4,000. The new weathers fa
 | 3.0 and 3.5 s without a frame | One edge was silent and one full, and the player gave up just before the third answered | It hears that edge out |
 | A seek was saved after 1.2 s | Full edges refused a connection for saving alone | Those get the victims' room |
 | A refusal after 536 ms | Two edges failed in turn, and the third was asked too late to answer | The hedge is timed from the deadline too |
+| 3.4 s without a frame | A resume during a recovery was told to wait as long as a newcomer | It asks as a victim |
+| 3.0 s without a frame | The second round began with the edge that had been silent in the first | That edge goes last |
+| 12 s without a frame | A long route named three edges for the band: two dead and one full | A fourth comes from another band |
+| 4.0 s without a frame | Five refusals before the start counted towards the recovery's back-off | The two are kept apart |
+| A skip began 15 frames too late | A refused resume kept its frame through a rewind | It moves with the screen |
 
 We could have ended every late start by letting the player call its own time-out a refusal. That would
 turn each slow start into a kept promise, so the checker still counts it as broken.
 
-Three more were false alarms. A stopped viewing's connection was reported as the one serving the viewer.
+Four more were false alarms. A stopped viewing's connection was reported as the one serving the viewer.
 The save of a rewound place was not counted as a save. And an edge that froze 7 ms before its first
-recovered frame arrived was taken for a failure already spent.
+recovered frame arrived was taken for a failure already spent. A late answer was matched with an earlier
+player's save of the same number.
+
+Four seeds among about 60,000 remain unfixed, all late and none wrong. Each had two edges fail in one viewer's
+path, or one fail at a round trip of 80 ms or more: first frames after 515 and 529 ms, a recovery of 3.4 s
+with a route that named only the dead edge, and a save about 1 s overdue. A fifth, a recovery of 3.2 s
+during a slow claim, passed when an unrelated change gave it a new run, and has no fix of its own.
