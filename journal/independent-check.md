@@ -157,3 +157,126 @@ The checks of the burst, of detached victims and of short streams were new that 
 
 One run of `restless` had 158 rate violations while we judged old records on its cores. The edges logged
 stalls of up to 160 ms in those seconds. `nice` had not protected them, so each job now has its own cores.
+
+## A second model checks the looser checks
+
+It had written neither the product nor the audit. The rule was that a wrong check may be replaced only by
+one as strict against what is promised. Each *weaker* below but 6 and 12 has a doctored
+record that passed, and now fails in `test_judge.py`. All of this came before the run.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 1. A rewind to frame 0 with nothing acknowledged | Sound. It still needs a lost quorum and a stall | |
+| 2. A later stall's place, before the screen goes on | Sound for the stall. **Weaker** beside it: after any action, even a refused seek, the acknowledgement of any older save let frames flow | It must be of their place or of a seek's target |
+| 3. A save may wait for their own failed edge | Sound: the promises excuse a save that the failure delayed | |
+| 4. Victims who seek are not counted | **Weaker**: victims with a stream each passed if they sought 9 s later | Whoever recovered counts until they move |
+| 5. Streams before are those that they were on | Sound | |
+| 6. A stream for each further edge | **Weaker** than 1.2 times, and cannot be made strict: a stream goes to one edge | It stays, in `full-edges` alone. The run did not need it |
+| 7. `handover_failed` | Sound in kind, but **weaker** as written: a new connection to the old edge passed too | They must go on at another edge. The record cannot show that it is the one that had admitted them |
+| 8. A detachment on the same edge | Sound: the 3 s and the streams still count. The record shows the edge, not the connection | |
+| 9. Streams at once, or opened within 1 s | Sound: never fewer than the released judge counted | |
+| 10. The burst's 30 s became an aim | Nothing promises them, but **weaker**: a trickle of one admission a second, the fault that this scenario had found, passed | Most of the refused must be in by then. That too is the audit's own figure |
+| 11. Slots read every 0.05 s | Sound: a refusal must lie closer to a full reading | |
+| Faults 0.1 s later | Sound: it aims better, and `restless` still acts on both sides of the fault | |
+| 12. Promised slots count as taken | **Weaker**: all counted, though a server overlooks 6% of its slots in promises. Leaked promises would have excused refusals | Only those beyond the 6% count, and none may be left afterwards |
+
+One promise had no check: a player with video shows it during a recovery. A screen that froze for 1.8 s
+with 4.8 s of video passed, and now fails. Still unchecked are a cut of one link alone, a failure during
+overload, that the victims' saves form one batch, and the memory of nodes other than edges.
+
+| A C++ test that changed | Verdict, from reading it |
+|---|---|
+| `TlsHandshakes` with no pool threads | Sound. The same assertions cover the same path, and a new test holds a pooled handshake while a viewer is served |
+| `AnEdgeThatReachesNoServerSendsItsViewersElsewhere` cuts only the servers | Sound. The assertions are the same. A deaf edge now resets its viewers, and `detection_test.cpp` covers that and dead servers |
+| `route_notices_test.cpp` in place of the ten-second test | Sound for large routes. Small ones now come every second by design. No test limits a small one that keeps changing |
+
+### Its run
+
+`tests/audit/audit.py --jobs 3 --json --keep` at `a8f43c0`, seed 1, on 32 otherwise idle cores. The load
+average was 2 to 7, and the audit's timer never fired 40 ms late.
+
+**`restless` gave no result, and was run a second time**, alone on 11 cores. The shell that had started the
+audit exited while an edge was frozen, and that edge died. A stopped `sleep` under the same conditions
+died of SIGHUP. The first record was whole, so `judge.py` judged it with the scheduled fault times: no
+violation, recoveries within 283, 603, 972 and 1,029 ms, starts within 414 ms. Its nodes' checks and
+its reading back never ran. The figures below are the second run's.
+
+There was no violation in the 25 scenarios, with 115,297,657 frames, 162,519 starts, 3,567 "continues" and
+120,270 students' positions read back. Four of 36 faults missed their aim. In `burst`, 11 of 20,000 still
+waited after 30 s.
+
+The limit of 1.2 times holds for a fault's victims together, at most 1.18 here. Most of their streams
+belong to viewers who watch alone. **The merged viewers by themselves passed 1.2 times in six faults**,
+by at most five streams.
+
+| Scenario | Fault | Victims | Slowest, ms | Streams | Those of the merged |
+|---|---|---|---|---|---|
+| `stream` | kill stream | 3,041 | 270 | 42 to 42 | 1 to 1 |
+| `stream` | freeze stream | 3,041 | 616 | 42 to 42 | 1 to 1 |
+| `edge` | kill edge | 3,211 | 387 | 210 to 210 | 1 to 1 |
+| `edge` | freeze edge | 3,292 | 1,134 | 289 to 287 | 1 to 1 |
+| `stream-cuts` | cut off stream | 3,041 | 606 | 42 to 43 | 1 to 1 |
+| `stream-cuts` | mute stream | 3,041 | 672 | 41 to 42 | 1 to 1 |
+| `stream-cuts` | deafen stream | 3,041 | 818 | 41 to 41 | 1 to 1 |
+| `edge-cuts` | cut off edge | 3,211 | 1,022 | 211 to 211 | 1 to 1 |
+| `edge-cuts` | mute edge | 3,290 | 932 | 287 to 287 | 1 to 1 |
+| `edge-cuts` | deafen edge | 3,230 | 943 | 231 to 231 | 1 to 1 |
+| `compound` | kill 10% of stream servers | 3,081 | 289 | 82 to 82 | 1 to 1 |
+| `compound` | kill stream, freeze its successor | 3,083 | 529 | 81 to 81 | 1 to 1 |
+| `compound` | kill edge, whose successor dies | 3,224 | 465 | 223 to 224 | 1 to 2 |
+| `compound` | kill that successor edge | 2,057 | 366 | 261 to 261 | 1 to 2 |
+| `tls` | kill edge | 3,215 | 810 | 215 to 215 | 1 to 1 |
+| `tls-cuts` | freeze edge | 3,214 | 1,444 | 214 to 214 | 1 to 1 |
+| `tls-cuts` | cut off edge | 3,241 | 1,555, **missed** | 240 to 240 | 1 to 1 |
+| `tls-cuts` | mute edge | 3,241 | 1,409 | 238 to 235 | 1 to 1 |
+| `tls-cuts` | deafen edge | 3,295 | 1,343 | 291 to 291 | 1 to 1 |
+| `restless` | kill stream | 3,029 | 279 | 38.25 to 38.25 | 1 to 1 |
+| `restless` | kill edge | 3,367 | 368 | 241 to 242.25 | 3.25 to 5.75 |
+| `restless` | freeze stream | 2,090 | 963 | 40 to 40.75 | 1 to 1 |
+| `restless` | freeze edge | 3,392 | 1,001 | 296.25 to 294 | 6.25 to 7 |
+| `no-buffer` | freeze stream | 2,691 | 611 | 38.25 to 39.25 | 2 to 2 |
+| `no-buffer` | kill edge | 3,318 | 389 | 276.5 to 290 | 19.75 to 24.5 |
+| `capacity` | kill 30% of stream servers | 3,251 | 1,138, **missed** | 250 to 250 | 1 to 1 |
+| `full-edges` | kill edge | 1,060 | 322 | 11 to 13 | 1 to 3 |
+| `quorum` | kill stream without a quorum | 3,040 | 1,141, **missed** | 40 to 40 | 1 to 1 |
+| `devices` | kill edge without a quorum | 3,213 | 1,290 | 207 to 207 | 1 to 1 |
+| `control` | kill edge without a director | 3,212 | 429 | 212 to 212 | 1 to 1 |
+| `old-control` | kill edge with a new director | 3,211 | 418 | 212 to 211 | 1 to 1 |
+| `old-control` | kill edge with old control data | 3,143 | 381 | 139 to 138 | 1 to 1 |
+| `clocks` | kill edge after a jump | 3,210 | 403 | 210 to 210 | 1 to 1 |
+| `clocks` | freeze stream after a jump | 3,044 | 1,061, **missed** | 45 to 48 | 1 to 1 |
+| `resume` | kill edge as tokens expire | 3,211 | 486 | 210 to 211 | 1 to 2 |
+| `resume` | freeze edge with saves queued | 3,205 | 1,027 | 247 to 247 | 1 to 1 |
+
+In `capacity`, 123 were left out and told so, and their times are not counted. In `quorum` and `devices`, 3,039
+and 3,206 were rewound.
+
+| Scenario | Slowest save, ms | Start, ms | Refusal, ms | Worst window, % | Largest edge, MiB |
+|---|---|---|---|---|---|
+| `stream` | 197 | 61 | 11 | 1.93 | 30 |
+| `edge` | 177 | 197 | 28 | 1.99 | 30 |
+| `stream-cuts` | 216 | 52 | 68 | 2.08 | 30 |
+| `edge-cuts` | 215 | 225 | 34 | 2.04 | 30 |
+| `compound` | 169 | 43 | 76 | 1.94 | 29 |
+| `tls` | 192 | 183 | 17 | 2.04 | 99 |
+| `tls-cuts` | 283 | 208 | 162 | 2.23 | 109 |
+| `restless` | 173 | 284 | 161 | 4.34 | 30 |
+| `no-buffer` | 171 | 325 | 36 | 4.38 | 30 |
+| `capacity` | 257 | 31 | 28 | 1.97 | 29 |
+| `full-edges` | 156 | 289 | 139 | 4.06 | 26 |
+| `store` | 197 | 35 | none | 1.84 | 29 |
+| `store-cuts` | 198 | 46 | none | 1.88 | 29 |
+| `full-disk` | 180 | 38 | none | 1.88 | 29 |
+| `power` | 184 | 36 | none | 1.84 | 28 |
+| `quorum` | 174 | 71 | 303 | 2.25 | 30 |
+| `devices` | 172 | 40 | 367 | 2.20 | 31 |
+| `control` | 174 | 70 | 130 | 2.19 | 29 |
+| `old-control` | 190 | 66 | 24 | 2.22 | 30 |
+| `clocks` | 317 | 81 | 64 | 2.03 | 30 |
+| `resume` | 294 | 160 | 33 | 4.16 | 30 |
+| `clients` | 179 | 35 | none | 1.88 | 29 |
+| `overload` | 175 | 263 | 111 | 2.56 | 29 |
+| `rewinds` | 189 | 40 | 49 | 1.87 | 29 |
+| `burst` | 217 | 414 | 206 | 4.44 | 28 |
+
+The saves leave out those near a failure of the viewer's own edge or a lost quorum.
