@@ -280,3 +280,10 @@ and 3,206 were rewound.
 | `burst` | 217 | 414 | 206 | 4.44 | 28 |
 
 The saves leave out those near a failure of the viewer's own edge or a lost quorum.
+
+### A run with new traffic
+
+The same code with `--seed 2`, run once by the product's author: no violation in the 25 scenarios.
+`capacity` (1,011 ms) and `quorum` (1,176 ms) missed their aims, and 42 of the burst still waited at 30 s.
+`full-edges` needed its allowance this time: 7 streams became 9, as the class's one became three. The
+merged viewers by themselves passed 1.2 times in six faults, by at most nine streams.

@@ -67,3 +67,18 @@ second edge. A late start has no such limit, because those who join it are answe
 The rule applies only for 10 s after the edge has run out of slots, so nobody waits to save a stream
 while there is room. Sending the refused back at one agreed moment would serve a longer rush too. We
 did not build it: it is a stampede of handshakes by design.
+
+## What it costs in a real cluster
+
+`convoy bench` on 32 cores, 0.1.0 and this code in turns, three runs each. The trace is `steady-study` at half
+scale with seed 918356, on 70% of the slots that it wants (`--from 30 --to 90 --edges 8 --slots 1060`).
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Streams per playing viewer | 0.246–0.248 | 0.243–0.253 |
+| Refusals | 124,124–124,884 | 123,132–125,909 |
+| First frame, median | 66–70 ms | 70–81 ms |
+| First frame, slowest | 305–340 ms | 306–308 ms |
+
+Neither broke a promise. On a release night of 14,875 viewers with room to spare and three faults, streams,
+recovery and processor time were the same within noise.

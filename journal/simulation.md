@@ -96,3 +96,7 @@ Four seeds among about 60,000 remain unfixed, all late and none wrong. Each had 
 path, or one fail at a round trip of 80 ms or more: first frames after 515 and 529 ms, a recovery of 3.4 s
 with a route that named only the dead edge, and a save about 1 s overdue. A fifth, a recovery of 3.2 s
 during a slow claim, passed when an unrelated change gave it a new run, and has no fix of its own.
+
+At `003e9cc`, seeds 0 to 6,399 pass, and 2 of the 30,000 from 100,000 on fail. Both are recoveries, of 3.0 and
+3.2 s, in which an edge fails while the store has no quorum and the viewer has nothing acknowledged. They
+are not fixed.
