@@ -84,8 +84,8 @@ class Viewing : private Feed::Listener {
   Screen screen_;
   Saver saver_;
   Backoff backoff_;
-  Backoff
-      jump_backoff_;  // Apart, so that refusals before a start do not delay a recovery after it.
+  // Apart, so that refusals before a start do not delay a recovery after it.
+  Backoff jump_backoff_;
   std::uint64_t id_ = 0;
   SpeedPercent speed_ = kNormalSpeed;
   std::optional<Jump> jump_;
