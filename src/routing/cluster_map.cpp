@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <stdexcept>
 #include <utility>
 
 namespace convoy {
@@ -41,10 +42,19 @@ json placement_to_json(GroupKey group, const GroupPlacement& placement) {
           {"bands", std::move(bands)}};
 }
 
+// The library would cast any number, which is undefined for a fraction that is out of range.
+template <typename Integer>
+Integer whole(const json& number) {
+  if (!number.is_number_integer()) throw std::invalid_argument("not a whole number");
+  return number.get<Integer>();
+}
+
 GroupPlacement placement_from_json(const json& object) {
-  GroupPlacement placement{.frames = object.at("frames")};
+  GroupPlacement placement{.frames = whole<Frame>(object.at("frames"))};
   for (const json& band : object.at("bands")) {
-    placement.bands.push_back({band.at("start"), band.at("owner"), band.at("cuts")});
+    Band& added =
+        placement.bands.emplace_back(Band{whole<Frame>(band.at("start")), band.at("owner")});
+    for (const json& cut : band.at("cuts")) added.cuts.push_back(whole<Frame>(cut));
   }
   return placement;
 }
@@ -107,22 +117,26 @@ std::string map_to_json(const ClusterMap& map, Duration clock) {
 
 std::optional<PublishedMap> map_from_json(std::string_view text) try {
   const json object = json::parse(text);
-  PublishedMap published{.map = {.version = object.at("version")},
-                         .clock = Duration(object.at("clock_us").get<std::int64_t>())};
+  PublishedMap published{.map = {.version = whole<std::uint64_t>(object.at("version"))},
+                         .clock = Duration(whole<std::int64_t>(object.at("clock_us")))};
   for (const json& edge : object.at("edges")) {
     const NodeInfo node{.name = edge.at("name"),
                         .address = edge.at("address"),
-                        .capacity = edge.at("capacity"),
+                        .capacity = whole<std::uint32_t>(edge.at("capacity")),
                         .draining = edge.at("draining")};
     published.map.nodes[node.name] = node;
   }
   for (const json& entry : object.at("placements")) {
     GroupPlacement placement = placement_from_json(entry);
     if (!is_valid(placement)) return std::nullopt;
-    published.map.placements[{entry.at("lecture"), entry.at("speed")}] = std::move(placement);
+    const GroupKey group{whole<LectureId>(entry.at("lecture")),
+                         whole<SpeedPercent>(entry.at("speed"))};
+    published.map.placements[group] = std::move(placement);
   }
   return published;
 } catch (const json::exception&) {
+  return std::nullopt;
+} catch (const std::invalid_argument&) {
   return std::nullopt;
 }
 

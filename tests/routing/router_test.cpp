@@ -175,6 +175,7 @@ TEST(PublishedMap, GivesTheSameRoutesAndNothingPrivate) {
 TEST(PublishedMap, RefusesMalformedText) {
   EXPECT_FALSE(map_from_json("{"));
   EXPECT_FALSE(map_from_json(R"({"version":"one"})"));
+  EXPECT_FALSE(map_from_json(R"({"version":1,"clock_us":2e51,"edges":[],"placements":[]})"));
   for (const GroupPlacement& bad : std::vector<GroupPlacement>{{kFrames, {}},
                                                                {0, {{0, "e0"}}},
                                                                {kFrames, {{9, "e0"}, {9, "e1"}}},
