@@ -11,7 +11,8 @@ namespace convoy {
 
 std::string csv_field(std::string_view text) {
   std::string field(text);
-  if (field.find_first_of(",\"\r\n") == std::string::npos) return field;
+  // The reader trims blanks from a field that has no quotes.
+  if (field.find_first_of(",\"\r\n \t") == std::string::npos) return field;
   return '"' + boost::replace_all_copy(field, "\"", "\"\"") + '"';
 }
 
