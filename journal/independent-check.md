@@ -287,3 +287,8 @@ The same code with `--seed 2`, run once by the product's author: no violation in
 `capacity` (1,011 ms) and `quorum` (1,176 ms) missed their aims, and 42 of the burst still waited at 30 s.
 `full-edges` needed its allowance this time: 7 streams became 9, as the class's one became three. The
 merged viewers by themselves passed 1.2 times in six faults, by at most nine streams.
+
+Two fixes to parsers followed, for the published map and for traces. After them, at `0b56a86`, nine
+scenarios ran once with `--seed 3` and had no violation: `stream`, `edge`, `tls`, `store`, `power`, `quorum`,
+`devices`, `overload` and `restless`. An edge's kill took 655 ms, and 1,063 ms with TLS. The slowest start
+took 430 ms and the worst window was 4.57% off, both in `restless`.
