@@ -121,6 +121,7 @@ void fields(auto& io, Is<Refused> auto& refused) {
   io.required("reason", refused.reason);
   io.required("retry_ms", refused.retry);
   io.optional("short_of", refused.short_of);
+  io.optional("everywhere", refused.everywhere);
 }
 
 void fields(auto& io, Is<Saved> auto& saved) {

@@ -140,6 +140,7 @@ struct Refused {
   RefusalReason reason = RefusalReason::kNoSlot;
   Duration retry{};
   Shortage short_of = Shortage::kNone;
+  bool everywhere = false;  // The whole cluster is full, so no other edge is worth asking.
 };
 
 struct Ended {};
