@@ -26,6 +26,14 @@ class ViewerEvents {
   // The latest action is refused, and what was playing goes on.
   virtual void on_refused(Time, std::string_view /*reason*/, Duration /*retry*/) {}
 
+  // A connection is opened, for whatever reason.
+  virtual void on_dialled(Time) {}
+  // A request goes to this edge, on a new connection or the present one. Not for handovers.
+  virtual void on_asked(Time, std::string_view /*edge*/) {}
+  // An edge offers a move, and the player goes over to the new edge.
+  virtual void on_handover_offered(Time) {}
+  virtual void on_handover_completed(Time) {}
+
   // The socket's run ends because the player asked for that.
   virtual void on_feed_halted(Time) {}
   // A request of the player's is admitted, and a new run starts at the socket. A handover is not
