@@ -61,7 +61,8 @@ LectureInfo Lecture::info(Rendition rendition) const {
           .renditions = static_cast<Rendition>(recording.renditions.size()),
           .released = released(),
           .recording = recording.standard().salt,
-          .course = course};
+          .course = course,
+          .courses = course.empty() ? std::vector<std::string>() : std::vector{course}};
 }
 
 std::set<std::string> Lecture::files() const {

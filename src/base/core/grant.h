@@ -16,9 +16,15 @@ struct Grant {
   StudentId student;
   std::optional<std::vector<LectureId>> lectures;  // Absent means all.
   std::vector<std::string> courses;                // Their lectures are allowed too.
+  bool preview = false;  // A teacher's: the allowed lectures are open before their release.
+
+  bool allows(LectureId lecture, const std::vector<std::string>& its_courses) const {
+    return !lectures || std::ranges::find(*lectures, lecture) != lectures->end() ||
+           std::ranges::find_first_of(courses, its_courses) != courses.end();
+  }
 
   // `course` is the lecture's own, or empty if it is in none.
-  bool allows(LectureId lecture, std::string_view course = {}) const {
+  bool allows(LectureId lecture, std::string_view course) const {
     return !lectures || std::ranges::find(*lectures, lecture) != lectures->end() ||
            (!course.empty() && std::ranges::find(courses, course) != courses.end());
   }

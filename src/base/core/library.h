@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/core/types.h"
 
@@ -22,7 +23,8 @@ struct LectureInfo {
   bool fetched = false;
   // Changes when the recording is replaced. Frames of two recordings must never meet in a stream.
   std::uint32_t recording = 0;
-  std::string course;  // Empty for none.
+  std::string course;  // The first of `courses`.
+  std::vector<std::string> courses;
 };
 
 // Reads one lecture forwards. Never blocks.
