@@ -11,12 +11,21 @@ constexpr double kPausesPerHour = 27;
 constexpr double kSkipsPerHour = 18;
 constexpr double kLongestPause = 900;
 
-void pause_or_skip(Script& viewer, Dice& dice) {
+// Skips, or else returns the length of a pause that is to begin now.
+double skip_or_choose_pause(Script& viewer, Dice& dice) {
   if (dice.chance(kPausesPerHour / (kPausesPerHour + kSkipsPerHour))) {
-    viewer.pause_for(std::min(dice.log_normal(12, 1.65), kLongestPause));
-  } else {
-    viewer.skip(dice.chance(0.64) ? -dice.log_normal(12, 1.23) : dice.log_normal(37, 1.6));
+    return std::min(dice.log_normal(12, 1.65), kLongestPause);
   }
+  viewer.skip(dice.chance(0.64) ? -dice.log_normal(12, 1.23) : dice.log_normal(37, 1.6));
+  return 0;
+}
+
+void pause_or_skip(Script& viewer, Dice& dice) {
+  if (const double pause = skip_or_choose_pause(viewer, dice); pause > 0) viewer.pause_for(pause);
+}
+
+double time_to_study(Dice& dice) {
+  return dice.exponential(3600 / (kPausesPerHour + kSkipsPerHour));
 }
 
 // Dragging along the bar: seeks that mostly come faster than their first frames.
@@ -58,9 +67,24 @@ void follow_brief_habit(Script& viewer, Dice& dice) {
 }
 
 void follow_study_habit(Script& viewer, Dice& dice) {
-  while (viewer.watch(dice.exponential(3600 / (kPausesPerHour + kSkipsPerHour)))) {
-    pause_or_skip(viewer, dice);
+  while (viewer.watch(time_to_study(dice))) pause_or_skip(viewer, dice);
+}
+
+double study_until(Script& viewer, Dice& dice, double time, double pause) {
+  while (pause < time - viewer.now()) {
+    if (pause > 0) {
+      viewer.wait(pause);
+      viewer.resume();
+    }
+    const double left = time - viewer.now();
+    const double watched = std::min(time_to_study(dice), left);
+    if (!viewer.watch(watched) || watched == left) return 0;
+    pause = skip_or_choose_pause(viewer, dice);
+    if (pause > 0) viewer.pause();
   }
+  const double left = std::max(time - viewer.now(), 0.0);
+  viewer.wait(left);
+  return pause - left;
 }
 
 void follow_rough_habit(Script& viewer, Dice& dice) {

@@ -11,6 +11,9 @@ void follow_brief_habit(Script& viewer, Dice& dice);
 
 // Per playing hour, 27 pauses and 18 skips.
 void follow_study_habit(Script& viewer, Dice& dice);
+// The same up to `time`, for a viewer with `pause` seconds of a pause still to go. Returns what is
+// left of the pause that they are in by then, or 0.
+double study_until(Script& viewer, Dice& dice, double time, double pause = 0);
 
 // The study habit with what real logs add: other speeds, hot spots, scrubbing, leaving early and
 // coming back.

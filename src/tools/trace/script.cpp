@@ -89,9 +89,9 @@ void Script::set_speed(SpeedPercent speed) {
 }
 
 void Script::pause_for(double seconds) {
-  write(Action::kPause);
+  pause();
   wait(seconds);
-  write(Action::kResume);
+  resume();
 }
 
 void Script::write(Action action, std::int32_t value) {

@@ -43,6 +43,8 @@ class Script {
   void seek(double position);
   void skip(double seconds);
   void set_speed(SpeedPercent speed);
+  void pause() { write(Action::kPause); }
+  void resume() { write(Action::kResume); }
   void pause_for(double seconds);
   void stop() { write(Action::kStop); }
 

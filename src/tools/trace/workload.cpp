@@ -91,6 +91,33 @@ Audience release_night(const WorkloadOptions& options) {
   return audience;
 }
 
+// A member of the herd follows each cue after a delay of their own, and studies in between.
+void attend_premiere(Audience& audience) {
+  constexpr double kPlaceSought = 1800;
+  Dice& dice = audience.dice;
+  const auto soon_after = [&](double cue) { return cue + dice.exponential(3); };
+  Script viewer = audience.arrive(soon_after(240), kNewLecture, 0);
+  double pause = study_until(viewer, dice, soon_after(420));
+  if (!viewer.watching()) return;
+  viewer.seek(kPlaceSought);
+  pause = study_until(viewer, dice, soon_after(540), pause);
+  if (!viewer.watching()) return;
+  if (pause == 0) viewer.pause();
+  viewer.wait(std::max(soon_after(600) - viewer.now(), 0.0));
+  viewer.resume();
+  follow_study_habit(viewer, dice);
+}
+
+Audience premiere(const WorkloadOptions& options) {
+  Audience audience(options, 780);
+  const auto catalogue = zipf_catalogue(1);
+  for (long seat = audience.scaled(40'000); seat > 0; --seat) {
+    audience.fill_seat(180, catalogue(audience.dice.random()), follow_study_habit);
+  }
+  for (long waiting = audience.scaled(20'000); waiting > 0; --waiting) attend_premiere(audience);
+  return audience;
+}
+
 Audience exam_eve(const WorkloadOptions& options) {
   Audience audience(options, 780);
   const auto catalogue = zipf_catalogue(1);
@@ -138,6 +165,7 @@ const std::map<std::string, Audience (*)(const WorkloadOptions&)>& workloads() {
       {"steady-brief", [](const WorkloadOptions& o) { return steady(o, follow_brief_habit); }},
       {"steady-study", [](const WorkloadOptions& o) { return steady(o, follow_study_habit); }},
       {"release-night", release_night},
+      {"premiere", premiere},
       {"exam-eve", exam_eve},
       {"rough", rough}};
   return all;

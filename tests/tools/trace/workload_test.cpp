@@ -54,6 +54,37 @@ TEST(Workload, ReleaseNightRushesOneNewLectureOverAZipfCatalogue) {
   EXPECT_LE(trace.end(), 3300s);
 }
 
+TEST(Workload, APremieresHerdPlaysSeeksPausesAndResumesTogether) {
+  const Trace trace = make_workload({.name = "premiere", .scale = 0.1});
+  const auto herd = [&](Action action, Duration from, Duration to) {
+    return count(trace, [&](const TraceRow& r) {
+      return r.lecture == kNewLecture && r.action == action && r.time >= from && r.time < to;
+    });
+  };
+  EXPECT_NEAR(count(trace, [](auto& r) { return r.action == Action::kPlay && r.value > 0; }), 4000,
+              5);
+  EXPECT_EQ(herd(Action::kPlay, 0s, 240s), 0);
+  EXPECT_EQ(herd(Action::kPlay, 240s, 300s), 2000);
+  // Within one mean delay, 63% have acted.
+  EXPECT_NEAR(herd(Action::kPlay, 240s, 243s), 1264, 70);
+  EXPECT_NEAR(herd(Action::kSeek, 420s, 423s), 1264, 70);
+  EXPECT_NEAR(herd(Action::kResume, 600s, 603s), 1264, 70);
+  EXPECT_GT(herd(Action::kSkip, 243s, 420s), 1000);
+  EXPECT_LE(trace.end(), 780s);
+
+  std::map<std::uint32_t, bool> paused;
+  for (const TraceRow& row : trace.rows) {
+    if (row.lecture != kNewLecture) continue;
+    EXPECT_FALSE(row.time > 585s && row.time < 600s) << "everybody is paused";
+    if (row.action == Action::kSeek) {
+      EXPECT_EQ(row.value, 1800 * kFramesPerSecond);
+    } else if (row.action == Action::kPause || row.action == Action::kResume) {
+      const bool pauses = row.action == Action::kPause;
+      EXPECT_NE(std::exchange(paused[row.student], pauses), pauses);
+    }
+  }
+}
+
 TEST(Workload, ExamEveHasAThirdOfItsViewersOnOneLecture) {
   const Trace trace = make_workload({.name = "exam-eve", .scale = 0.01});
   const auto arrives = [](const TraceRow& r) { return r.action == Action::kPlay && r.value > 0; };
