@@ -104,12 +104,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has filled over 80% of its room for newcomers. Add edges."
-      - alert: ConvoyLibraryUnreadable
-        expr: convoy_library_readable == 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.node }} cannot read its folder or bucket of lectures. Its log says why."
       - alert: ConvoyLectureDamaged
         expr: increase(convoy_failed_reads_total[10m]) > 0
         labels: {severity: ticket}
