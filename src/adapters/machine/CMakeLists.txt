@@ -1,1 +1,1 @@
-convoy_library(machine convoy_core convoy_room)
+convoy_library(machine convoy_core)

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
+#include "base/core/gauges.h"
 #include "base/core/types.h"
-#include "protocol/room/gauges.h"
 
 namespace convoy::machine {
 

@@ -2,7 +2,7 @@
 
 #include "adapters/machine/machine_gauges.h"
 #include "app/node/service.h"
-#include "protocol/room/room.h"
+#include "roles/room/room.h"
 
 namespace convoy::node {
 

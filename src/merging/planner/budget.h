@@ -11,6 +11,7 @@ struct Needs {
   bool lagging = false;   // Brakes hold viewers back more and more, and need room to let go.
   bool rough = false;     // Their paths delay frames often, and now and then for longer.
   bool hurried = false;   // They want to gain on the clock.
+  bool frugal = false;    // Their edge has no writes to spare, so it steers only in full batches.
 
   bool operator==(const Needs&) const = default;
 };

@@ -122,8 +122,9 @@ struct MergeGroup::State {
     update_debt(stream);
     const Needs& needs = stream.needs;
     const Heading heading = heading_of(stream);
-    const planner::Batching batching = thrifty ? planner::Batching{planner::kAsManyAsAllowed, 1}
-                                               : planner::choose_batching(lineup, stream, heading);
+    const planner::Batching batching = needs.frugal
+                                           ? planner::Batching{planner::kAsManyAsAllowed, 1}
+                                           : planner::choose_batching(lineup, stream, heading);
     const int most = budget.steady_batch(needs);
     int batch = std::min(batching.frames_per_write, most);
     double wanted = heading == Heading::kSlow ? -budget.slowest(needs) : 0;
@@ -183,7 +184,6 @@ struct MergeGroup::State {
 
   double frame_rate;
   Budget budget;
-  bool thrifty = false;
   planner::Lineup lineup;
   std::unique_ptr<planner::Policy> policy;
   std::vector<Arrival> arrivals;
@@ -235,13 +235,6 @@ bool MergeGroup::set_needs(Time now, StreamId stream, const Needs& needs) {
   state_->reconsider(now, *found);
   found->needs = needs;
   return true;
-}
-
-void MergeGroup::set_thrifty(Time now, bool thrifty) {
-  if (std::exchange(state_->thrifty, thrifty) == thrifty) return;
-  for (Stream* stream = state_->lineup.front(); stream != nullptr; stream = stream->behind) {
-    state_->reconsider(now, *stream);
-  }
 }
 
 std::optional<StreamId> MergeGroup::next_to_pass(Time now, double position, Duration within,

@@ -51,16 +51,13 @@ class MergeGroup {
   void set_viewers(StreamId stream, std::size_t viewers);
   // True if that calls for a new course.
   bool set_needs(Time now, StreamId stream, const Needs& needs);
-  // A thrifty group sends as many frames a message as it may, whatever that costs the steering.
-  void set_thrifty(Time now, bool thrifty);
 
   // The stream that will next pass `position`, if one is sure to within `within`.
   std::optional<StreamId> next_to_pass(Time now, double position, Duration within,
                                        StreamId except = 0) const;
 
   // Appends the orders that are due, oldest first, and returns when to call again. Call it after
-  // add, remove, set_needs and set_thrifty too. A late call loses nothing: orders carry their exact
-  // times.
+  // add, remove and set_needs too. A late call loses nothing: orders carry their exact times.
   Time advance(Time now, std::vector<MergeOrder>& orders);
 
  private:

@@ -1,1 +1,1 @@
-convoy_library(routing convoy_core convoy_room convoy_wire nlohmann_json::nlohmann_json)
+convoy_library(routing convoy_core convoy_wire nlohmann_json::nlohmann_json)

@@ -6,8 +6,8 @@
 
 #include "base/core/invariant.h"
 #include "base/core/promises.h"
-#include "protocol/room/reserve.h"
 #include "protocol/routing/control_link.h"
+#include "protocol/routing/reserve.h"
 #include "protocol/routing/server_subset.h"
 #include "protocol/routing/short_route.h"
 

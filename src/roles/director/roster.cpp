@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/core/promises.h"
-#include "protocol/room/reserve.h"
 #include "protocol/routing/control_link.h"
+#include "protocol/routing/reserve.h"
 
 namespace convoy {
 namespace {

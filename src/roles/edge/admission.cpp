@@ -189,7 +189,7 @@ void Admission::adjust_thrift(Time now) {
   // Such a link may be short of packets rather than bytes, and batching saves most of those.
   if (small_frames && room_.congestion().standing()) thrifty_until_ = now + kThriftAfterQueue;
   thrifty_ = now < thrifty_until_;
-  table_.set_thrifty(now, thrifty_);
+  table_.set_steering_share(thrifty_ ? 0 : 1);
 }
 
 // Of viewers like those that it has. Infinite if nothing limits it.

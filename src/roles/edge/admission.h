@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/room/room.h"
 #include "roles/edge/edge.h"
 #include "roles/edge/stream_table.h"
+#include "roles/room/room.h"
 
 namespace convoy {
 

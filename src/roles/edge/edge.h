@@ -2,12 +2,12 @@
 
 #include <memory>
 
+#include "base/core/gauges.h"
 #include "base/core/library.h"
 #include "base/core/multicast.h"
 #include "base/core/network.h"
 #include "merging/planner/merge_group.h"
 #include "protocol/positions/position_store.h"
-#include "protocol/room/gauges.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/load_report.h"
 #include "roles/edge/edge_stats.h"

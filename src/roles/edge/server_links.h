@@ -5,8 +5,8 @@
 
 #include "base/core/network.h"
 #include "base/core/random.h"
-#include "protocol/room/reserve.h"
 #include "protocol/routing/edge_directory.h"
+#include "protocol/routing/reserve.h"
 #include "protocol/stream_link/link_rules.h"
 
 namespace convoy {

@@ -1,9 +1,11 @@
 #include "roles/edge/stream_table.h"
 
 #include <boost/container/static_vector.hpp>
+#include <cmath>
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "protocol/routing/hashing.h"
 
 namespace convoy {
 namespace {
@@ -109,14 +111,6 @@ void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   viewer.path.on_late(now, late, stream->next_for(viewer), stream->schedule(),
                       stream->group().speed);
   stream->notice_brake(viewer);
-}
-
-void StreamTable::set_thrifty(Time now, bool thrifty) {
-  if (std::exchange(thrifty_, thrifty) == thrifty) return;
-  for (auto& [key, group] : groups_) {
-    group.planner.set_thrifty(now, thrifty);
-    group_wakes_.bring_forward(group.wake, now, key);
-  }
 }
 
 void StreamTable::on_source(Time now, StreamId id, const std::string& server) {
@@ -313,9 +307,8 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                                   stream.group().speed)
                      .first->second;
   const double position = stream.schedule().position(now);
-  group.planner.set_thrifty(now, thrifty_);
   group.planner.add(now, stream.id(), position, stream.audience_size(), stream.batch(),
-                    stream.needs(now));
+                    needs_of(now, stream));
   stream.steer(now, position, 0, 1);
   ++group.streams;
   stream.planned = true;
@@ -330,9 +323,15 @@ void StreamTable::unplan(Time now, SharedStream& stream) {
   group_wakes_.bring_forward(group.wake, now, stream.group());
 }
 
+Needs StreamTable::needs_of(Time now, const SharedStream& stream) const {
+  Needs needs = stream.needs(now);
+  needs.frugal = std::ldexp(mix(stream.id(), 0) >> 32, -32) >= steering_share_;
+  return needs;
+}
+
 void StreamTable::care_for(Time now, SharedStream& stream) {
   stream.next_care = now + kCareEvery;
-  const Needs needs = stream.needs(now);
+  const Needs needs = needs_of(now, stream);
   // Those who lag have their own brakes.
   stream.set_spacing(
       Budget(planner_settings_, stream.group().speed).spacing({.unbraked = needs.unbraked}));

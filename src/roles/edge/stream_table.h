@@ -48,8 +48,8 @@ class StreamTable : SourcePool::Listener {
   void hold_steady(Time now, SharedStream& stream, Time until);
 
   void brake(Time now, Viewer& viewer, const wire::Late& late);
-  // A thrifty edge sends every stream in full batches, and steers only as far as those allow.
-  void set_thrifty(Time now, bool thrifty);
+  // The share of the streams that may go in small messages. The rest steer only in full batches.
+  void set_steering_share(double share) { steering_share_ = share; }
 
   SourcePool& sources() { return sources_; }
   const SourcePool& sources() const { return sources_; }
@@ -84,6 +84,7 @@ class StreamTable : SourcePool::Listener {
   void review_audiences(Time now);
   void plan(Time now, SharedStream& stream);
   void unplan(Time now, SharedStream& stream);
+  Needs needs_of(Time now, const SharedStream& stream) const;
   void care_for(Time now, SharedStream& stream);
   int steady_batch(Time now, const SharedStream& stream) const;
   void pace(Time now, SharedStream& stream);
@@ -104,7 +105,7 @@ class StreamTable : SourcePool::Listener {
   std::vector<StreamId> to_review_;
   std::vector<MergeOrder> orders_;
   StreamId next_id_;
-  bool thrifty_ = false;
+  double steering_share_ = 1;
 };
 
 }  // namespace convoy

@@ -5,13 +5,13 @@
 
 #include "base/core/library.h"
 #include "base/core/network.h"
-#include "protocol/room/reserve.h"
-#include "protocol/room/work.h"
+#include "protocol/routing/reserve.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/edge_stats.h"
 #include "roles/edge/passes.h"
 #include "roles/edge/path.h"
 #include "roles/edge/position_writer.h"
+#include "roles/room/work.h"
 
 namespace convoy {
 

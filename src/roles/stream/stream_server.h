@@ -5,9 +5,9 @@
 
 #include "base/core/library.h"
 #include "base/core/network.h"
-#include "protocol/room/room.h"
 #include "protocol/routing/load_report.h"
 #include "protocol/stream_link/link_rules.h"
+#include "roles/room/room.h"
 
 namespace convoy {
 

@@ -145,12 +145,12 @@ TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
   EXPECT_THAT(drifts_with({.hurried = true}), Pair(0, 45));
 }
 
-TEST_F(MergeGroupTest, AThriftyGroupSendsFiveFramesAMessageAndStillSteers) {
+TEST_F(MergeGroupTest, FrugalStreamsSendFiveFramesAMessageAndStillSteer) {
   group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
   group_->add(kStart, 1, 1150, 1);
   group_->add(kStart, 2, 1000, 1);
   advance(0s);
-  group_->set_thrifty(kStart + 1s, true);
+  for (const StreamId stream : {1, 2}) group_->set_needs(kStart + 1s, stream, {.frugal = true});
   advance(1s);
   EXPECT_EQ(steers_[1].batch, 5);
   EXPECT_EQ(steers_[2].batch, 5);

@@ -67,7 +67,7 @@ class Edge {
       now_ += random_between(random_, 0s, 1500ms);
       if (random_below(random_, 3) > 0) add();
       if (random_below(random_, 6) == 0 && !streams_.empty()) remove();
-      if (random_below(random_, 40) == 0) group_.set_thrifty(now_, random_below(random_, 3) == 0);
+      if (random_below(random_, 40) == 0) set_frugal(random_below(random_, 3) == 0);
       if (random_below(random_, 4) > 0) advance();
     }
     advance();
@@ -100,6 +100,10 @@ class Edge {
     group_.add(now_, id, place, std::size_t{1} << random_below(random_, 10));
     streams_[id] = {{id, now_, place}, {runs.size()}};
     runs.push_back({{{now_}}});
+  }
+
+  void set_frugal(bool frugal) {
+    for (const auto& [id, stream] : streams_) group_.set_needs(now_, id, {.frugal = frugal});
   }
 
   void remove() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/room/gauges.h"
+#include "base/core/gauges.h"
 
 namespace convoy::testing {
 

@@ -1,4 +1,4 @@
-#include "protocol/room/reserve.h"
+#include "protocol/routing/reserve.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "protocol/room/congestion.h"
+#include "roles/room/congestion.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/room/work.h"
+#include "roles/room/work.h"
 
 namespace convoy {
 namespace {

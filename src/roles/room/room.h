@@ -1,10 +1,10 @@
 #pragma once
 
-#include "protocol/room/congestion.h"
-#include "protocol/room/gauges.h"
-#include "protocol/room/reserve.h"
-#include "protocol/room/work.h"
+#include "base/core/gauges.h"
+#include "protocol/routing/reserve.h"
 #include "protocol/wire/viewer_messages.h"
+#include "roles/room/congestion.h"
+#include "roles/room/work.h"
 
 namespace convoy {
 

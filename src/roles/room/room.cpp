@@ -1,4 +1,4 @@
-#include "protocol/room/room.h"
+#include "roles/room/room.h"
 
 #include <cmath>
 #include <limits>

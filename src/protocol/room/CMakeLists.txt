@@ -1,1 +1,0 @@
-convoy_library(room convoy_core convoy_wire)

@@ -1,0 +1,1 @@
+convoy_library(room convoy_core convoy_routing convoy_wire)
