@@ -20,6 +20,8 @@ class ScriptedEdge {
   /** What it has heard of late frames and of hurry. */
   reported: number[] = [];
   hurry = 0;
+  handshakes = 0;
+  beats = 0;
   saved?: number;
   next = 0;
   /** When the next frame is due to leave. Absent until a run's first has. */
@@ -49,6 +51,7 @@ class Stage implements Environment {
     const edge = this.edges[name as "a"];
     const connection = { open: true, events };
     edge.connection = connection;
+    edge.handshakes++;
     this.pending.push(() => events.opened());
     this.hear(edge, first);
     return {
@@ -85,8 +88,19 @@ class Stage implements Environment {
         return this.say(edge, admission(request, frame, this.time));
       case "refuses": {
         const reason = first as RefusalReason;
-        return this.say(edge, { type: "refused", request, reason, retry_ms: 1000 });
+        const [retry_ms, everywhere] = [Number(rest[0] ?? 1000), rest[1] === "everywhere"];
+        return this.say(edge, { type: "refused", request, reason, retry_ms, everywhere });
       }
+      case "idles":
+        for (let left = Number(first); left > 0; left -= 1000) {
+          this.say(edge, { type: "beat" });
+          this.wait(1000);
+        }
+        return;
+      case "dialled":
+        return assert.equal(edge.handshakes, Number(first));
+      case "heard-beats":
+        return assert(edge.beats >= Number(first));
       case "streams":
       case "sends":
         for (let left = Number(first), period = Number(rest[0] ?? 40); left > 0; left--) {
@@ -136,6 +150,7 @@ class Stage implements Environment {
 
   private hear(edge: ScriptedEdge, message: PlayerMessage): void {
     if (message.type === "play") edge.plays.push(message);
+    if (message.type === "beat") edge.beats++;
     if (message.type === "late") edge.reported.push(...message.frames);
     if (message.type === "hurry") edge.hurry = message.ms;
     if (message.type !== "save" || !edge.hears) return;

@@ -21,7 +21,9 @@ void EdgeLink::send(Time now, const wire::PlayerMessage& message) {
   context_.network.send(id_, Encoding::kText, make_bytes(wire::encode(message)));
 }
 
-Time EdgeLink::silence_deadline() const { return heard_ + timing::kSilence + context_.reading_lag; }
+void EdgeLink::beat_if_due(Time now) {
+  if (beat_due() <= now) send(now, wire::Beat{});
+}
 
 Time EdgeLink::beat_due() const { return sent_ + timing::kBeat; }
 

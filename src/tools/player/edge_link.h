@@ -20,9 +20,10 @@ class EdgeLink {
   // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
   void send(Time now, const wire::PlayerMessage& message);
+  void beat_if_due(Time now);
 
-  // When the old edge of a handover is given up. The new one is at hand, so no link gets longer.
-  Time silence_deadline() const;
+  // When it will have been silent for `limit`.
+  Time silent_at(Duration limit) const { return heard_ + limit + context_.reading_lag; }
   Time beat_due() const;
 
  private:

@@ -23,6 +23,7 @@ bool Feed::owns(LinkId link) const { return find(link) != nullptr; }
 EdgeLink* Feed::find(LinkId link) const {
   if (link_ && link_->id() == link) return link_.get();
   if (predecessor_ && predecessor_->link->id() == link) return predecessor_->link.get();
+  if (EdgeLink* kept = kept_.find(link)) return kept;
   return request_ ? request_->find(link) : nullptr;
 }
 
@@ -32,8 +33,13 @@ void Feed::ask(Time now, wire::Play play, Frame near, bool urgent) {
   // A victim is left time for another round, with a newer map.
   refuse_at_ = now + (urgent ? timing::kAnswerBy : timing::kSilence + wire::kLongestAnswer);
   play.reports = true;
-  request_.emplace(context_, now, play, chooser_.edges_for(now, near, play.speed, trusted_link()),
-                   urgent);
+  std::vector<Address> edges = chooser_.edges_for(now, near, play.speed, trusted_link());
+  const EdgeLink* open = kept_.newest() != nullptr ? kept_.newest() : trusted_link();
+  if (now < cluster_full_until_ && open != nullptr) {
+    std::erase(edges, open->address());
+    edges.insert(edges.begin(), open->address());
+  }
+  request_.emplace(context_, now, play, std::move(edges), urgent);
 }
 
 void Feed::note_shortfall(Time now, Duration shortfall) {
@@ -110,6 +116,7 @@ void Feed::on_close(Time now, LinkId link) {
     stray_ = true;
     return lose_frames(now, "handover_failed", {});
   }
+  kept_.close(link);
   if (request_) request_->release(link);
 }
 
@@ -185,6 +192,10 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   const wire::Play play = request_->play();
   std::unique_ptr<EdgeLink> dialled = request_->release(link);
   request_.reset();
+  if (play.feed) {
+    kept_.close_all();
+    cluster_full_until_ = Time::min();
+  }
   if (!admitted.pass.empty()) pass_ = admitted.pass;
   if (play.reason == wire::PlayReason::kHandover) {
     return accept_handover(now, play, admitted, std::move(dialled));
@@ -227,15 +238,21 @@ void Feed::on_refused(Time now, LinkId link, const wire::Refused& refused) {
   if (!request_ || request_->play().request != refused.request) return;
   // The present edge may still admit it, which would end the frames that a refusal leaves playing.
   const bool must_wait = flowing_ && asked_present_edge() && link != link_->id();
-  if (refused.reason != wire::RefusalReason::kEdgeFull && !must_wait) {
-    return fail_request(now, refused.reason, refused.retry);
+  cluster_full_until_ = Time::min();
+  if (refused.everywhere) {
+    cluster_full_until_ = now + refused.retry + timing::kQuietSpell;
+    kept_.close_all();
+    request_->ask_no_others();
   }
-  edge_full_ = refused;
+  if (auto refuser = request_->release(link); refuser && asking()) kept_.keep(std::move(refuser));
+  const bool others_may_admit =
+      refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere;
+  if (!others_may_admit && !must_wait) return fail_request(now, refused.reason, refused.retry);
+  if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
   // Starting over costs a victim more than hearing out the next edge does.
   if (request_->play().reason == wire::PlayReason::kRecover) {
     refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + timing::kHedge);
   }
-  request_->release(link);
 }
 
 void Feed::fail_request(Time now, std::optional<wire::RefusalReason> reason, Duration retry) {
@@ -313,7 +330,9 @@ void Feed::report_late_frames(Time now) {
 void Feed::lose_frames(Time now, std::string_view cause, Duration retry) {
   leave_predecessor(now);
   drop_handover_request();
-  if (std::exchange(flowing_, false)) listener_.on_lost(now, cause, retry);
+  if (!std::exchange(flowing_, false)) return;
+  cluster_full_until_ = Time::min();  // A victim may use room that was refused to a seek.
+  listener_.on_lost(now, cause, retry);
 }
 
 void Feed::lose_link(Time now, std::string_view cause) {
@@ -339,9 +358,10 @@ void Feed::begin_handover(Time now, const wire::Handover& offer) {
   play.pass = pass_;
   handover_due_ = now + offer.due_in;
   edge_full_.reset();
+  kept_.close_all();
   request_.emplace(context_, now, play, std::vector{offer.edge}, /*urgent=*/false);
   // Not held back by the rate limit: a late handover is no use.
-  request_->advance(now, nullptr, chooser_);
+  request_->advance(now, nullptr, kept_, chooser_);
 }
 
 void Feed::drop_handover_request() {
@@ -440,13 +460,14 @@ void Feed::advance(Time now) {
   if (link_ && loss_deadline() <= now) lose_link(now, "silent");
   if (link_ && doubt_deadline() <= now) doubt_edge(now);
   if (link_ && long_silence_deadline() <= now) long_silence_ = true;
-  if (predecessor_ && predecessor_->link->silence_deadline() <= now) {
+  if (predecessor_ && predecessor_->link->silent_at(timing::kSilence) <= now) {
     on_close(now, predecessor_->link->id());
   }
+  kept_.advance(now);
   if (request_ && (request_->started() || limit_.next_allowed() <= now)) {
     if (!request_->started()) limit_.count(now);
     const bool owed = flowing_ || asked_present_edge();
-    request_->advance(now, trusted_link(), chooser_);
+    request_->advance(now, trusted_link(), kept_, chooser_);
     if (!owed && asked_present_edge()) link_->hear(now);
   }
   if (request_ && (request_->exhausted() || (edge_full_ && refuse_at_ <= now))) {
@@ -461,14 +482,15 @@ void Feed::advance(Time now) {
     link_->send(now, wire::Halt{});
     stray_ = false;
   }
-  if (link_->beat_due() <= now) link_->send(now, wire::Beat{});
+  link_->beat_if_due(now);
 }
 
 Time Feed::deadline() const {
   Time deadline = link_ ? std::min({loss_deadline(), doubt_deadline(), long_silence_deadline(),
                                     link_->beat_due()})
                         : kNever;
-  if (predecessor_) deadline = std::min(deadline, predecessor_->link->silence_deadline());
+  if (predecessor_) deadline = std::min(deadline, predecessor_->link->silent_at(timing::kSilence));
+  deadline = std::min(deadline, kept_.deadline());
   if (!request_) return deadline;
   if (edge_full_) deadline = std::min(deadline, refuse_at_);
   return std::min(deadline, request_->started() ? request_->deadline() : limit_.next_allowed());

@@ -58,6 +58,8 @@ class Feed {
   // Ends the request. If the present edge may have admitted it, that ends the frames as well.
   void withdraw(Time now);
   void halt(Time now);
+  // The connections on which a request was refused stay open until this call, or an admission.
+  void stop_asking_again() { kept_.close_all(); }
   // The present edge's frames, and its news of them, wait until they are released.
   void hold_frames() { held_ = true; }
   void release_frames(Time now);
@@ -123,6 +125,8 @@ class Feed {
   std::optional<Request> request_;
   std::optional<wire::Refused> edge_full_;  // The request's answer if no other edge admits it,
   Time refuse_at_ = kNever;                 // or none has by then.
+  KeptLinks kept_;
+  Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
   std::optional<Predecessor> predecessor_;
   std::vector<Early> early_;  // From the present edge. They wait for a predecessor or a release.
   std::optional<LinkId> stalled_link_;  // Has said `edge_stalled` since the last admission.

@@ -29,7 +29,7 @@ class Backoff {
     if (now > calm_at_) failures_ = 0;
     const Duration growing =
         failures_ < kFreeFailures ? 0us : timing::kFirstRetry * (1 << doublings());
-    const Duration spread = std::max(growing, at_least / 2);
+    const Duration spread = std::clamp(at_least / 2, growing, timing::kGiveUp);
     ++failures_;
     const Time retry = now + at_least + random_between(random, spread / 4, spread);
     calm_at_ = retry + timing::kQuietSpell;

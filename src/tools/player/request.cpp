@@ -27,7 +27,7 @@ std::vector<Address> Request::silent_edges() const {
   return edges;
 }
 
-void Request::advance(Time now, EdgeLink* present, const EdgeChooser& chooser) {
+void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
   if (hedge_time() > now) return;
   // It has just failed, and the others may be back, or accept a new token, long before it is.
@@ -42,8 +42,13 @@ void Request::advance(Time now, EdgeLink* present, const EdgeChooser& chooser) {
     attempts_.push_back({present, nullptr, now, limit});
     return;
   }
-  auto link = std::make_unique<EdgeLink>(context_, now, edge,
-                                         is_timed() ? wire::PlayerMessage(wire::Beat{}) : play_);
+  std::unique_ptr<EdgeLink> link = kept.take(edge);
+  if (link) {
+    link->send(now, play_);
+  } else {
+    link = std::make_unique<EdgeLink>(context_, now, edge,
+                                      is_timed() ? wire::PlayerMessage(wire::Beat{}) : play_);
+  }
   attempts_.push_back({link.get(), std::move(link), now, limit});
 }
 

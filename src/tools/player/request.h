@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tools/player/edge_chooser.h"
+#include "tools/player/kept_links.h"
 
 namespace convoy::player {
 
@@ -24,15 +25,17 @@ class Request {
   std::vector<Address> silent_edges() const;
   EdgeLink* find(LinkId link) const;
 
-  // Drops overdue edges and asks the next one if that is due: over `present`, if that leads there.
-  void advance(Time now, EdgeLink* present, const EdgeChooser& chooser);
+  // Drops overdue edges and asks the next one if that is due: over `present` or a kept link, if one
+  // leads there.
+  void advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser);
+  void ask_no_others() { edges_.resize(next_edge_); }
   // A handover of a stream names a time, and a handshake in a crowd may take any time. So it is
   // sent by this call, once its link is open. For other requests this does nothing.
   void send_timed(Time now, LinkId link, Duration due_in);
   Time deadline() const;
   void start_waiting(Time now);
 
-  // Ends the attempt on this link, and returns the link if the request had dialled it.
+  // Ends the attempt on this link, and returns the link unless it is the present one.
   std::unique_ptr<EdgeLink> release(LinkId link);
 
  private:

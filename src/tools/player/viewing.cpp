@@ -195,12 +195,13 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   if (id_ == 0) id_ = context_.device.id = admitted.viewing;
   if (!play.feed) {
     // Losing this link loses no frames, so nothing else would slow the next attempt.
-    if (ask_at_ <= now) ask_at_ = backoff_.after_failure(now, {}, context_.random);
+    if (connect_at_ <= now) back_off(now, {});
     return;
   }
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
   lost_ = false;
+  ask_at_ = Time::min();
   admitted_at_ = now;
   buffer_.continue_from(admitted.frame);
   if (!jump_) return;
@@ -226,7 +227,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
   }
   if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
-    ask_at_ = backoff_.after_failure(now, retry, context_.random);
+    back_off(now, retry);
     if (lost_ && reason) save_alone(now);
     return;
   }
@@ -302,7 +303,14 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
     context_.events.on_feed_halted(now);
     if (screen_.running()) save(now, screen_.position());
   }
-  ask_at_ = backoff_.after_failure(now, retry, context_.random);
+  back_off(now, retry);
+}
+
+// A full cluster may name minutes. No later failure shortens that, and saves do not wait for it.
+void Viewing::back_off(Time now, Duration at_least) {
+  const Time retry_at = backoff_.after_failure(now, at_least, context_.random);
+  ask_at_ = std::max(ask_at_, retry_at);
+  connect_at_ = std::min(retry_at, now + promise::kSaveInterval);
 }
 
 void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
@@ -387,6 +395,8 @@ Time Viewing::settle(Time now) {
   }
   if (saver_.send_due() <= now) send_save(now);
   if (feed_.deadline() <= now) feed_.advance(now);
+  const bool asks_again = jump_ ? !paused_ : lost_ || ask_at_ > now;
+  if (!asks_again && !feed_.asking()) feed_.stop_asking_again();
   return deadline(now);
 }
 
@@ -432,7 +442,7 @@ void Viewing::send_save(Time now) {
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
     return feed_.send(now, save);
   }
-  if (needs_link_for_saving() && ask_at_ <= now) connect_for_saving(now);
+  if (needs_link_for_saving() && connect_at_ <= now) connect_for_saving(now);
 }
 
 // A refused recovery's save was not made, and an edge with no room still takes saves.
@@ -451,9 +461,9 @@ void Viewing::connect_for_saving(Time now) {
   feed_.ask(now, play, screen_.position(), /*urgent=*/true);
 }
 
-// A recovery would carry the save, but a jump may go on being refused.
+// A recovery would carry the save, unless it is far off. A jump may go on being refused.
 bool Viewing::needs_link_for_saving() const {
-  return !feed_.connected() && !feed_.asking() && (jump_ || !lost_);
+  return !feed_.connected() && !feed_.asking() && (jump_ || !lost_ || connect_at_ < ask_at_);
 }
 
 Time Viewing::deadline(Time now) const {
@@ -462,7 +472,7 @@ Time Viewing::deadline(Time now) const {
     if (applies) next = std::min(next, when);
   };
   consider(feed_.connected(), saver_.send_due());
-  consider(needs_link_for_saving(), std::max(saver_.send_due(), ask_at_));
+  consider(needs_link_for_saving(), std::max(saver_.send_due(), connect_at_));
   if (stopped_) return std::min(next, *stopped_ + timing::kLastSave);
   if (jump_) return paused_ ? next : std::min(next, jump_->retry_at);
   consider(ask_at_ > now || (lost_ && !feed_.asking()), ask_at_);

@@ -65,6 +65,7 @@ class Viewing : private Feed::Listener {
   void move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing);
   void ask_jump(Time now, const Jump& jump);
   void retry_jump(Time now, const Jump& jump);
+  void back_off(Time now, Duration at_least);
   void keep_fed(Time now);
   void recover(Time now);
   void halt(Time now);
@@ -95,7 +96,8 @@ class Viewing : private Feed::Listener {
   std::optional<Jump> jump_;
   std::optional<std::int64_t> early_skip_;  // Made before the saved position was known.
   std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.
-  Time ask_at_ = Time::min();               // No request of the player's own accord before this.
+  Time ask_at_ = Time::min();               // No request of the player's own accord before this,
+  Time connect_at_ = Time::min();           // except for a connection to save on.
   Time save_alone_at_ = Time::min();
   Time admitted_at_;
   std::optional<Time> stopped_;

@@ -45,11 +45,15 @@ class ScriptedEdge : public ViewerLinkHandler {
     host.send(link, Encoding::kBinary, make_bytes(wire::encode(frames)));
   }
 
-  void on_viewer(Time, LinkId opened, const Grant&) override { link = opened; }
+  void on_viewer(Time, LinkId opened, const Grant&) override {
+    link = opened;
+    ++handshakes;
+  }
   void on_close(Time, LinkId gone) override { closed = gone; }
   void on_message(Time, LinkId, Encoding, std::string_view text) override {
     const auto message = std::get<wire::PlayerMessage>(wire::decode_player_message(text));
     if (const auto* play = std::get_if<wire::Play>(&message)) plays.push_back(*play);
+    if (std::holds_alternative<wire::Beat>(message)) ++beats;
     if (const auto* halt = std::get_if<wire::Halt>(&message)) halts.push_back(*halt);
     if (const auto* asked = std::get_if<wire::Hurry>(&message)) hurry = asked->gain;
     if (const auto* late = std::get_if<wire::Late>(&message)) {
@@ -64,6 +68,8 @@ class ScriptedEdge : public ViewerLinkHandler {
   Host& host;
   LinkId link = 0;
   LinkId closed = 0;  // The latest that the player has closed.
+  int handshakes = 0;
+  int beats = 0;
   Duration hurry{};
   std::vector<Frame> late_frames;
   Frame next = 0;

@@ -90,7 +90,13 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       say(edge, {{"type", "refused"},
                  {"request", edge.plays.back().request},
                  {"reason", take<std::string>(line)},
-                 {"retry_ms", 1000}});
+                 {"retry_ms", take<int>(line, 1000)},
+                 {"everywhere", take<std::string>(line) == "everywhere"}});
+    } else if (verb == "idles") {
+      for (int left = take<int>(line); left > 0; left -= 1000) {
+        edge.say(wire::Beat{});
+        wait(1s);
+      }
     } else if (verb == "leads") {
       edge.send({.lead_in = true, .first = take<Frame>(line), .period = 40ms, .payloads = {"x"}});
     } else if (verb == "shares") {
@@ -108,6 +114,10 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     } else if (verb == "saved") {
       ASSERT_FALSE(edge.saves.empty());
       EXPECT_EQ(edge.saves.back().position, take<Frame>(line));
+    } else if (verb == "dialled") {
+      EXPECT_EQ(edge.handshakes, take<int>(line));
+    } else if (verb == "heard-beats") {
+      EXPECT_GE(edge.beats, take<int>(line));
     } else if (verb == "heard-late") {
       EXPECT_EQ(edge.late_frames, take_frames(line));
     } else if (verb == "hurried" || verb == "unhurried") {

@@ -1,5 +1,6 @@
 import { Arrivals } from "./arrivals.js";
 import type { Environment } from "./environment.js";
+import { KeptLinks } from "./kept-links.js";
 import type { Link, LinkEvents } from "./link.js";
 import { RateLimit, Wait } from "./pacing.js";
 import {
@@ -57,6 +58,9 @@ export class Feed implements LinkEvents {
   /** Has said `edge_stalled` since the last admission. */
   private stalledLink?: Link;
   private request?: Request;
+  private readonly kept = new KeptLinks();
+  /** So long, an edge that needs no handshake goes first. */
+  private clusterFullUntil = -Infinity;
   /** The old edge sends the frames before `boundary`. The new edge's news waits in `early`. */
   private predecessor?: { link: Link; boundary: number; early: StreamNews[] };
   private readonly limit = new RateLimit(16, timing.REQUEST_GAP_MS);
@@ -110,7 +114,14 @@ export class Feed implements LinkEvents {
   /** Replaces any request. What is flowing goes on until it is admitted. */
   ask(play: Play, near: number, urgent: boolean): void {
     const edges = this.routes.choose(near, play.speed, this.edge);
-    this.begin(play, edges, urgent);
+    const open = this.kept.newest?.edge ?? this.edge;
+    if (this.environment.now() < this.clusterFullUntil && open) edges.unshift(open);
+    this.begin(play, [...new Set(edges)], urgent);
+  }
+
+  /** The connections on which a request was refused stay open until this call, or an admission. */
+  stopAskingAgain(): void {
+    this.kept.closeAll();
   }
 
   /** Asks for the frames that are flowing in another rendition, unless that is a bad moment. */
@@ -160,6 +171,7 @@ export class Feed implements LinkEvents {
   close(): void {
     this.endRequest();
     this.endFrames();
+    this.kept.closeAll();
     this.replaceLink(undefined)?.close();
   }
 
@@ -168,10 +180,11 @@ export class Feed implements LinkEvents {
     if (!this.predecessor) this.watchEdge();
     if (this.predecessor?.link.silence.exceeds(timing.SILENCE_MS))
       this.onClose(this.predecessor.link);
+    this.kept.advance();
     const { request } = this;
     if (request && (request.started || this.limit.take(this.environment.now()))) {
       const owed = this.isOwed();
-      request.advance(this.doubt ? undefined : this.link, this, this.routes);
+      request.advance(this.doubt ? undefined : this.link, this.kept, this, this.routes);
       if (!owed && this.askedPresentEdge) this.link?.startWaiting();
     }
     if (request?.exhausted) {
@@ -232,6 +245,7 @@ export class Feed implements LinkEvents {
 
   onClose(link: Link): void {
     if (link === this.link) return this.loseLink();
+    this.kept.close(link);
     if (link !== this.predecessor?.link) return this.request?.giveUpOn(link);
     this.routes.suspect(link.edge);
     this.stray = true;
@@ -329,6 +343,10 @@ export class Feed implements LinkEvents {
     }
     const { play } = this.request;
     this.endRequest(link);
+    if (play.feed !== false) {
+      this.kept.closeAll();
+      this.clusterFullUntil = -Infinity;
+    }
     this.pass = admitted.pass ?? this.pass;
     if (play.reason === "handover") return this.acceptHandover(play, link, admitted);
     this.endFrames();
@@ -362,9 +380,17 @@ export class Feed implements LinkEvents {
     this.unreadable = refused.short_of === "media";
     // The present edge may still admit it, which would end the frames that a refusal leaves playing.
     const mustWait = this.flowing && this.askedPresentEdge && link !== this.link;
-    if (refused.reason !== "edge_full" && !mustWait)
-      return this.failRequest(refused.reason, refused.retry_ms);
-    this.request.onEdgeFull(link, refused, this.routes.handshake);
+    this.clusterFullUntil = -Infinity;
+    if (refused.everywhere) {
+      this.clusterFullUntil = this.environment.now() + refused.retry_ms + timing.QUIET_SPELL_MS;
+      this.kept.closeAll();
+      this.request.askNoOthers();
+    }
+    if (!this.asking) this.request.giveUpOn(link);
+    else if (this.request.release(link)) this.kept.keep(link);
+    const othersMayAdmit = refused.reason === "edge_full" && !refused.everywhere;
+    if (!othersMayAdmit && !mustWait) return this.failRequest(refused.reason, refused.retry_ms);
+    this.request.onEdgeFull(refused, this.routes.handshake);
   }
 
   private routeNews(link: Link, news: StreamNews): void {
@@ -435,7 +461,10 @@ export class Feed implements LinkEvents {
     const { flowing } = this;
     this.dropOwnRequest();
     this.endFrames();
-    if (flowing) this.listener.onLost(retry);
+    if (!flowing) return;
+    // A victim may use room that was refused to a seek.
+    this.clusterFullUntil = -Infinity;
+    this.listener.onLost(retry);
   }
 
   private loseLink(): void {
@@ -452,10 +481,11 @@ export class Feed implements LinkEvents {
     if (this.request || this.predecessor || edge === this.edge) return;
     if (this.flowing !== (frame !== undefined)) return;
     this.handoverDue = this.environment.now() + due_in_ms;
+    this.kept.closeAll();
     const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
     this.begin({ ...play, reason: "handover" }, [edge], false);
     // Not held back by the rate limit: a late handover is no use.
-    this.request!.advance(undefined, this, this.routes);
+    this.request!.advance(undefined, this.kept, this, this.routes);
   }
 
   private dropOwnRequest(): void {

@@ -34,7 +34,7 @@ export class Backoff {
     if (now > this.calmAt) this.failures = 0;
     const doublings = this.failures++ - FREE_FAILURES;
     const growing = doublings < 0 ? 0 : Math.min(FIRST_RETRY_MS * 2 ** doublings, GIVE_UP_MS);
-    const spread = Math.max(growing, atLeast / 2);
+    const spread = Math.max(growing, Math.min(atLeast / 2, GIVE_UP_MS));
     const retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
     this.calmAt = retry + QUIET_SPELL_MS;
     return retry;

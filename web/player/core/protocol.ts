@@ -87,7 +87,15 @@ export type EdgeMessage =
       stamp?: number;
     }
   | { type: "pass"; pass: string }
-  | { type: "refused"; request: number; reason: RefusalReason; retry_ms: number; short_of?: string }
+  | {
+      type: "refused";
+      request: number;
+      reason: RefusalReason;
+      retry_ms: number;
+      short_of?: string;
+      /** The whole cluster is full, so no other edge is worth asking. */
+      everywhere?: boolean;
+    }
   | { type: "saved"; sequence: number; position: number; epoch: number }
   | { type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded"; position?: number }
   | { type: "ticket"; sequence: number; epoch: number; position?: number }

@@ -1,4 +1,5 @@
 import type { Environment } from "./environment.js";
+import type { KeptLinks } from "./kept-links.js";
 import { Link, type LinkEvents } from "./link.js";
 import { Wait } from "./pacing.js";
 import type { Message, Play } from "./protocol.js";
@@ -51,7 +52,7 @@ export class Request {
     return this.attempts.some((attempt) => attempt.link === link);
   }
 
-  advance(present: Link | undefined, events: LinkEvents, routes: Routes): void {
+  advance(present: Link | undefined, kept: KeptLinks, events: LinkEvents, routes: Routes): void {
     const { started } = this;
     this.started = true;
     for (const { link, wait, limit } of this.attempts) {
@@ -68,8 +69,9 @@ export class Request {
     const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
     const first = this.timed ? ({ type: "beat" } as const) : message;
     const dialled = present?.edge !== edge;
-    const link = dialled ? new Link(this.environment, edge, first, events) : present;
-    if (!dialled) link.send(message);
+    const open = dialled ? kept.take(edge) : present;
+    const link = open ?? new Link(this.environment, edge, first, events);
+    open?.send(message);
     // It has just failed, and the others may be back, or accept a new token, long before it is.
     const lastResort = started && routes.suspicion(edge, now) > 0;
     const limit = lastResort ? SILENCE_MS + routes.handshake : GIVE_UP_MS;
@@ -90,17 +92,26 @@ export class Request {
     return this.play.reason === "handover" && this.play.feed === true;
   }
 
-  onEdgeFull(link: Link, refused: Message<"refused">, handshake: number): void {
-    this.edgeFull = refused;
-    this.giveUpOn(link);
+  askNoOthers(): void {
+    this.edges.length = 0;
+  }
+
+  onEdgeFull(refused: Message<"refused">, handshake: number): void {
+    if (!this.edgeFull || this.edgeFull.retry_ms < refused.retry_ms) this.edgeFull = refused;
     if (this.play.reason !== "recover") return;
     // Starting over costs a victim more than hearing out the next edge does.
     this.refuseAt = Math.max(this.refuseAt, this.environment.now() + handshake + HEDGE_MS);
   }
 
+  /** Ends the attempt on this connection, and returns it unless it is the present one. */
+  release(link: Link): Link | undefined {
+    const ended = this.attempts.find((attempt) => attempt.link === link);
+    this.attempts = this.attempts.filter((attempt) => attempt !== ended);
+    return ended?.dialled ? link : undefined;
+  }
+
   giveUpOn(link: Link): void {
-    if (this.attempts.some((attempt) => attempt.link === link && attempt.dialled)) link.close();
-    this.attempts = this.attempts.filter((attempt) => attempt.link !== link);
+    this.release(link)?.close();
   }
 
   /** Closes every connection that it opened, except the winner's. */

@@ -70,8 +70,10 @@ export class Viewing implements FeedListener {
   private readonly backoff: Backoff;
   private playingSpeed: number;
   private jump?: Jump;
-  /** No request of the player's own accord before this. */
+  /** No request of the player's own accord before this, */
   private askAt = -Infinity;
+  /** except for a connection to save on. */
+  private connectAt = -Infinity;
   private saveAloneAt = -Infinity;
   private admittedAt = 0;
   private actedAt: number;
@@ -229,6 +231,8 @@ export class Viewing implements FeedListener {
     }
     if (this.saver.sendDue) this.sendSave();
     this.feed.advance();
+    const asksAgain = this.jump ? !this.paused : this.lost || this.askAt > now;
+    if (!asksAgain && !this.feed.asking) this.feed.stopAskingAgain();
   }
 
   identity(): Play {
@@ -253,6 +257,7 @@ export class Viewing implements FeedListener {
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.lost = false;
+    this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
@@ -276,11 +281,11 @@ export class Viewing implements FeedListener {
     const retrying = !this.jump?.optional || this.paused || reason === "unreachable";
     if (!this.jump || !this.awaitsAnswer) {
       this.patient = false;
-      this.askAt = retryAt;
+      this.waitUntil(retryAt);
       if (this.lost && reason !== "unreachable") this.saveAlone();
     } else if (this.paused && this.id !== 0) {
       // The place must still be saved. While slots are short, the picture can wait for the resume.
-      this.askAt = retryAt;
+      this.waitUntil(retryAt);
       this.move(this.position, this.speed, false);
       this.owedPicture = reason !== "no_slot";
     } else if (retrying) {
@@ -337,7 +342,7 @@ export class Viewing implements FeedListener {
     this.lost = this.interrupted = !waits;
     if (waits && this.playhead.running) this.saveAsVictim();
     this.patient = false;
-    this.askAt = this.backoff.afterFailure(retry);
+    this.waitUntil(this.backoff.afterFailure(retry));
   }
 
   onNotice(notice: Notice): void {
@@ -479,6 +484,12 @@ export class Viewing implements FeedListener {
     return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared };
   }
 
+  /** A full cluster may name minutes. No later failure shortens that, and saves do not wait for it. */
+  private waitUntil(retryAt: number): void {
+    this.askAt = Math.max(this.askAt, retryAt);
+    this.connectAt = Math.min(retryAt, this.environment.now() + SAVE_INTERVAL_MS);
+  }
+
   private keepFed(): void {
     if (this.lost) return this.feed.asking ? undefined : this.recover();
     if (this.owedPicture && this.saver.unsettled === undefined) {
@@ -505,7 +516,7 @@ export class Viewing implements FeedListener {
     if (this.jump) this.jump.optional = false;
     else if (this.paused) this.owedPicture = true;
     else this.jump = { target, speed, optional: false, afterFailure: true, retryAt };
-    this.askAt = retryAt;
+    this.waitUntil(retryAt);
   }
 
   private recover(): void {
@@ -544,9 +555,9 @@ export class Viewing implements FeedListener {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
       if (save) this.feed.save(save);
-    } else if (!this.feed.asking && (this.jump || !this.lost)) {
-      // A recovery would carry the save, but a jump may go on being refused.
-      if (this.environment.now() >= this.askAt) this.connectForSaving();
+    } else if (!this.feed.asking && (this.jump || !this.lost || this.connectAt < this.askAt)) {
+      // A recovery would carry the save, unless it is far off. A jump may go on being refused.
+      if (this.environment.now() >= this.connectAt) this.connectForSaving();
     }
   }
 }

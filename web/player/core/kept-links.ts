@@ -1,0 +1,40 @@
+import type { Link } from "./link.js";
+import { IDLE_SILENCE_MS } from "./timing.js";
+
+/**
+ * The connections on which a request was refused. They stay open, so that asking again costs a full
+ * edge no handshake.
+ */
+export class KeptLinks {
+  private links: Link[] = [];
+
+  get newest(): Link | undefined {
+    return this.links.at(-1);
+  }
+
+  keep(link: Link): void {
+    this.links.push(link);
+  }
+
+  take(edge: string): Link | undefined {
+    const link = this.links.find((kept) => kept.edge === edge);
+    this.links = this.links.filter((kept) => kept !== link);
+    return link;
+  }
+
+  close(link: Link): void {
+    if (this.links.includes(link)) this.take(link.edge)?.close();
+  }
+
+  closeAll(): void {
+    for (const link of this.links.splice(0)) link.close();
+  }
+
+  /** Beats, and closes those that have fallen silent. */
+  advance(): void {
+    for (const link of this.links) {
+      if (link.silence.exceeds(IDLE_SILENCE_MS)) this.close(link);
+      else link.beatIfDue();
+    }
+  }
+}
