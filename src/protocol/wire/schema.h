@@ -18,7 +18,7 @@ inline constexpr auto kNames<PlayReason> = std::to_array<std::string_view>({"sta
 template <>
 inline constexpr auto kNames<RefusalReason> =
     std::to_array<std::string_view>({"no_slot", "edge_full", "no_quorum", "too_many_requests",
-                                     "not_found", "forbidden", "replaced"});
+                                     "not_found", "forbidden", "replaced", "no_media"});
 template <>
 inline constexpr auto kNames<UnsavedReason> = std::to_array<std::string_view>({"no_quorum",
                                                                                "superseded"});

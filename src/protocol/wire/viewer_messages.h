@@ -132,7 +132,8 @@ enum class RefusalReason : std::uint8_t {
   kTooManyRequests,
   kNotFound,
   kForbidden,
-  kReplaced
+  kReplaced,
+  kNoMedia
 };
 
 struct Refused {

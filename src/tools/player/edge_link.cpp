@@ -9,7 +9,9 @@ EdgeLink::EdgeLink(Context& context, Time now, Address address, const wire::Play
                                     context.links)),
       dialled_(now),
       heard_(now),
-      sent_(now) {}
+      sent_(now) {
+  context.events.on_dialled(now);
+}
 
 void EdgeLink::on_open(Time now) {
   context_.handshake = std::min(now - dialled_, context_.handshake.value_or(Duration::max()));

@@ -347,6 +347,7 @@ void Feed::lose_link(Time now, std::string_view cause) {
 }
 
 void Feed::begin_handover(Time now, const wire::Handover& offer) {
+  context_.events.on_handover_offered(now);
   if (request_ || predecessor_ || held_ || flowing_ != offer.frame.has_value()) return;
   if (offer.edge == link_->address()) return;
   wire::Play play = listener_.identity();
@@ -379,6 +380,7 @@ void Feed::accept_handover(Time now, const wire::Play& play, const wire::Admitte
     context_.round_trip = now - opened_at_;
     return;
   }
+  context_.events.on_handover_completed(now);
   std::swap(link_, link);
   doubt_ = Doubt::kNone;
   save_sent_ = kNever;

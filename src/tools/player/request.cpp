@@ -35,6 +35,7 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
   const Duration limit =
       last_resort ? timing::kSilence + context_.handshake_time() : timing::kGiveUp;
   const Address& edge = edges_[next_edge_++];
+  if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
   play_.within =
       std::clamp<Duration>(answer_by_ - now - context_.handshake_time(), 0s, wire::kLongestAnswer);
   if (present != nullptr && present->address() == edge) {

@@ -73,7 +73,8 @@ export type RefusalReason =
   | "too_many_requests"
   | "not_found"
   | "forbidden"
-  | "replaced";
+  | "replaced"
+  | "no_media";
 
 export type EdgeMessage =
   | {

@@ -287,7 +287,7 @@ export class Viewing implements FeedListener {
       // The place must still be saved. While slots are short, the picture can wait for the resume.
       this.waitUntil(retryAt);
       this.move(this.position, this.speed, false);
-      this.owedPicture = reason !== "no_slot";
+      this.owedPicture = reason !== "no_slot" && reason !== "no_media";
     } else if (retrying) {
       this.jump.optional = false;
       this.jump.retryAt = retryAt;
