@@ -100,7 +100,7 @@ class Stage implements Environment {
       case "dialled":
         return assert.equal(edge.handshakes, Number(first));
       case "heard-beats":
-        return assert(edge.beats >= Number(first));
+        return assert.equal(edge.beats, Number(first));
       case "streams":
       case "sends":
         for (let left = Number(first), period = Number(rest[0] ?? 40); left > 0; left--) {

@@ -39,6 +39,11 @@ void Feed::ask(Time now, wire::Play play, Frame near, bool urgent) {
     std::erase(edges, open->address());
     edges.insert(edges.begin(), open->address());
   }
+  // A doubted edge keeps the viewer's place, and a second handshake would only crowd a slow link.
+  // With no other edge, a new connection is the one cure for a broken one.
+  if (doubt_ != Doubt::kNone && now < link_->silent_at(timing::kGiveUp) && edges.size() > 1) {
+    std::erase(edges, link_->address());
+  }
   request_.emplace(context_, now, play, std::move(edges), urgent);
 }
 
@@ -444,6 +449,7 @@ void Feed::doubt_edge(Time now) {
   doubt_ = flowing_ && !held_ ? Doubt::kFramesWanted : Doubt::kNothingWanted;
   stray_ |= flowing_;
   first_frame_due_ = save_sent_ = kNever;
+  link_->send(now, wire::Beat{});  // An edge that has restarted answers with a reset.
   listener_.on_link_changed(now);
   lose_frames(now, "silent", {});
 }
@@ -465,7 +471,6 @@ void Feed::advance(Time now) {
   if (predecessor_ && predecessor_->link->silent_at(timing::kSilence) <= now) {
     on_close(now, predecessor_->link->id());
   }
-  kept_.advance(now);
   if (request_ && (request_->started() || limit_.next_allowed() <= now)) {
     if (!request_->started()) limit_.count(now);
     const bool owed = flowing_ || asked_present_edge();
@@ -492,7 +497,6 @@ Time Feed::deadline() const {
                                     link_->beat_due()})
                         : kNever;
   if (predecessor_) deadline = std::min(deadline, predecessor_->link->silent_at(timing::kSilence));
-  deadline = std::min(deadline, kept_.deadline());
   if (!request_) return deadline;
   if (edge_full_) deadline = std::min(deadline, refuse_at_);
   return std::min(deadline, request_->started() ? request_->deadline() : limit_.next_allowed());

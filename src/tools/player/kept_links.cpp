@@ -21,18 +21,4 @@ void KeptLinks::close(LinkId link) {
   std::erase_if(links_, [link](const auto& kept) { return kept->id() == link; });
 }
 
-void KeptLinks::advance(Time now) {
-  std::erase_if(links_,
-                [now](const auto& link) { return link->silent_at(timing::kIdleSilence) <= now; });
-  for (const auto& link : links_) link->beat_if_due(now);
-}
-
-Time KeptLinks::deadline() const {
-  Time next = kNever;
-  for (const auto& link : links_) {
-    next = std::min({next, link->silent_at(timing::kIdleSilence), link->beat_due()});
-  }
-  return next;
-}
-
 }  // namespace convoy::player

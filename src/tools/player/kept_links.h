@@ -8,7 +8,7 @@
 namespace convoy::player {
 
 // The connections on which a request was refused. They stay open, so that asking again costs a
-// full edge no handshake.
+// full edge no handshake, and silent, as the beats of thousands would fill its link.
 class KeptLinks {
  public:
   EdgeLink* find(LinkId link) const;
@@ -19,10 +19,6 @@ class KeptLinks {
   std::unique_ptr<EdgeLink> take(const Address& edge);
   void close(LinkId link);
   void close_all() { links_.clear(); }
-
-  // Beats, and closes those that have fallen silent.
-  void advance(Time now);
-  Time deadline() const;
 
  private:
   std::vector<std::unique_ptr<EdgeLink>> links_;

@@ -117,7 +117,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     } else if (verb == "dialled") {
       EXPECT_EQ(edge.handshakes, take<int>(line));
     } else if (verb == "heard-beats") {
-      EXPECT_GE(edge.beats, take<int>(line));
+      EXPECT_EQ(edge.beats, take<int>(line));
     } else if (verb == "heard-late") {
       EXPECT_EQ(edge.late_frames, take_frames(line));
     } else if (verb == "hurried" || verb == "unhurried") {

@@ -116,7 +116,13 @@ export class Feed implements LinkEvents {
     const edges = this.routes.choose(near, play.speed, this.edge);
     const open = this.kept.newest?.edge ?? this.edge;
     if (this.environment.now() < this.clusterFullUntil && open) edges.unshift(open);
-    this.begin(play, [...new Set(edges)], urgent);
+    const others = new Set(edges);
+    // A doubted edge keeps the viewer's place, and a second handshake would only crowd a slow link.
+    // With no other edge, a new connection is the one cure for a broken one.
+    const { link } = this;
+    if (this.doubt && link && !link.silence.exceeds(timing.GIVE_UP_MS) && others.size > 1)
+      others.delete(link.edge);
+    this.begin(play, [...others], urgent);
   }
 
   /** The connections on which a request was refused stay open until this call, or an admission. */
@@ -180,7 +186,6 @@ export class Feed implements LinkEvents {
     if (!this.predecessor) this.watchEdge();
     if (this.predecessor?.link.silence.exceeds(timing.SILENCE_MS))
       this.onClose(this.predecessor.link);
-    this.kept.advance();
     const { request } = this;
     if (request && (request.started || this.limit.take(this.environment.now()))) {
       const owed = this.isOwed();
@@ -277,6 +282,8 @@ export class Feed implements LinkEvents {
     this.endFrames();
     this.stray ||= flowing;
     this.doubt = { resumable: flowing };
+    // An edge that has restarted answers with a reset.
+    link.send({ type: "beat" });
     this.saveWait = undefined;
     this.listener.onLinkChanged();
     if (flowing) this.listener.onLost(0);

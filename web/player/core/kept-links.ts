@@ -1,9 +1,8 @@
 import type { Link } from "./link.js";
-import { IDLE_SILENCE_MS } from "./timing.js";
 
 /**
  * The connections on which a request was refused. They stay open, so that asking again costs a full
- * edge no handshake.
+ * edge no handshake, and silent, as the beats of thousands would fill its link.
  */
 export class KeptLinks {
   private links: Link[] = [];
@@ -28,13 +27,5 @@ export class KeptLinks {
 
   closeAll(): void {
     for (const link of this.links.splice(0)) link.close();
-  }
-
-  /** Beats, and closes those that have fallen silent. */
-  advance(): void {
-    for (const link of this.links) {
-      if (link.silence.exceeds(IDLE_SILENCE_MS)) this.close(link);
-      else link.beatIfDue();
-    }
   }
 }
