@@ -14,6 +14,12 @@ Spell fades_of(const Profile& profile) {
   return {kFade / 2, kFade * 3 / 2, from_seconds(to_seconds(kFade) / share_of_time)};
 }
 
+const Profile& or_clean(const Profile& profile, std::uint64_t seed) {
+  static const Profile clean;
+  Random random(~seed);
+  return boost::random::bernoulli_distribution<>(profile.share)(random) ? profile : clean;
+}
+
 }  // namespace
 
 Link::Recurrence::Recurrence(Spell spell, Gaps gaps, Time now, Random& random)
@@ -38,12 +44,12 @@ Time Link::Recurrence::end_at(Time now, Random& random) {
 }
 
 Link::Link(const Profile& profile, Time now, std::uint64_t seed)
-    : profile_(profile),
+    : profile_(or_clean(profile, seed)),
       random_(seed),
-      outages_(profile.outages, Recurrence::Gaps::kRandom, now, random_),
-      holds_(profile.holds, Recurrence::Gaps::kEven, now, random_),
-      blackouts_(profile.blackouts, Recurrence::Gaps::kEven, now, random_),
-      fades_(fades_of(profile), Recurrence::Gaps::kRandom, now, random_) {}
+      outages_(profile_.outages, Recurrence::Gaps::kRandom, now, random_),
+      holds_(profile_.holds, Recurrence::Gaps::kEven, now, random_),
+      blackouts_(profile_.blackouts, Recurrence::Gaps::kEven, now, random_),
+      fades_(fades_of(profile_), Recurrence::Gaps::kRandom, now, random_) {}
 
 std::optional<Time> Link::carry(Time now, Direction direction, std::size_t bytes) {
   if (blackouts_.end_at(now, random_) > now || fades_.end_at(now, random_) > now ||

@@ -51,6 +51,8 @@ void change(Profile& profile, const std::string& item) {
   const std::string value = item.substr(std::min(key.size() + 1, item.size()));
   if (key == "rtt") {
     profile.round_trip = millis(item, value);
+  } else if (key == "share") {
+    profile.share = number(item, value, 100) / 100;
   } else if (key == "jitter") {
     profile.jitter = millis(item, value);
   } else if (key == "loss") {
@@ -72,7 +74,7 @@ void change(Profile& profile, const std::string& item) {
   } else {
     refuse(item,
            "expected clean, fibre, wifi, mobile or weak first, and then KEY=VALUE, where KEY is "
-           "rtt, jitter, loss, faded, down, up, queue, outage, hold or blackout");
+           "rtt, jitter, loss, faded, down, up, queue, outage, hold, blackout or share");
   }
 }
 

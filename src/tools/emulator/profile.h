@@ -15,6 +15,7 @@ struct Spell {
 
 // What one link does to packets. The defaults do nothing.
 struct Profile {
+  double share = 1;  // Of the links. The others are clean.
   Duration round_trip{};
   Duration jitter{};                // The round trip is this much shorter or longer at most.
   double loss = 0;                  // Each way, as a fraction of the packets.

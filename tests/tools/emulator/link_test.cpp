@@ -40,6 +40,18 @@ Tally send_every(const std::string& text, Duration gap, Duration length, std::si
   return tally;
 }
 
+TEST(Link, AShareOfLinksHasTheProfileAndTheOthersAreClean) {
+  const Profile profile = parse_profile("rtt=40,hold=500/1,share=10");
+  int distant = 0;
+  for (int seed = 0; seed < 2000; ++seed) {
+    const auto arrival = Link(profile, kStart, seed).carry(kStart, Direction::kDown, 100);
+    if (arrival == kStart) continue;
+    EXPECT_GE(arrival, kStart + 20ms);
+    ++distant;
+  }
+  EXPECT_NEAR(distant, 200, 40);
+}
+
 TEST(Link, ACleanOneDoesNothing) {
   const Tally tally = send_every("clean", 1ms, 10s);
   EXPECT_EQ(tally.lost, 0);
