@@ -9,6 +9,11 @@ std::uint64_t PromiseCounts::total() const {
   return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
 }
 
+void add_to_path(const Service& service, Violation& violation) {
+  if (!service.edge.empty()) violation.path.insert(service.edge);
+  if (!service.stream_server.empty()) violation.path.insert(service.stream_server);
+}
+
 void Findings::add(Violation violation) {
   if (violation.on_screen) ++screen_rate_violations;
   if (violations[violation.promise]++ < kExamplesPerPromise) {
@@ -27,6 +32,10 @@ void Findings::add(Outage outage) {
 }
 
 void Findings::add(const Findings& other) {
+  students += other.students;
+  connections += other.connections;
+  handovers_offered += other.handovers_offered;
+  handovers_completed += other.handovers_completed;
   frames_received += other.frames_received;
   frames_shown += other.frames_shown;
   overtaken += other.overtaken;
@@ -34,6 +43,8 @@ void Findings::add(const Findings& other) {
   rewinds += other.rewinds;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
   first_frame.add(other.first_frame);
+  for (const auto& [way, times] : other.first_frame_by_way) first_frame_by_way[way].add(times);
+  slow_starts.add(other.slow_starts);
   first_frame_from_buffer.add(other.first_frame_from_buffer);
   acknowledgement.add(other.acknowledgement);
   socket_rate_error.add(other.socket_rate_error);
@@ -43,19 +54,14 @@ void Findings::add(const Findings& other) {
   }
   screen_rate_violations += other.screen_rate_violations;
   examples.insert(examples.end(), other.examples.begin(), other.examples.end());
-  keep_earliest(examples);
   suspicions.insert(suspicions.end(), other.suspicions.begin(), other.suspicions.end());
   outages.insert(outages.end(), other.outages.begin(), other.outages.end());
   usage.add(other.usage);
 }
 
-void keep_earliest(std::vector<Violation>& examples) {
+void sort_by_time(std::vector<Violation>& examples) {
   std::ranges::sort(examples, {}, [](const Violation& v) {
     return std::tie(v.time, v.student, v.promise, v.what);
-  });
-  PromiseCounts kept;
-  std::erase_if(examples, [&](const Violation& violation) {
-    return kept[violation.promise]++ >= Findings::kExamplesPerPromise;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ inline constexpr Duration kRateWindow = 10s;
 // No run that holds the rate in every window can have a gap this long.
 inline constexpr Duration kSilence = 1100ms;
 inline constexpr Duration kStartLimit = 500ms;
+// A start that takes longer keeps the promise, but is worth a look.
+inline constexpr Duration kSlowStart = 100ms;
 inline constexpr Duration kSaveInterval = 5s;
 inline constexpr Duration kRecoveryLimit = 3s;
 // Frames that a node sent before it failed may be on their way, or held by the edge, this long.
@@ -45,6 +48,12 @@ struct Violation {
   std::string stream_server;
   std::string what;
   bool on_screen = false;  // For the rate, which is judged at the socket too.
+  // The end of the wait that began at `time`, or of the stretch that all its windows share.
+  Duration until{};
+  // From just before `time` on: the edges and stream servers that served the viewer or were asked
+  // to, and any handover or cause of lost frames.
+  std::set<std::string> path;
+  std::set<std::string> beside;
 };
 
 // A stretch of time in which these nodes served a viewer.
@@ -54,6 +63,8 @@ struct Service {
   Duration from{};
   Duration to = Duration::max();
 };
+
+void add_to_path(const Service& service, Violation& violation);
 
 // How a store that may have lacked its quorum bears on a suspicion.
 enum class NoQuorum : std::uint8_t { kIrrelevant, kExcusesAlone, kNeededToo };
@@ -82,10 +93,15 @@ struct Outage {
 };
 
 struct Findings {
+  // Of the violations that no failure could excuse.
   static constexpr std::size_t kExamplesPerPromise = 10'000;
   // Past this many, a suspicion or an outage counts as a violation whatever its cause.
   static constexpr std::size_t kMaxUndecided = 500'000;
 
+  std::uint64_t students = 0;
+  std::uint64_t connections = 0;
+  std::uint64_t handovers_offered = 0;
+  std::uint64_t handovers_completed = 0;
   std::uint64_t frames_received = 0;
   std::uint64_t frames_shown = 0;
   std::uint64_t overtaken = 0;
@@ -93,6 +109,8 @@ struct Findings {
   std::uint64_t rewinds = 0;
   std::map<std::string, std::uint64_t> refusals;  // By reason.
   Histogram first_frame;
+  std::map<std::string, Histogram> first_frame_by_way;  // The same, by how the request went.
+  Series slow_starts;                                   // By the time of the action.
   Histogram first_frame_from_buffer;
   Histogram acknowledgement;
   // How far from nominal the windows that end in each second were, in millionths.
@@ -114,7 +132,6 @@ struct Findings {
   void add(const Findings& other);
 };
 
-// Sorts by time, and keeps the earliest kExamplesPerPromise of each promise.
-void keep_earliest(std::vector<Violation>& examples);
+void sort_by_time(std::vector<Violation>& examples);
 
 }  // namespace convoy::check

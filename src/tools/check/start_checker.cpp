@@ -13,11 +13,27 @@ void StartChecker::on_absorbed() {
   if (owed_) owed_->absorbed = true;
 }
 
+void StartChecker::on_asked(std::string_view edge) {
+  if (owed_) owed_->asked.emplace_back(edge);
+}
+
+void StartChecker::on_dialled() {
+  if (owed_ && owed_->asked.size() == 1) owed_->first_dialled = true;
+}
+
 void StartChecker::on_first_frame(Duration time) {
   if (!owed_) return;
   Findings& findings = witness_.findings;
-  (owed_->absorbed ? findings.first_frame_from_buffer : findings.first_frame)
-      .add(time - owed_->since);
+  const Duration wait = time - owed_->since;
+  if (owed_->absorbed) {
+    findings.first_frame_from_buffer.add(wait);
+  } else {
+    findings.first_frame.add(wait);
+    const std::string way = fmt::format("{}_connection{}", owed_->first_dialled ? "new" : "open",
+                                        owed_->asked.size() > 1 ? "_hedged" : "");
+    findings.first_frame_by_way[way].add(wait);
+    if (wait > kSlowStart) findings.slow_starts.add(owed_->since, 1);
+  }
   settle(time, "got its first frame", true);
 }
 
@@ -38,12 +54,13 @@ void StartChecker::withdraw(Duration time) {
 
 void StartChecker::settle(Duration time, const char* outcome, bool kept) {
   if (!owed_) return;
-  const Owed owed = *owed_;
+  const Owed owed = std::move(*owed_);
   owed_.reset();
   if (kept && time - owed.since <= kStartLimit) return;
-  witness_.delay(Promise::kStart, owed.since,
+  witness_.delay(Promise::kStart, owed.since, time,
                  fmt::format("a {} {} after {:.0f} ms", owed.action, outcome,
-                             1e3 * to_seconds(time - owed.since)));
+                             1e3 * to_seconds(time - owed.since)),
+                 owed.asked);
 }
 
 }  // namespace convoy::check

@@ -14,6 +14,8 @@ class StartChecker {
   // `action` names it in messages, and must outlive the checker.
   void owe_frame(Duration time, const char* action);
   void on_absorbed();
+  void on_asked(std::string_view edge);
+  void on_dialled();
   void on_first_frame(Duration time);
   void on_refused(Duration time, std::string_view reason, Duration retry);
   // Another action, the lecture's end or the run's end: no frame is owed any more.
@@ -27,6 +29,8 @@ class StartChecker {
     Duration since;
     const char* action;
     bool absorbed = false;
+    std::vector<Address> asked;
+    bool first_dialled = false;  // The first edge that was asked needed a new connection.
   };
 
   void settle(Duration time, const char* outcome, bool kept);

@@ -83,6 +83,8 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
   const Duration last =
       latest_failure(faults, outage.services, from, outage.ended).value_or(*first);
   Violation violation = outage.where;
+  violation.until = outage.ended;
+  for (const Service& service : outage.services) add_to_path(service, violation);
   if (outage.ended - last > kRecoveryLimit) {
     violation.what = fmt::format("no frame for {:.3f} s after the failure at {:.3f} s",
                                  to_seconds(outage.ended - last), to_seconds(last));
@@ -107,11 +109,13 @@ Verdict judge(const Findings& findings, std::span<const Fault> faults) {
     if (is_excused(suspicion, faults)) {
       ++verdict.excused[suspicion.violation.promise];
     } else {
-      convict(verdict, suspicion.violation);
+      Violation violation = suspicion.violation;
+      violation.until = std::max(violation.until, suspicion.to);
+      convict(verdict, std::move(violation));
     }
   }
   for (const Outage& outage : findings.outages) judge_outage(outage, faults, verdict);
-  keep_earliest(verdict.examples);
+  sort_by_time(verdict.examples);
   return verdict;
 }
 

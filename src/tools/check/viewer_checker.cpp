@@ -82,6 +82,16 @@ void ViewerChecker::on_refused(Time now, std::string_view reason, Duration retry
   start_screen(time);
 }
 
+void ViewerChecker::on_dialled(Time /*now*/) {
+  ++witness_.findings.connections;
+  starts_.on_dialled();
+}
+
+void ViewerChecker::on_handover_offered(Time now) {
+  ++witness_.findings.handovers_offered;
+  witness_.note(now - start_, "handover");
+}
+
 void ViewerChecker::on_feed_halted(Time now) {
   end_feed(now - start_);
   witness_.left_stream_server(now - start_);
@@ -112,6 +122,7 @@ void ViewerChecker::on_served_by(Time now, std::string_view edge, std::string_vi
 }
 
 void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
+  witness_.note(now - start_, cause);
   note_outage(now - start_, cause);
 }
 

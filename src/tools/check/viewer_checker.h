@@ -16,7 +16,9 @@ class ViewerChecker final : public ViewerEvents {
  public:
   // Findings count time from `start`. Many checkers may share `findings`, on one thread.
   ViewerChecker(StudentId student, Time start, const Rules& rules, Findings& findings)
-      : start_(start), witness_(std::move(student), rules, findings) {}
+      : start_(start), witness_(std::move(student), rules, findings) {
+    ++findings.students;
+  }
   ViewerChecker(const ViewerChecker&) = delete;
   ViewerChecker& operator=(const ViewerChecker&) = delete;
 
@@ -29,6 +31,10 @@ class ViewerChecker final : public ViewerEvents {
   void on_stop(Time now) override;
   void on_absorbed(Time now) override;
   void on_refused(Time now, std::string_view reason, Duration retry) override;
+  void on_dialled(Time now) override;
+  void on_asked(Time /*now*/, std::string_view edge) override { starts_.on_asked(edge); }
+  void on_handover_offered(Time now) override;
+  void on_handover_completed(Time /*now*/) override { ++witness_.findings.handovers_completed; }
   void on_feed_halted(Time now) override;
   void on_feed_started(Time now, std::optional<Frame> asked, SpeedPercent speed,
                        Frame lecture_frames, bool recovery) override;

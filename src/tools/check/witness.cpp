@@ -19,12 +19,24 @@ void Witness::left_stream_server(Duration time) {
   if (!services_.empty()) served_by(time, services_.back().edge, "");
 }
 
+void Witness::note(Duration time, std::string_view event) {
+  std::erase_if(events_, [&](const auto& past) { return past.first < time - kMemory; });
+  events_.emplace_back(time, event);
+}
+
 void Witness::violation(Promise promise, Duration time, std::string what) {
   findings.add(describe(promise, time, std::move(what)));
 }
 
-void Witness::delay(Promise promise, Duration time, std::string what) {
-  findings.add(Suspicion{.violation = describe(promise, time, std::move(what))});
+void Witness::delay(Promise promise, Duration from, Duration to, std::string what,
+                    const std::vector<Address>& asked) {
+  Violation violation = describe(promise, from, std::move(what));
+  violation.until = to;
+  violation.path = {asked.begin(), asked.end()};
+  for (const Service& service : services_) {
+    if (service.from >= from && !service.stream_server.empty()) add_to_path(service, violation);
+  }
+  findings.add(Suspicion{.violation = std::move(violation)});
 }
 
 void Witness::suspicion(Promise promise, Duration time, std::string what, Duration from,
@@ -39,6 +51,15 @@ Violation Witness::describe(Promise promise, Duration time, std::string what) co
   if (service != services_.end()) {
     violation.edge = service->edge;
     violation.stream_server = service->stream_server;
+  }
+  violation.until = time;
+  const Duration from = time - kInFlight;
+  const Duration to = time + kRateWindow;
+  for (const Service& each : services_since(from)) {
+    if (each.from <= to) add_to_path(each, violation);
+  }
+  for (const auto& [at, event] : events_) {
+    if (at >= from && at <= to) violation.beside.insert(event);
   }
   return violation;
 }

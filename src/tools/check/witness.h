@@ -26,10 +26,13 @@ class Witness {
 
   void served_by(Duration time, std::string_view edge, std::string_view stream_server);
   void left_stream_server(Duration time);
+  // A handover, or the cause of lost frames.
+  void note(Duration time, std::string_view event);
 
   void violation(Promise promise, Duration time, std::string what);
-  // A violation that no failure excuses, though it cost only time.
-  void delay(Promise promise, Duration time, std::string what);
+  // A wait for the edges that were `asked`. No failure excuses it, though it cost only time.
+  void delay(Promise promise, Duration from, Duration to, std::string what,
+             const std::vector<Address>& asked = {});
   // A violation unless a node that was serving the viewer failed between `from` and `to`.
   void suspicion(Promise promise, Duration time, std::string what, Duration from, Duration to,
                  NoQuorum no_quorum = NoQuorum::kIrrelevant);
@@ -43,7 +46,8 @@ class Witness {
 
  private:
   StudentId student_;
-  std::vector<Service> services_;  // The recent ones, oldest first.
+  std::vector<Service> services_;                         // The recent ones, oldest first.
+  std::vector<std::pair<Duration, std::string>> events_;  // Likewise.
 };
 
 constexpr const char* name_of(Place place) {

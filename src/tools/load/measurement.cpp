@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Peaks, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, time, student, lecture, edge, stream_server,
-                                   what, on_screen)
+                                   what, on_screen, until, path, beside)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Service, edge, stream_server, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, slide, no_quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, where, noticed, ended, continued, unsaved,
@@ -58,11 +58,12 @@ static void from_json(const nlohmann::json& in, Usage& usage) {
   }
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, frames_received, frames_shown, overtaken, continues,
-                                   rewinds, refusals, first_frame, first_frame_from_buffer,
-                                   acknowledgement, socket_rate_error, screen_rate_error,
-                                   violations, screen_rate_violations, examples, suspicions,
-                                   outages, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, students, connections, handovers_offered,
+                                   handovers_completed, first_frame_by_way, slow_starts,
+                                   frames_received, frames_shown, overtaken, continues, rewinds,
+                                   refusals, first_frame, first_frame_from_buffer, acknowledgement,
+                                   socket_rate_error, screen_rate_error, violations,
+                                   screen_rate_violations, examples, suspicions, outages, usage)
 
 }  // namespace convoy::check
 
@@ -76,7 +77,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_ro
                                    top_lecture, part_count, parts, nodes, findings, servers, edges,
                                    last_hop_bytes, lag, threads, cpu, busiest_thread)
 
-constexpr const char* kFormat = "convoy-measurement-3";
+constexpr const char* kFormat = "convoy-measurement-4";
 
 void Measurement::add(const Measurement& other) {
   const auto run_of = [](const Measurement& m) {

@@ -22,6 +22,10 @@ class Recorder final : public ViewerEvents {
   void on_stop(Time now) override;
   void on_absorbed(Time now) override;
   void on_refused(Time now, std::string_view reason, Duration retry) override;
+  void on_dialled(Time now) override { next_.on_dialled(now); }
+  void on_asked(Time now, std::string_view edge) override { next_.on_asked(now, edge); }
+  void on_handover_offered(Time now) override { next_.on_handover_offered(now); }
+  void on_handover_completed(Time now) override { next_.on_handover_completed(now); }
   void on_feed_halted(Time now) override;
   void on_feed_started(Time now, std::optional<Frame> asked, SpeedPercent speed,
                        Frame lecture_frames, bool recovery) override;

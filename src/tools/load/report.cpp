@@ -69,6 +69,11 @@ class ReportBuilder {
     report["refused"] = refused;
     report["refused_by_reason"] = findings_.refusals;
     report.update(promises());
+    report["students"] = findings_.students;
+    report["connections_opened"] = findings_.connections;
+    report["handovers"] = {{"offered", findings_.handovers_offered},
+                           {"completed", findings_.handovers_completed}};
+    report["slow_starts"] = slow_starts();
     report["bytes"] = bytes();
     report["cross_check"] = cross_check();
     report["generator"] = generator();
@@ -101,7 +106,7 @@ class ReportBuilder {
     }
     verdict_.violations[check::Promise::kFraction] += fraction_.violations.size();
     std::ranges::copy(fraction_.violations, std::back_inserter(verdict_.examples));
-    check::keep_earliest(verdict_.examples);
+    check::sort_by_time(verdict_.examples);
   }
 
   // Copies that the servers sent and no client saw count against the lecture too.
@@ -161,6 +166,25 @@ class ReportBuilder {
          {{"steady_windows", fraction_.windows},
           {"worst_share_of_bound", rounded(fraction_.worst_share_of_bound)}}},
     };
+  }
+
+  Report slow_starts() const {
+    Report report{{"over_ms", millis(check::kSlowStart)},
+                  {"by_way", Report::object()},
+                  {"by_second", Report::object()}};
+    for (const auto& [way, times] : findings_.first_frame_by_way) {
+      std::uint64_t slow = 0;
+      for (const auto& [micros, count] : times.counts) {
+        if (Duration(micros) > check::kSlowStart) slow += count;
+      }
+      report["by_way"][way] = quantiles(times);
+      report["by_way"][way]["slow"] = slow;
+    }
+    const std::vector<std::int64_t>& seconds = findings_.slow_starts.seconds;
+    for (std::size_t second = 0; second < seconds.size(); ++second) {
+      if (seconds[second] > 0) report["by_second"][std::to_string(second)] = seconds[second];
+    }
+    return report;
   }
 
   Report bytes() const {
@@ -243,10 +267,13 @@ class ReportBuilder {
       if (listed[violation.promise]++ >= options_.examples) continue;
       list.push_back({{"promise", check::kPromiseNames.at(static_cast<int>(violation.promise))},
                       {"time", to_seconds(violation.time)},
+                      {"until", to_seconds(violation.until)},
                       {"student", violation.student},
                       {"lecture", violation.lecture},
                       {"edge", violation.edge},
                       {"stream_server", violation.stream_server},
+                      {"path", violation.path},
+                      {"beside", violation.beside},
                       {"generator_lag_ms", millis(lag_near(violation.time))},
                       {"text", check::describe(violation)}});
     }

@@ -26,7 +26,7 @@ struct ReportArguments {
     app.add_option("--habit", habit, "Also hold the streams to this habit's bound")
         ->check(CLI::IsMember({"brief", "study"}));
     app.add_option("--examples", examples, "How many violations of each promise --json lists")
-        ->check(CLI::Range(std::size_t{0}, check::Findings::kExamplesPerPromise))
+        ->check(CLI::NonNegativeNumber)
         ->capture_default_str();
     app.add_flag("--json", json, "Print one JSON object");
   }

@@ -53,6 +53,9 @@ void print_promises(const Report& report, std::ostream& output) {
   row("start", "first frames from the cluster, " + latency(report["first_frame_ms"]));
   more("first frames from the buffer, " + latency(report["first_frame_from_buffer_ms"]));
   more(count(report["refused"]) + " refused");
+  more(fmt::format("{} connections opened; {} handovers offered, and {} completed",
+                   count(report["connections_opened"]), count(report["handovers"]["offered"]),
+                   count(report["handovers"]["completed"])));
   row("resume", "saves acknowledged, " + latency(report["save_ms"]));
   const Report& recovery = report["recovery_ms"];
   if (!report["run"]["faults"].empty()) {
