@@ -26,6 +26,8 @@ say "The Debian package and the multi-host scripts"
 build build deb
 tests/shipping/package_test.sh build
 tests/shipping/hosts_test.sh build/convoy
+python3 -B tests/shipping/test_verdict.py
+tests/shipping/verdict_test.sh build/convoy
 say "Real browsers"
 (cd web && CONVOY=$PWD/../build/convoy npm run test:browser)
 say "All tests passed"

@@ -4,7 +4,7 @@
 #   bundle.sh HOSTS_FILE TRACE BUNDLE [SECTION.KEY=VALUE...]
 #
 # The settings go into its config, as in edge.capacity=3500 or 'edge.policy="snapshot"'. Variables:
-# CONVOY (the program, build/convoy), FIRST_PORT (7400), TLS (1 turns it on).
+# CONVOY (the program, build/convoy, with bare_probe beside it), FIRST_PORT (7400), TLS (1 turns it on).
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 
@@ -30,6 +30,7 @@ list_processes() {
     NF { hosts[++count] = $1 }
     {
       for (i = 2; i <= NF; i++) {
+        if ($i == "distant") continue
         if ($i !~ /^(etcd|director|store|stream|edge|load)(=[0-9]+)?$/) refuse("not a role: " $i)
         amount = split($i, parts, "=") == 2 ? parts[2] : 1
         left[parts[1], count] += amount
@@ -79,17 +80,18 @@ write_config() {
 copy_programs() {
   mkdir -p "$bundle/bin" "$bundle/lib"
   cp --remove-destination "$program" "$bundle/bin/convoy"
-  cp --remove-destination "$(command -v etcd)" "$bundle/bin/etcd"
+  cp --remove-destination "$(dirname "$program")/bare_probe" "$(command -v etcd)" "$bundle/bin/"
   ldd "$bundle/bin/convoy" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $3 }' |
     xargs cp --remove-destination --target-directory "$bundle/lib"
 }
 
 processes=$(list_processes)
 mkdir -p "$bundle/library"
-cp "$here/host.sh" "$here/probe.py" "$bundle/"
+cp "$here/host.sh" "$bundle/"
 cp "$trace" "$bundle/trace.csv"
 copy_programs
 echo "$processes" >"$bundle/processes"
+awk '{ sub(/#.*/, "") } /[ \t]distant([ \t\r]|$)/ { print $1 }' "$hosts_file" >"$bundle/distant"
 write_config >"$bundle/convoy.toml"
 # The certificate names the hosts, which may have changed.
 rm -f "$bundle"/keys/tls.{crt,key}

@@ -2,12 +2,11 @@
 # Runs one host's share of a bundle. HOST is its name in the hosts file, OUTPUT is the folder that
 # merge.sh reads afterwards, and times are Unix times.
 #
-#   host.sh start HOST OUTPUT DATA [NODE...]   starts its nodes, or only those named
+#   host.sh start HOST OUTPUT DATA [NODE...]   starts its nodes, or those named, and the bare probe
 #   host.sh load HOST OUTPUT TIME [FLAG...]    starts its parts of `convoy load`, to begin at TIME
-#   host.sh probe HOST OUTPUT                  starts the bare probe, which needs Python
 #   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes the node if it is here, and notes it
 #   host.sh wait HOST OUTPUT                   returns when its parts of the load have ended
-#   host.sh stop HOST OUTPUT                   notes its nodes' counters, and kills all it started
+#   host.sh stop HOST OUTPUT                   kills all that it started, and compresses OUTPUT
 #   host.sh ready                              returns when the whole cluster is ready
 #   host.sh busiest ROLE                       prints the role's busiest node and its host
 #   host.sh convoy ARGUMENT...                 runs any command against the cluster
@@ -65,6 +64,7 @@ start() {
       *) launch "$name" "$convoy" "$role" --name "$name" ;;
     esac
   done < <(own_processes)
+  start_probe
   launch sampler "$bundle/host.sh" sample "$host" "$output"
 }
 
@@ -73,27 +73,28 @@ load() {
   shift
   parts=$(grep -c '^load-' "$bundle/processes")
   for name in $(own_processes | awk '$2 == "load" { print $1 }'); do
-    echo "$time" >"$output/start"
+    cp "$bundle/processes" "$bundle/distant" "$output/"
     launch "$name" "$convoy" load --trace "$bundle/trace.csv" --part "${name#load-}/$parts" \
       --start "$time" --save "$output/$name.part" "$@"
   done
-  launch sampler "$bundle/host.sh" sample "$host" "$output"
 }
 
-# Players' hosts listen to every edge's. The edges' hosts share the stream servers' and the stores'.
-probe() {
-  local port interface sources
+# Edges' hosts trade a datagram for each frame with the players'. The stream servers' and the
+# stores' get half as many, as there are more of them and only a longer stall matters there.
+start_probe() {
+  local port interface peers
   port=$(awk 'END { print $4 + 2 }' "$bundle/processes")
   interface=$(own_processes | awk 'END { print $5 }')
-  mapfile -t sources < <(awk -v host="$host" '
-    $2 == "edge" && !($3 in edge) { edge[$3] = edges++ }
-    ($2 == "stream" || $2 == "store") && !($3 in behind) { behind[$3] = others++ }
-    $2 == "load" && $3 == host { plays = 1 }
+  mapfile -t peers < <(awk -v host="$host" '
+    function joins(peer, role) { return runs[host, "edge"] && runs[peer, role] || runs[peer, "edge"] && runs[host, role] }
+    { runs[$3, $2] = 1; if ($3 != host) others[$3] }
     END {
-      if (plays) for (source in edge) print source
-      if (host in edge) for (source in behind) if (behind[source] % edges == edge[host]) print source
-    }' "$bundle/processes" | sort -u)
-  launch probe "$bundle/probe.py" "$host" "$interface" "$port" "${sources[@]}"
+      for (peer in others) {
+        if (joins(peer, "load")) print peer "\n" 40
+        else if (joins(peer, "stream") || joins(peer, "store")) print peer "\n" 80
+      }
+    }' "$bundle/processes")
+  launch probe "$bundle/bin/bare_probe" "$host" "$interface" "$port" "${peers[@]}"
 }
 
 fault() {
@@ -122,20 +123,24 @@ stop() {
   for name in sampler probe $(own_processes | cut -d' ' -f1); do
     if pid=$(pid_of "$name"); then kill -KILL "$pid"; fi
   done
+  # Appending keeps what an earlier stop has compressed.
+  for name in "$output"/{*.part,*.jsonl,logs/*.log}; do
+    if [[ -f $name ]]; then gzip -9 <"$name" >>"$name.gz" && rm "$name"; fi
+  done
+  du --summarize --apparent-size --human-readable "$output" >&2
 }
 
-# Every two seconds, one JSON line for the host, each network interface and each process.
+# Every four seconds, one JSON line for each edge's counters, network interface and process.
 sample() {
+  local edges
+  mapfile -t edges < <(own_processes | awk '$2 == "edge" { print $1 }')
   while true; do
-    awk -v time="$EPOCHREALTIME" -v host="$host" -v tick="$(getconf CLK_TCK)" \
-      -v page="$(getconf PAGESIZE)" '
+    if ((${#edges[@]} > 0)); then
+      "$convoy" stats "${edges[@]}" | sed "s/^{/{\"time\":$EPOCHREALTIME,/" >>"$output/edges.jsonl" || true
+    fi
+    awk -v time="$EPOCHREALTIME" -v tick="$(getconf CLK_TCK)" -v page="$(getconf PAGESIZE)" '
       function line(kind, name, fields) {
-        printf "{\"time\":%s,\"host\":\"%s\",\"%s\":\"%s\",%s}\n", time, host, kind, name, fields
-      }
-      FILENAME == "/proc/stat" {
-        if ($1 == "cpu") line("machine", host, sprintf("\"busy\":%.0f,\"idle\":%.0f,\"stolen\":%.0f",
-                                                       $2 + $3 + $4 + $7 + $8, $5 + $6, $9))
-        next
+        printf "{\"time\":%s,\"%s\":\"%s\",%s}\n", time, kind, name, fields
       }
       FILENAME == "/proc/net/dev" {
         if (sub(/:/, " ")) line("interface", $1, "\"received\":" $2 ",\"sent\":" $10)
@@ -147,8 +152,8 @@ sample() {
           line("process", name, sprintf("\"birth\":%s,\"cpu\":%.2f,\"memory\":%.0f",
                                         birth, ($14 + $15) / tick, $24 * page))
         close(file)
-      }' /proc/stat /proc/net/dev "$output"/pids/* >>"$output/samples.jsonl" || true
-    sleep 2
+      }' /proc/net/dev "$output"/pids/* >>"$output/samples.jsonl" || true
+    sleep 4
   done
 }
 
@@ -172,10 +177,11 @@ command=${1:-}
 case $command in
   convoy) exec "$convoy" "${@:2}" ;;
   ready | busiest) "$@" ;;
-  start | load | probe | fault | wait | stop | sample)
+  start | load | fault | wait | stop | sample)
     host=${2:?give the name of this host} output=${3:?give an output folder}
     [[ -n $(own_processes) ]] || fail "the bundle has nothing for $host"
     mkdir -p "$output/logs" "$output/pids"
+    echo "$host" >"$output/host"
     "${command/wait/wait_for_load}" "${@:4}"
     ;;
   *) fail "$(sed -n '2,/^set /s/^#//p' "$0")" ;;

@@ -53,7 +53,6 @@ collect() {
 everywhere copy_bundle
 trap 'everywhere collect' EXIT
 everywhere share start "$remote/data"
-everywhere share probe
 on "${hosts[0]}" "$remote/host.sh" ready >&2
 start=$((EPOCHSECONDS + 10 + $(wc -l <"$bundle/trace.csv") / 500000))
 everywhere share load "$start" --fresh-store "${load_flags[@]}"

@@ -25,4 +25,4 @@ export CONVOY SSH=$root/local-shell FIRST_PORT=$((8200 + RANDOM % 60 * 32))
 "$scripts/run-over-ssh.sh" bundle results 6:kill:edge
 "$scripts/merge.sh" results --json | jq --exit-status '
   .recovery_ms.viewers > 0 and .cluster.roles.stream.processes == 3 and (.cluster.hosts | length) == 3
-  and .cluster.roles.probe.processes == 3 and (.stalls | type) == "array"'
+  and .cluster.roles.probe.processes == 3 and .verdict.result == "pass" and .connections_opened > 0'

@@ -1,0 +1,169 @@
+"""Judges a run on separate machines from the hosts' output folders.
+
+The exit code is 0 if it passes, 1 if it fails, and 2 if it has no result. Other flags go to
+`convoy report`, as in --from 900. Variable: CONVOY (build/convoy).
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+
+import summary
+import usage
+import verdict
+from results import Json, Results
+from stalls import Machine, Probes
+
+CONVOY = os.environ.get("CONVOY", str(Path(__file__).parents[2] / "build/convoy"))
+
+
+def convoy_report(parts: list[Path], flags: list[str]) -> str:
+    done = subprocess.run([CONVOY, "report", *parts, *flags], capture_output=True, text=True)
+    if done.returncode not in (0, 1):
+        raise ValueError(done.stderr.strip())
+    return done.stdout
+
+
+def report_of(parts: list[Path], flags: list[str]) -> Json:
+    return dict(json.loads(convoy_report(parts, [*flags, "--json"])))
+
+
+def unpack_parts(results: Results, scratch: Path) -> dict[str, list[Path]]:
+    parts: dict[str, list[Path]] = {}
+    for process in results.processes:
+        if process.role == "load" and (text := results.text(process.host, f"{process.name}.part")):
+            (scratch / process.name).write_text(text)
+            parts.setdefault(process.host, []).append(scratch / process.name)
+    if not parts.keys() - results.distant:
+        raise ValueError("no part of the load that is not distant has left a result")
+    return parts
+
+
+def read_probes(results: Results, start: float, seconds: float) -> Probes:
+    logs = {host: results.text(host, "logs/probe.log") for host in results.folders}
+    machines = {host: Machine(host, log, start) for host, log in logs.items()}
+    edges = results.hosts_of("edge")
+    others = results.hosts_of("load") | results.hosts_of("stream") | results.hosts_of("store")
+    peers = {
+        host: ((others if host in edges else set()) | (edges if host in others else set())) - {host}
+        for host in edges | others
+    }
+    heard = {host: machine for host, machine in machines.items() if machine.uses}
+    return Probes(heard, peers, results.distant, seconds)
+
+
+def fault_flags(results: Results, probes: Probes) -> list[str]:
+    faults = [line for host in results.folders for line in results.text(host, "faults").split()]
+    for time, host in probes.failures:
+        on_host = (p.name for p in results.processes if p.host == host and p.role != "load")
+        faults += [f"{max(time, 0):.3f}:silence:{name}" for name in on_host]
+    return [f"--fault={fault}" for fault in faults]
+
+
+def gaps_in(results: Results, probes: Probes, report: Json, planned: int) -> list[str]:
+    gaps = []
+    if report["run"]["parts_merged"] != report["run"]["parts"]:
+        gaps.append(f"only {report['run']['parts_merged']} of {report['run']['parts']} parts are here")
+    failed = {host for _, host in probes.failures}
+    if missing := {p.host for p in results.processes} - probes.machines.keys() - failed:
+        gaps.append(f"the probe's log is missing from {', '.join(sorted(missing))}")
+    # A failure excuses violations, so one that Convoy may have caused must not pass unnoticed.
+    if len(probes.failures) != planned:
+        gaps.append(f"{len(probes.failures)} machines failed, and --failed-hosts is {planned}")
+    return gaps
+
+
+def over_sim(report: Json, file: Path) -> Json:
+    sim = json.loads(file.read_text())
+    if (sim["from"], sim["to"]) != (report["from"], report["to"]):
+        raise ValueError(f"{file} is not for the span from {report['from']} to {report['to']} s")
+    key = "streams_per_playing_viewer"
+    return {
+        name: {"real": real[key], "simulated": simulated[key], "over": real[key] / simulated[key] - 1}
+        for name, real, simulated in (
+            ("cluster", report, sim),
+            ("top_lecture", report["top_lecture"], sim["top_lecture"]),
+        )
+    }
+
+
+def judge_players(
+    results: Results, probes: Probes, parts: dict[str, list[Path]], faults: list[str]
+) -> Json:
+    host_of = {p.name: p.host for p in results.processes if p.role == "stream"}
+    host_of |= {f"{p.host}:{p.port}": p.host for p in results.processes if p.role == "edge"}
+    layout = verdict.Layout(host_of, results.hosts_of("store"))
+
+    def violations_on(host: str) -> list[Json]:
+        examples = report_of(parts[host], [*faults, f"--examples={2**31}"])["examples"]
+        judged = (each for each in examples if each["promise"] != "fraction")
+        return [verdict.explain(each, host, layout, probes) for each in judged]
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        violations = [each for found in pool.map(violations_on, parts) for each in found]
+    violations.sort(key=lambda each: float(each["time"]))
+    report = report_of([part for files in parts.values() for part in files], faults)
+    kept = ("students", "refused", "violations", "rate_violations", "first_frame_ms", "slow_starts",
+            "recovery_ms", "excused_by_failures", "unexplained_outages", "handovers", "connections_opened")
+    return (
+        {key: report[key] for key in kept}
+        | verdict.tally(report, violations)
+        | {"every_violation": violations}
+    )
+
+
+def merge(options: argparse.Namespace, flags: list[str], scratch: Path) -> int:
+    results = Results(options.folder)
+    parts = unpack_parts(results, scratch)
+    every_part = [part for files in parts.values() for part in files]
+    run = report_of(every_part[:1], [])["run"]
+    start, end = run["start_unix"], run["start_unix"] + run["seconds"]
+    probes = read_probes(results, start, run["seconds"])
+    faults = fault_flags(results, probes) + [f"--fault={fault}" for fault in options.fault]
+    report = report_of(every_part, faults + flags)
+    for name, distant in (("near", False), ("distant", True)):
+        own = {host: files for host, files in parts.items() if (host in results.distant) == distant}
+        report[name] = judge_players(results, probes, own, faults) if own else None
+    gaps = gaps_in(results, probes, report, options.failed_hosts)
+    report |= {
+        "verdict": verdict.decide(report, report["near"], report["distant"], gaps),
+        "failed_hosts": [{"time": round(time, 3), "host": host} for time, host in probes.failures],
+        "stalls": [asdict(stall) | {"text": verdict.describe(stall)} for stall in probes.stalls],
+        "over_sim": over_sim(report, options.sim) if options.sim else None,
+        "cluster": usage.cluster(results, probes.machines, start, end),
+        "edges": usage.edges(results, start, start + report["from"], end),
+    }
+    if options.json:
+        print(json.dumps(report))
+    else:
+        print(convoy_report(every_part, faults + flags))
+        print("\n".join(summary.lines(report)))
+    return ["pass", "fail", "no result"].index(report["verdict"]["result"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("merge.sh", description=__doc__, allow_abbrev=False)
+    parser.add_argument("folder", type=Path, help="holds the output folders, at any depth")
+    parser.add_argument("--failed-hosts", type=int, default=0, metavar="N",
+                        help="how many times you cut off a machine or took its power")
+    parser.add_argument("--fault", action="append", default=[], metavar="T:KIND:NODE",
+                        help="a node's failure that neither host.sh nor the probe has noted")
+    parser.add_argument("--sim", type=Path, metavar="FILE",
+                        help="what `convoy sim --json` printed for the same trace and span")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    try:
+        with tempfile.TemporaryDirectory() as scratch:
+            return merge(*parser.parse_known_args(), Path(scratch))
+    except (OSError, ValueError, EOFError) as error:
+        print(f"merge.sh: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,191 @@
+"""Turns the bare probes' logs into failed machines, and stalls that may explain a violation."""
+
+import re
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
+from statistics import median
+
+# The rate budget covers a delay this long. Between a stream server and an edge, the frames that are
+# sent ahead cover the second.
+COVERED = 0.25
+SENT_AHEAD = 0.48
+# TCP waits this long before it sends again what was lost together with all that followed it.
+TIMEOUT = 0.2
+# How far two machines' clocks may differ.
+CLOCKS = 0.1
+# Losses on this many of a machine's paths at once are the machine's, and so on all of its paths.
+SHARED_BY = 3
+# A stall's cause lies in the second that ends this long after its start. Later packets may be its
+# effect: retries, and the backlog.
+ONSET = 0.2
+FULL = 0.9
+# A burst puts a machine this many seconds of its usual packets ahead, within that second.
+BURST = 0.2
+USUAL_OVER = 10
+
+
+@dataclass(frozen=True)
+class Stall:
+    start: float
+    end: float
+    kind: str  # stopped, held, lost or silent.
+    hosts: tuple[str, ...]  # One machine, or a path's sender and receiver.
+    blame: str = ""  # How Convoy may have brought it about.
+
+    @property
+    def length(self) -> float:
+        return self.end - self.start
+
+    def overlaps(self, start: float, end: float) -> bool:
+        # TCP doubles its waits, so what it lost can come as long again after the losses have ended.
+        lasts = self.end + (self.length if self.kind == "lost" else 0)
+        return self.start - CLOCKS <= end and start <= lasts + CLOCKS
+
+
+@dataclass(frozen=True)
+class Use:
+    start: float
+    end: float
+    busy: int
+    idle: int
+    stolen: int
+    packets: int
+
+
+def packet_rate(uses: list[Use]) -> float:
+    return sum(use.packets for use in uses) / max(sum(use.end - use.start for use in uses), 1e-3)
+
+
+def share_of_ticks(uses: list[Use], field: str) -> float:
+    ticks = sum(use.busy + use.idle + use.stolen for use in uses)
+    return sum(int(getattr(use, field)) for use in uses) / max(ticks, 1)
+
+
+class Machine:
+    """One host's log, with times in seconds of the run."""
+
+    LINE = re.compile(r"^(\w+) (\d+\.\d{3}) (\d+) ([\w. -]+)\n", re.MULTILINE)
+
+    def __init__(self, host: str, log: str, start: float) -> None:
+        self.uses: list[Use] = []
+        self.events: list[Stall] = []
+        for kind, unix_time, millis, detail in self.LINE.findall(log):
+            began = float(unix_time) - start
+            ended = began + int(millis) / 1000
+            if kind == "used" and re.fullmatch(r"(-?\d+ ){3}-?\d+", detail):
+                self.uses.append(Use(began, ended, *map(int, detail.split())))
+            elif kind in ("stopped", "held", "lost", "silent"):
+                hosts = (host,) if kind == "stopped" else (detail, host)
+                self.events.append(Stall(began, ended, kind, hosts))
+        self.ends = [use.end for use in self.uses]
+
+    def between(self, start: float, end: float) -> list[Use]:
+        return self.uses[bisect_right(self.ends, start) : bisect_right(self.ends, end)]
+
+    def seconds(self, start: float, end: float) -> dict[int, list[Use]]:
+        return {at: self.between(at, at + 1) for at in range(int(start), int(end))}
+
+    def blame(self, start: float, most_carried: float) -> str:
+        """What speaks against Convoy, for a stall that began then."""
+        end = start + ONSET
+        onset = self.between(end - 1, end)
+        if not onset:
+            return ""  # It was stopped already, so it did nothing.
+        if share_of_ticks(onset, "busy") >= FULL:
+            return "its processors were full"
+        before = self.seconds(end - 1 - USUAL_OVER, end - 1).values()
+        usual = median([packet_rate(uses) for uses in before if uses] or [0])
+        ahead = 0.0
+        for use in onset:
+            ahead += use.packets - usual * (use.end - use.start)
+            if ahead > BURST * usual:
+                return f"a burst of {ahead:.0f} packets on its usual {usual:.0f} a second"
+        if packet_rate(onset) > most_carried:
+            return f"{packet_rate(onset):.0f} packets a second, more than in any calm second"
+        return ""
+
+
+def spells(stalls: Iterable[Stall], gap: float) -> Iterator[list[Stall]]:
+    spell: list[Stall] = []
+    end = 0.0
+    for stall in sorted(stalls, key=lambda stall: stall.start):
+        if spell and stall.start > end + gap:
+            yield spell
+            spell = []
+        end = max(end, stall.end) if spell else stall.end
+        spell.append(stall)
+    if spell:
+        yield spell
+
+
+def loss_of(spell: list[Stall], hosts: tuple[str, ...]) -> Stall:
+    return Stall(spell[0].start, max(each.end for each in spell) + TIMEOUT, "lost", hosts)
+
+
+class Probes:
+    """`peers` gives the hosts that each one's probe talks to. `distant` ones lose packets by design."""
+
+    def __init__(
+        self, machines: dict[str, Machine], peers: dict[str, set[str]], distant: set[str], end: float
+    ) -> None:
+        self.machines = machines
+        events = [e for m in machines.values() for e in m.events if e.end > 0 and e.start < end]
+        self.failures = sorted(self.find_failures(events, peers))
+        events = [event for event in events if not self.is_of_failure(event)]
+        losses = [e for e in events if e.kind == "lost" and distant.isdisjoint(e.hosts)]
+        stalls = [e for e in events if e.kind != "lost"] + list(self.pool(losses))
+        stalls = sorted((s for s in stalls if s.length > COVERED), key=lambda stall: stall.start)
+        most = {host: self.most_carried(host, stalls, end) for host in machines}
+        self.stalls = [replace(stall, blame=self.blame(stall, most)) for stall in stalls]
+        self.starts = [stall.start for stall in self.stalls]
+        self.longest = max((stall.length for stall in self.stalls), default=0)
+
+    @staticmethod
+    def find_failures(events: list[Stall], peers: dict[str, set[str]]) -> Iterator[tuple[float, str]]:
+        """A machine has failed when most of its paths fall silent, in either direction."""
+        for host, others in peers.items():
+            silences = (e for e in events if e.kind == "silent" and host in e.hosts)
+            for spell in spells((replace(e, end=e.start) for e in silences), 1):
+                if 2 * len({h for each in spell for h in each.hosts} - {host}) > len(others):
+                    yield median(each.start for each in spell), host
+
+    def is_of_failure(self, event: Stall) -> bool:
+        return any(
+            host in event.hosts and event.start - COVERED <= time <= event.end + COVERED
+            for time, host in self.failures
+        )
+
+    @staticmethod
+    def pool(losses: list[Stall]) -> Iterator[Stall]:
+        """Joins losses that a packet and its repair could both meet."""
+        by_place: dict[tuple[str, ...], list[Stall]] = defaultdict(list)
+        for loss in losses:
+            for place in (tuple(sorted(loss.hosts)), loss.hosts[:1], loss.hosts[1:]):
+                by_place[place].append(loss)
+        for place, found in by_place.items():
+            for spell in spells(found, COVERED):
+                others = {host for loss in spell for host in loss.hosts} - set(place)
+                if len(place) == 2 or len(others) >= SHARED_BY:
+                    yield loss_of(spell, place)
+
+    def most_carried(self, host: str, stalls: list[Stall], end: float) -> float:
+        seconds = self.machines[host].seconds(0, end)
+        for stall in (stall for stall in stalls if host in stall.hosts):
+            for at in range(int(stall.start) - 1, int(stall.end) + 2):
+                seconds.pop(at, None)
+        return max(map(packet_rate, seconds.values()), default=0)
+
+    def blame(self, stall: Stall, most: dict[str, float]) -> str:
+        for host in stall.hosts:
+            if host not in self.machines:
+                return f"{host}: its probe's log is missing"
+            if blame := self.machines[host].blame(stall.start, most[host]):
+                return f"{host}: {blame}"
+        return ""
+
+    def during(self, start: float, end: float) -> list[Stall]:
+        first = bisect_left(self.starts, start - 2 * self.longest - CLOCKS)
+        last = bisect_right(self.starts, end + CLOCKS)
+        return [stall for stall in self.stalls[first:last] if stall.overlaps(start, end)]

@@ -1,0 +1,95 @@
+"""The rule by which a run on separate machines passes. docs/operations.md states it."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from results import Json
+from stalls import SENT_AHEAD, Probes, Stall
+
+MOST_TOUCHED = 0.05
+
+
+@dataclass(frozen=True)
+class Layout:
+    host_of: dict[str, str]  # By an edge's address, or a stream server's name.
+    stores: set[str]
+
+
+def stalls_on_path(violation: Json, player: str, layout: Layout, probes: Probes) -> list[Stall]:
+    """Those that overlap the violation's window or wait, the longest first."""
+    if violation["promise"] not in ("rate", "start", "resume"):
+        return []
+    nodes = [node for node in violation["path"] if node in layout.host_of]
+    edges = {layout.host_of[node] for node in nodes if ":" in node}
+    servers = {layout.host_of[node] for node in nodes if ":" not in node}
+    during = probes.during(violation["time"], violation["until"])
+
+    def towards(hosts: set[str]) -> list[Stall]:
+        ways = [{host} for host in hosts] + [{host, edge} for host in hosts for edge in edges]
+        return [stall for stall in during if set(stall.hosts) in ways]
+
+    found = towards({player}) + [s for s in during if len(s.hosts) == 1 and s.hosts[0] in edges]
+    if violation["promise"] == "rate":
+        found += [stall for stall in towards(servers) if stall.length > SENT_AHEAD]
+    else:
+        found += towards(servers)
+        # Any two replicas can answer, so one that stalls alone makes nobody wait.
+        failed = {host for time, host in probes.failures if time <= violation["until"]}
+        if sum(host in failed or bool(towards({host})) for host in layout.stores) >= 2:
+            found += towards(layout.stores)
+    return sorted(found, key=lambda stall: -stall.length)
+
+
+def describe(stall: Stall) -> str:
+    text = f"{stall.kind} for {stall.length * 1000:.0f} ms at {stall.start:.2f} s"
+    return f"{' to '.join(stall.hosts)} {text}" + (f" ({stall.blame})" if stall.blame else "")
+
+
+def explain(violation: Json, player: str, layout: Layout, probes: Probes) -> Json:
+    stalls = stalls_on_path(violation, player, layout, probes)
+    # The longest is the likely cause. If Convoy brought that about, its lesser echoes are no excuse.
+    return violation | {
+        "host": player,
+        "stall": describe(stalls[0]) if stalls else None,
+        "explained": bool(stalls) and not stalls[0].blame,
+    }
+
+
+def tally(report: Json, violations: list[Json]) -> Json:
+    """Sorts a report's violations. One that it counts but does not list is unexplained."""
+    explained = [each for each in violations if each["explained"]]
+    rest = [each for each in violations if not each["explained"]]
+    counts: Counter[str] = Counter(report["violations"])
+    del counts["fraction"]
+    hours = sum((m["playing_viewers"] or 0) * (m["to"] - m["from"]) for m in report["minutes"]) / 3600
+    return {
+        "viewer_hours": round(hours, 1),
+        "rate_violations_per_viewer_hour": round(counts["rate"] / max(hours, 1e-9), 3),
+        "explained": len(explained),
+        "share_touched": len({each["student"] for each in explained}) / max(report["students"], 1),
+        "unexplained": {
+            promise: count - sum(each["promise"] == promise for each in explained)
+            for promise, count in counts.items()
+        },
+        "unexplained_beside": {
+            "a stall of Convoy's making": sum(bool(each["stall"]) for each in rest),
+            "a handover": sum("handover" in each["beside"] for each in rest),
+            "a lost server": sum(bool(set(each["beside"]) - {"handover"}) for each in rest),
+        },
+    }
+
+
+def decide(report: Json, near: Json, distant: Json | None, gaps: list[str]) -> Json:
+    """`gaps` says what the measurement lacks."""
+    # No path excuses a wrong frame, or too many streams.
+    broken = Counter(near["unexplained"]) + Counter(
+        fraction=report["violations"]["fraction"],
+        order=distant["unexplained"]["order"] if distant else 0,
+    )
+    faults = [f"{count} unexplained {promise} violations" for promise, count in broken.items()]
+    if report["refused"]:
+        faults.append(f"{report['refused']} refusals")
+    if near["share_touched"] > MOST_TOUCHED:
+        gaps = gaps + [f"explained violations touch {near['share_touched']:.1%} of the viewers"]
+    result = "no result" if gaps else "fail" if faults else "pass"
+    return {"result": result, "reasons": gaps + faults}
