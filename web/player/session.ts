@@ -147,7 +147,8 @@ export class Session implements Environment {
 
   /** Takes the saved position back from another tab or device. */
   saveHere(): void {
-    this.declineOffer();
+    this.otherPlace.settle();
+    this.otherPlace.insist();
     this.beginViewing();
   }
 
@@ -256,6 +257,7 @@ export class Session implements Environment {
     this.seen = { id, acknowledged, elsewhere };
     if (id && !seen.id && this.options.frame === undefined) otherPlace.settle(position);
     if (acknowledged !== undefined && acknowledged !== seen.acknowledged) otherPlace.onSaved();
+    if (paused) otherPlace.onPaused();
     if (elsewhere !== undefined && elsewhere !== seen.elsewhere)
       otherPlace.note(elsewhere, "elsewhere");
     // The student has come to that place by playing or seeking.

@@ -164,6 +164,54 @@ for (const [choice, expected] of [
   });
 }
 
+/** The page is paused near frame 1200, and offers frame 2275 of another device. */
+async function offerAnotherPlace(page: Page): Promise<Session> {
+  const session = await page.watch(1000);
+  session.pause();
+  await page.run(1000);
+  saveElsewhere(page, 2275);
+  session.checkPlace();
+  await page.run(1000);
+  assert.equal(session.offer?.frame, 2275);
+  return session;
+}
+
+function saveElsewhere(page: Page, position: number): void {
+  page.rival = (page.rival ?? 0) + 10;
+  page.stored = position;
+}
+
+for (const answer of ["acceptOffer", "declineOffer", "play"] as const) {
+  test(`after an offer, \`${answer}\` is no consent to lose a place that was saved since`, async (t) => {
+    const page = new Page(t);
+    const session = await offerAnotherPlace(page);
+    saveElsewhere(page, 6025);
+    session[answer]();
+    if (session.paused) session.play();
+    await page.run(10_000);
+    assert.deepEqual([page.stored, session.paused, session.offer?.frame], [6025, true, 6025]);
+    session.play();
+    await page.run(1000);
+    assert(!session.paused && page.stored! < 2500);
+  });
+}
+
+test("a choice to save here ends with a pause, if nothing was saved by then", async (t) => {
+  const page = new Page(t);
+  const session = await page.watch(1000);
+  saveElsewhere(page, 2275);
+  await page.run(6000);
+  page.a.saveFailure = "no_quorum";
+  session.saveHere();
+  await page.run(1000);
+  session.pause();
+  saveElsewhere(page, 6025);
+  page.a.saveFailure = undefined;
+  session.play();
+  await page.run(10_000);
+  assert.deepEqual([page.stored, session.offer?.frame], [6025, 6025]);
+});
+
 test("a first play takes over the place that it continues from, without a word", async (t) => {
   const page = new Page(t);
   const session = await page.open();

@@ -19,8 +19,10 @@ export class OtherPlace {
   private noted?: Offer;
   /** The student has begun from this place or turned it down, and is not asked about it again. */
   private settled?: number;
-  /** They chose with an offer before them. The other device may have moved on a little since. */
-  private informed = false;
+  /** The place that was on offer when they chose, which alone may be saved over. */
+  private consent?: number;
+  /** They have asked to save here, whatever is stored. */
+  private insisting = false;
 
   constructor(private readonly lectureFrames: number) {}
 
@@ -40,17 +42,27 @@ export class OtherPlace {
   }
 
   onChoice(): void {
-    this.informed = true;
+    this.consent = this.noted?.frame ?? this.consent;
+  }
+
+  insist(): void {
+    this.insisting = true;
+  }
+
+  /** The student may now go on somewhere else. */
+  onPaused(): void {
+    this.insisting = false;
   }
 
   /** This page owns the position, so any that it meets from now on is news. */
   onSaved(): void {
-    this.informed = false;
+    this.consent = undefined;
+    this.insisting = false;
   }
 
   /** For a student at `position`. If not, `stored` is on offer. */
   mayReplace(stored: number, position: number): boolean {
     this.note(stored, this.noted?.frame === stored ? this.noted.kind : "elsewhere");
-    return this.informed || !this.offerAt(position);
+    return this.insisting || isNear(stored, this.consent) || !this.offerAt(position);
   }
 }
