@@ -67,13 +67,21 @@ void Caller::probe(Time now, const Address& address) {
   if (line.probing) return;
   line.probing = call(now, address, encode({}), [&line](Time then, const pb::Reply* reply) {
     line.probing = false;
-    if (reply != nullptr && reply->status().phase() == pb::SERVING) line.last_serving = then;
+    if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
+    line.last_serving = then;
+    line.store_served = reply->store();
   });
 }
 
-Time Caller::last_serving(const Address& address) const {
+Time Caller::last_serving(const Address& address, std::uint64_t store) const {
   const auto line = lines_.find(address);
-  return line == lines_.end() ? Time::min() : line->second.last_serving;
+  const bool served = line != lines_.end() && line->second.store_served == store;
+  return served ? line->second.last_serving : Time::min();
+}
+
+bool Caller::is_linked(const Address& address) const {
+  const auto line = lines_.find(address);
+  return line != lines_.end() && line->second.link != 0;
 }
 
 Time Caller::poll(Time now) {
@@ -98,8 +106,7 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
   pb::Reply reply;
   const bool parsed = reply.ParseFromArray(message.data(), message.size());
   if (parsed && reply.has_newer_layout()) {
-    const Layout newer = from_message(reply.newer_layout());
-    if (newer.supersedes(layout_)) on_newer_layout_(now, newer);
+    on_layout_(now, from_message(reply.newer_layout()));
   }
   // A replica reached under two names must not vote twice.
   if (!parsed || reply.address() != address) {
@@ -110,7 +117,7 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
   line.heard = now;
   const auto call = line.waiting.extract(reply.id());
   if (reply.layout_number() < layout_.number &&
-      (reply.layout_number() == 0 || reply.store() == layout_.store)) {
+      (reply.layout_number() == 0 ? recruits_ : reply.store() == layout_.store)) {
     share_layout(now, address, line);
   }
   if (call) call.mapped()(now, &reply);

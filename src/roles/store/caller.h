@@ -13,8 +13,8 @@ class Request;
 class Reply;
 }  // namespace pb
 
-// Calls replicas over one link each, and trades layouts with them: its owner hears of a newer one,
-// and a replica with an older one is sent the owner's.
+// Calls replicas over one link each, and trades layouts with them: its owner hears of one that is
+// newer or another store's, and a replica of its own store with an older one is sent the owner's.
 class Caller final : public LinkHandler, public Actor {
  public:
   // `reply` is null if the link failed or fell silent.
@@ -29,11 +29,12 @@ class Caller final : public LinkHandler, public Actor {
   };
 
   // `layout` is the owner's, and must outlive this.
-  Caller(Network& network, const Layout& layout, OnLayout on_newer_layout, Duration patience)
-      : network_(network),
-        layout_(layout),
-        on_newer_layout_(std::move(on_newer_layout)),
-        patience_(patience) {}
+  Caller(Network& network, const Layout& layout, OnLayout on_layout, Duration patience)
+      : network_(network), layout_(layout), on_layout_(std::move(on_layout)), patience_(patience) {}
+
+  // Whether a node with no layout is sent the owner's too. That says that the store still exists,
+  // which an edge or a spare cannot know: either may outlive all of the store's disks.
+  void set_recruiting(bool recruits) { recruits_ = recruits; }
 
   // Stamps the request with the owner's layout.
   Message encode(pb::Request request);
@@ -46,8 +47,9 @@ class Caller final : public LinkHandler, public Actor {
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
   void probe(Time now, const Address& address);
-  // When a probe last found it serving.
-  Time last_serving(const Address& address) const;
+  // When a probe last found it serving that store.
+  Time last_serving(const Address& address, std::uint64_t store) const;
+  bool is_linked(const Address& address) const;
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -61,6 +63,7 @@ class Caller final : public LinkHandler, public Actor {
     Time next_dial{};
     Time next_share{};
     Time last_serving = Time::min();
+    std::uint64_t store_served = 0;
     bool probing = false;
   };
 
@@ -68,7 +71,8 @@ class Caller final : public LinkHandler, public Actor {
 
   Network& network_;
   const Layout& layout_;
-  OnLayout on_newer_layout_;
+  OnLayout on_layout_;
+  bool recruits_ = false;
   Duration patience_;
   std::map<Address, Line> lines_;
   std::map<LinkId, Address> addresses_;

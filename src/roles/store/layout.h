@@ -41,7 +41,7 @@ struct Route {
 
 // Which replicas hold which keys. A number stands for one content for ever.
 struct Layout {
-  std::uint64_t store = 0;   // Tells separate stores apart.
+  std::uint64_t store = 0;   // Drawn at random when the store is founded.
   std::uint64_t number = 0;  // 0 while no layout is known.
   std::vector<Shard> shards;
   bool moving = false;  // The last shard is still receiving its keys.
@@ -61,7 +61,8 @@ struct Layout {
   std::vector<KeyRange> ranges_not_held(std::size_t shard) const;
 };
 
-// Layout 1. Throws std::invalid_argument unless each shard has three addresses, all different.
+// Layout 1, with a hash of the addresses in place of `store`. Throws std::invalid_argument unless
+// each shard has three addresses, all different.
 Layout first_layout(const std::vector<std::vector<Address>>& shards);
 
 void to_message(const Layout& layout, pb::Layout& message);

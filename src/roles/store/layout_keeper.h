@@ -20,6 +20,8 @@ class LayoutKeeper {
 
   // The layout on the disk.
   const Layout& layout() const { return saved_layout_; }
+  // It has heard of no layout.
+  bool is_new() const { return !newest_layout_.known(); }
   // False from the moment that a newer layout is heard of, since saving it may discard keys.
   bool is_current(std::uint64_t store, std::uint64_t number) const;
   bool has_served_as(const Member& member) const {

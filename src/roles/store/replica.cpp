@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kContactPeriod = 1s;
 constexpr Duration kSeekPeriod = 100ms;
+// Time for any replica of an earlier store to find a node, as it looks for one in every period.
+constexpr int kRoundsBeforeFounding = 3;
 constexpr Duration kComplaintPeriod = 10s;
 constexpr Slot kSlotsPerPiece = kSlots / 8;
 
@@ -55,7 +57,8 @@ Phase Replica::phase() const {
 Time Replica::poll(Time now) {
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
-  const Time next = seat_ ? advance_peers(now, *seat_) : kNever;
+  if (seat_ && now >= next_search_) look_for_members(now);
+  const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
   return std::min({caller_.poll(now), next_contact_, next});
 }
 
@@ -80,6 +83,7 @@ void Replica::take_seat(Time now) {
   if (keeper_.notice_salvage()) ++stats_.salvages;
   layout_seen_ = layout().number;
   const std::optional<Seat> seat = layout().seat_of(settings_.self);
+  caller_.set_recruiting(seat.has_value());
   if (!seat) {
     spdlog::info("store: layout {} does not list {}: a spare", layout_seen_, settings_.self);
     seat_.reset();
@@ -206,14 +210,27 @@ void Replica::keep_in_touch(Time now) {
   }
 }
 
-// A node that has a layout sends it with its answer. Only if every node of the config is new, and
-// would found the same store, can this be the first start ever.
+// A member may return with an empty disk, and with a config that does not name this shard.
+void Replica::look_for_members(Time now) {
+  next_search_ = now + kSeekPeriod;
+  for (const Shard& shard : layout().shards) {
+    for (const Member& member : shard) {
+      if (member != member_ && !caller_.is_linked(member.address))
+        caller_.greet(now, member.address);
+    }
+  }
+}
+
+// A node that has a layout sends it with its answer. If every node of the config is new and has the
+// same config, the first of them founds a store. Its name is random, so that nothing which is left
+// of an earlier store at these addresses is taken for part of it.
 void Replica::seek_layout(Time now) {
   next_contact_ = now + kSeekPeriod;
   if (std::exchange(seeking_, true)) return;
   if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
   std::vector<Address> others = settings_.first_layout.addresses();
-  const bool founder = std::erase(others, settings_.self) > 0;
+  const bool founder = others.front() == settings_.self;
+  std::erase(others, settings_.self);
   caller_.call_all(now, others, caller_.encode({}), [=, this](Time then, const auto& replies) {
     seeking_ = false;
     if (layout().known()) return;
@@ -221,10 +238,15 @@ void Replica::seek_layout(Time now) {
     std::erase_if(missing, [&](const Address& address) {
       const auto reply = replies.find(address);
       return reply != replies.end() && reply->second.layout_number() == 0 &&
-             reply->second.status().configured_store() == settings_.first_layout.store;
+             reply->second.status().configured_shards() == settings_.first_layout.store;
     });
-    if (founder && missing.empty()) return keeper_.adopt(settings_.first_layout);
-    if (then < next_complaint_) return;
+    rounds_all_new_ = missing.empty() ? rounds_all_new_ + 1 : 0;
+    if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
+      Layout founded = settings_.first_layout;
+      founded.store = random_();
+      return keeper_.adopt(founded);
+    }
+    if (missing.empty() || then < next_complaint_) return;
     next_complaint_ = then + kComplaintPeriod;
     spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
                  fmt::join(missing, ", "));

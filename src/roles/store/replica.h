@@ -70,6 +70,7 @@ class Replica final : public LinkHandler, public Actor {
   void tidy_disk();
   void hear_retention(const pb::Reply& reply);
   void keep_in_touch(Time now);
+  void look_for_members(Time now);
   void seek_layout(Time now);
   Time advance_peers(Time now, Seat own);
 
@@ -97,9 +98,11 @@ class Replica final : public LinkHandler, public Actor {
   int chores_ = 0;
   Slot next_sweep_ = 0;
   bool seeking_ = false;
+  int rounds_all_new_ = 0;
   std::size_t merging_bytes_ = 0;
   std::size_t scans_ = 0;
   Time next_contact_{};
+  Time next_search_{};
   Time next_complaint_ = kNever;
   Time next_scrub_ = kNever;
 };

@@ -167,7 +167,7 @@ void Replica::report_status(const Ticket& ticket) {
   reply.set_ok(true);
   pb::Status& status = *reply.mutable_status();
   status.set_phase(static_cast<pb::Phase>(phase()));
-  status.set_configured_store(settings_.first_layout.store);
+  if (keeper_.is_new()) status.set_configured_shards(settings_.first_layout.store);
   status.set_disk_has_served(seat_ && keeper_.has_served_as(member_));
   double pulled = 0;
   for (const auto& peer : peers_) pulled += peer ? peer->follower().share_done() : 0;
@@ -190,7 +190,10 @@ void Replica::answer(const Ticket& ticket, pb::Reply reply) {
   reply.set_address(settings_.self);
   reply.set_store(layout().store);
   reply.set_layout_number(layout().number);
-  if (layout().number > ticket.layout_number) to_message(layout(), *reply.mutable_newer_layout());
+  if (layout().known() &&
+      (layout().number > ticket.layout_number || layout().store != ticket.store)) {
+    to_message(layout(), *reply.mutable_newer_layout());
+  }
   network_.send(ticket.link, Encoding::kBinary, make_bytes(reply.SerializeAsString()));
 }
 

@@ -14,7 +14,9 @@ Session::Session(Network& network, std::vector<Address> seeds, Time now)
       caller_(
           network, layout_, [this](Time, const Layout& newer) { adopt(newer); }, kPatience),
       client_(network, seeds_),
-      stall_deadline_(now + kStallLimit) {}
+      stall_deadline_(now + kStallLimit) {
+  caller_.set_recruiting(true);
+}
 
 void Session::adopt(const Layout& layout) {
   if (layout.supersedes(layout_)) layout_ = layout;

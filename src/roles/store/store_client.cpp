@@ -1,5 +1,7 @@
 #include "roles/store/store_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/core/invariant.h"
@@ -37,7 +39,7 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
     : network_(network),
       seeds_(std::move(seeds)),
       caller_(
-          network, layout_, [this](Time, const Layout& layout) { adopt(layout); }, kPatience) {}
+          network, layout_, [this](Time, const Layout& layout) { hear(layout); }, kPatience) {}
 
 void StoreClient::read(Time now, const PositionKey& key, Time deadline, Callback done) {
   submit(now, key, {.deadline = deadline, .done = std::move(done), .is_read = true});
@@ -63,11 +65,7 @@ void StoreClient::submit(Time now, const PositionKey& key, Operation operation) 
 Time StoreClient::poll(Time now) {
   const std::uint64_t failures = stats_.failures;
   caller_.poll(now);
-  if (now >= next_greeting_) {
-    next_greeting_ = now + (layout_.known() ? kGreetingPeriod : 5 * kRetryPeriod);
-    for (const Address& address : layout_.addresses()) caller_.probe(now, address);
-    for (const Address& address : seeds_) caller_.probe(now, address);
-  }
+  if (now >= next_greeting_) greet(now);
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
   const auto send_time = [this] {
@@ -85,24 +83,52 @@ std::uint64_t StoreClient::shards_reached(Time now) const {
   const Time since = network_.read_until(now) - kOutOfReach;
   std::uint64_t reached = 0;
   for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
-    if (last_quorum(layout_.shards[shard]) >= since) reached |= std::uint64_t{1} << shard;
+    if (last_quorum(layout_, layout_.shards[shard]) >= since) reached |= std::uint64_t{1} << shard;
   }
   return reached;
 }
 
 std::optional<Time> StoreClient::last_reached() const {
-  Time earliest = kNever;
-  for (const Shard& shard : layout_.shards) earliest = std::min(earliest, last_quorum(shard));
-  return earliest == kNever || earliest == Time::min() ? std::nullopt : std::optional(earliest);
+  const Time reached = last_quorum(layout_);
+  return reached == Time::min() ? std::nullopt : std::optional(reached);
 }
 
-Time StoreClient::last_quorum(const Shard& shard) const {
+Time StoreClient::last_quorum(const Layout& layout) const {
+  Time earliest = layout.known() ? kNever : Time::min();
+  for (const Shard& shard : layout.shards)
+    earliest = std::min(earliest, last_quorum(layout, shard));
+  return earliest;
+}
+
+Time StoreClient::last_quorum(const Layout& layout, const Shard& shard) const {
   std::array<Time, kReplicas> times;
-  std::ranges::transform(shard, times.begin(), [this](const Member& member) {
-    return caller_.last_serving(member.address);
+  std::ranges::transform(shard, times.begin(), [&](const Member& member) {
+    return caller_.last_serving(member.address, layout.store);
   });
   std::ranges::sort(times, std::greater());
   return times[1];
+}
+
+// What is left of a lost store may still answer, but never with a quorum in every shard. So the
+// client changes to a store that has that, from one that lacks it.
+void StoreClient::greet(Time now) {
+  const Time lately = network_.read_until(now) - kOutOfReach;
+  if (last_quorum(other_) >= lately && last_quorum(layout_) < lately) {
+    spdlog::warn("store: changing to another store, which serves at {}", other_.at({}).address);
+    adopt(std::exchange(other_, {}));
+  }
+  next_greeting_ = now + (layout_.known() ? kGreetingPeriod : 5 * kRetryPeriod);
+  for (const auto& addresses : {layout_.addresses(), seeds_, other_.addresses()}) {
+    for (const Address& address : addresses) caller_.probe(now, address);
+  }
+}
+
+void StoreClient::hear(const Layout& layout) {
+  if (layout.supersedes(layout_)) return adopt(layout);
+  if (layout.store != layout_.store &&
+      (layout.store != other_.store || layout.supersedes(other_))) {
+    other_ = layout;
+  }
 }
 
 void StoreClient::adopt(const Layout& layout) {

@@ -75,12 +75,15 @@ class StoreClient final : public PositionStore, public Actor {
   };
 
   void submit(Time now, const PositionKey& key, Operation operation);
+  void hear(const Layout& layout);
   void adopt(const Layout& layout);
+  void greet(Time now);
   void send_queued(Time now);
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
-  Time last_quorum(const Shard& shard) const;
+  Time last_quorum(const Layout& layout, const Shard& shard) const;
+  Time last_quorum(const Layout& layout) const;
   void wake_one(Time now, std::size_t shard);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
@@ -91,6 +94,7 @@ class StoreClient final : public PositionStore, public Actor {
   Network& network_;
   std::vector<Address> seeds_;
   Layout layout_;
+  Layout other_;  // Of another store, if a node has named one.
   Caller caller_;
   std::vector<Operation> queued_;
   std::vector<Operation> failed_;

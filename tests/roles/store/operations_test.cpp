@@ -211,7 +211,8 @@ TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
   };
   for (const bool caught_up : {false, true}) {
     StoreCluster other;
-    const store::Layout first = store::first_layout(other.shards);
+    other.write_many(1);
+    const store::Layout first = other.client.layout();
     store::Layout agreed = first;
     agreed.shards[0][2] = {"new", ++agreed.number};
     run<StalledOperator>(other, first, agreed);

@@ -1,0 +1,107 @@
+// A store that is founded on empty disks is a new one, although its addresses are not.
+
+#include <gtest/gtest.h>
+
+#include "roles/store/cluster.h"
+#include "roles/store/layout_change.h"
+#include "roles/store/operator.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr std::size_t kKeys = 100;
+const std::vector<Address> kFirstShard = StoreCluster::shard(0);
+
+// Its config, and its client's, still name only the first of its two shards.
+class Identity : public ::testing::TestWithParam<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster.write_many(kKeys), kKeys);
+    const std::vector<Address> second = StoreCluster::shard(1);
+    for (const Address& address : second) cluster.node(address);
+    const Operator<store::LayoutChange> job(cluster.world.host("operator"), kFirstShard, second, 1);
+    ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
+    cluster.world.run_for(random_between(cluster.world.random(), 1s, 2s));
+    lost = cluster.client.layout();
+    ASSERT_EQ(lost.shards.size(), 2);
+  }
+
+  void wipe(const std::vector<Address>& addresses) {
+    for (const Address& address : addresses) {
+      cluster.node(address).stop();
+      cluster.node(address).disk().contents = {};
+    }
+  }
+  void start_first_shard() {
+    for (const Address& address : kFirstShard) {
+      cluster.world.run_for(random_between(cluster.world.random(), 0s, 700ms));
+      cluster.node(address).start();
+    }
+    ASSERT_TRUE(cluster.run_until_ready(kFirstShard));
+    cluster.world.run_for(2s);
+  }
+
+  StoreCluster cluster{1, GetParam()};
+  store::Layout lost;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Identity, ::testing::Range(0U, 5U));
+
+TEST_P(Identity, RunningClientsFollowTheStoreThatIsFoundedAfterEveryDiskIsLost) {
+  wipe(lost.addresses());
+  start_first_shard();
+  EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
+  EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
+  EXPECT_NE(cluster.client.layout().store, lost.store);
+}
+
+TEST_P(Identity, ASpareThatOutlivesTheStoreDoesNotBringItsLayoutBack) {
+  cluster.node("spare");
+  cluster.world.run_for(1s);
+  wipe(lost.addresses());
+  start_first_shard();
+  EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
+}
+
+TEST_P(Identity, AShardOfTheLostStoreThatReturnsLaterChangesNothing) {
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).stop();
+  wipe(kFirstShard);
+  start_first_shard();
+  ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
+}
+
+TEST_P(Identity, AShardThatLosesAllItsDisksRejoinsTheOneThatRuns) {
+  wipe(kFirstShard);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.client.layout(), lost);
+  EXPECT_EQ(cluster.read_many(kKeys), cluster.node("a1").disk().contents.entries.size());
+  EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
+}
+
+TEST_P(Identity, AClientThatFirstHearsAnOldDiskStillFindsTheStore) {
+  const auto old = cluster.node("a0").disk().contents;
+  wipe(lost.addresses());
+  start_first_shard();
+  const store::Layout founded = cluster.client.layout();
+  wipe({"a0"});
+  cluster.node("a0").disk().contents = old;
+  cluster.node("a0").start();
+  for (const Address other : {"b0", "c0"}) cluster.world.cut("late", other);
+  Host& host = cluster.world.host("late");
+  store::StoreClient late(host, kFirstShard);
+  host.add_actor(late);
+  ASSERT_TRUE(cluster.run_until([&] { return late.layout() == lost; }));
+  for (const Address other : {"b0", "c0"}) cluster.world.heal("late", other);
+  EXPECT_TRUE(cluster.run_until([&] { return late.layout() == founded; }));
+  EXPECT_EQ(cluster.client.layout(), founded);
+  host.kill();
+}
+
+}  // namespace
+}  // namespace convoy::testing
