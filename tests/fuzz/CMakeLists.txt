@@ -1,7 +1,7 @@
 # One program holds every target. `run` builds it with clang and libFuzzer. In any other build the
 # targets run their seeds as tests, so they keep compiling and past finds stay fixed.
 add_library(convoy_fuzz_targets OBJECT cluster_target.cpp file_targets.cpp peer_targets.cpp
-                                       wire_targets.cpp)
+                                       tls_target.cpp wire_targets.cpp)
 set(uses convoy_fuzz_targets convoy_edge convoy_stream convoy_load convoy_media convoy_simulated_etcd
          convoy_store_support)
 target_include_directories(convoy_fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)

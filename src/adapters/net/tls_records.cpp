@@ -57,6 +57,16 @@ std::string expand(const std::string& secret, std::string_view label, std::size_
   return block;
 }
 
+// Of the first record, which may not all be there.
+std::size_t record_size(std::string_view bytes) {
+  return kHeaderBytes + (bytes.size() < kHeaderBytes ? 0 : read_big_endian(bytes.substr(3, 2)));
+}
+
+bool open_record(const AesGcm& cipher, const AesGcm::Nonce& nonce, std::string_view record,
+                 char* plain) {
+  return cipher.open(nonce, record.substr(0, kHeaderBytes), record.substr(kHeaderBytes), plain);
+}
+
 void wipe(std::string& secret) { OPENSSL_cleanse(secret.data(), secret.size()); }
 
 // Unlike assignment, this frees the memory when the rest is empty.
@@ -66,8 +76,7 @@ void keep(std::string& store, std::string_view rest) {
 
 }  // namespace
 
-TrafficKey::TrafficKey(std::string secret, std::uint64_t records_used)
-    : records_used_(records_used), secret_(std::move(secret)) {
+TrafficKey::TrafficKey(std::string secret) : secret_(std::move(secret)) {
   invariant(secret_.size() == 32 || secret_.size() == 48, "a secret is as long as its hash");
   derive();
 }
@@ -89,21 +98,42 @@ void TrafficKey::update() {
   derive();
 }
 
-AesGcm::Nonce TrafficKey::next_nonce() {
+AesGcm::Nonce TrafficKey::nonce() const {
   AesGcm::Nonce nonce = base_nonce_;
   for (std::size_t index = 0; index < sizeof records_used_; ++index) {
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(records_used_ >> (8 * index));
   }
-  ++records_used_;
   return nonce;
+}
+
+AesGcm::Nonce TrafficKey::next_nonce() {
+  const AesGcm::Nonce unused = nonce();
+  ++records_used_;
+  return unused;
+}
+
+// A record opens only under the key and nonce that sealed it, so this takes nobody's word.
+void TrafficKey::pass_nonces_in(std::string_view records) {
+  std::string plain(records.size(), '\0');
+  while (!records.empty()) {
+    const std::size_t size = record_size(records);
+    invariant(size <= records.size(), "a handshake sends whole records");
+    if (size >= kOverheadBytes &&
+        open_record(*cipher_, nonce(), records.substr(0, size), plain.data())) {
+      ++records_used_;
+    }
+    records.remove_prefix(size);
+  }
 }
 
 TlsRecords::TlsRecords(int socket, Start start)
     : socket_(socket),
       is_server_(start.is_server),
       records_for_each_key_(start.records_for_each_key),
-      sending_(std::move(start.sending_secret), start.records_sent),
-      receiving_(std::move(start.receiving_secret), 0) {}
+      sending_(std::move(start.sending_secret)),
+      receiving_(std::move(start.receiving_secret)) {
+  sending_.pass_nonces_in(start.sent);
+}
 
 Transfer TlsRecords::write(const Outbox& outbox, std::span<char> scratch) {
   if (!unsent_.empty()) return send_unsent();
@@ -184,7 +214,7 @@ Transfer TlsRecords::read(std::span<char> space, std::span<char> scratch) {
   std::string_view rest(scratch.data(), kept + received.bytes);
   std::size_t filled = 0;
   while (!end_ && rest.size() >= kHeaderBytes) {
-    const std::size_t size = kHeaderBytes + read_big_endian(rest.substr(3, 2));
+    const std::size_t size = record_size(rest);
     if (rest[0] != kData || size < kOverheadBytes || size > kMostRecordBytes) {
       end_ = "a TLS record has a bad header";
     } else if (rest.size() < size) {
@@ -199,8 +229,7 @@ Transfer TlsRecords::read(std::span<char> space, std::span<char> scratch) {
 }
 
 std::size_t TlsRecords::open(std::string_view record, char* plain) {
-  if (!receiving_.cipher().open(receiving_.next_nonce(), record.substr(0, kHeaderBytes),
-                                record.substr(kHeaderBytes), plain)) {
+  if (!open_record(receiving_.cipher(), receiving_.next_nonce(), record, plain)) {
     end_ = "a TLS record was altered";
     return 0;
   }

@@ -16,20 +16,23 @@ class TrafficKey {
  public:
   // The secret's length tells the suite: 32 bytes for AES-128 with SHA-256, and 48 for AES-256 with
   // SHA-384.
-  TrafficKey(std::string secret, std::uint64_t records_used);
+  explicit TrafficKey(std::string secret);
   ~TrafficKey();
 
   const crypto::AesGcm& cipher() const { return *cipher_; }
   std::uint64_t records_used() const { return records_used_; }
   crypto::AesGcm::Nonce next_nonce();
+  // Passes the nonces of those among `records` that were sealed with this key.
+  void pass_nonces_in(std::string_view records);
   // Moves on to the next key.
   void update();
 
  private:
   void derive();
+  crypto::AesGcm::Nonce nonce() const;
 
   std::optional<crypto::AesGcm> cipher_;
-  std::uint64_t records_used_;
+  std::uint64_t records_used_ = 0;
   crypto::AesGcm::Nonce base_nonce_{};
   std::string secret_;
 };
@@ -40,7 +43,8 @@ class TlsRecords final : public Channel {
     bool is_server = false;
     std::string sending_secret;
     std::string receiving_secret;
-    std::uint64_t records_sent = 0;  // Under `sending_secret`, as a server's tickets are.
+    // All that this end has sent, in whole records. A server's tickets are under `sending_secret`.
+    std::string_view sent;
     // The RFC allows 2^24.5 full records.
     std::uint64_t records_for_each_key = 1 << 24;
   };

@@ -13,12 +13,9 @@
 namespace convoy::net {
 namespace {
 
-constexpr std::size_t kRecordBytes = 16 << 10;
+using Status = Transfer::Status;
 
-void count_sent_record(int is_sent, int /*version*/, int kind, const void* /*bytes*/,
-                       std::size_t /*size*/, SSL* /*connection*/, void* count) {
-  if (is_sent == 1 && kind == SSL3_RT_HEADER) ++*static_cast<std::uint64_t*>(count);
-}
+constexpr std::size_t kRecordBytes = 16 << 10;
 
 }  // namespace
 
@@ -30,10 +27,11 @@ TlsSession::TlsSession(Tls settings, int socket, std::string host)
 
 void TlsSession::begin() {
   ssl_.reset(SSL_new(settings_.get()));
-  invariant(ssl_ && SSL_set_fd(ssl_.get(), socket_) == 1, "OpenSSL has memory for a connection");
+  BIO* const memory = BIO_new(BIO_s_mem());
+  invariant(ssl_ && memory != nullptr && SSL_set_rfd(ssl_.get(), socket_) == 1,
+            "OpenSSL has memory for a connection");
+  SSL_set0_wbio(ssl_.get(), memory);
   SSL_set_app_data(ssl_.get(), this);
-  SSL_set_msg_callback(ssl_.get(), count_sent_record);
-  SSL_set_msg_callback_arg(ssl_.get(), &start_.records_sent);
   start_.is_server = host_.empty();
   if (start_.is_server) {
     SSL_set_accept_state(ssl_.get());
@@ -50,24 +48,36 @@ Transfer TlsSession::shake_hands() {
   if (!ssl_) begin();
   ERR_clear_error();
   Transfer transfer = outcome(SSL_do_handshake(ssl_.get()), 0);
-  if (transfer.status == Transfer::Status::kMoved) choose_records();
+  Transfer sending = send_written();  // After a failure, that is the alert.
+  if (transfer.status == Status::kEnded) return transfer;
+  if (sending.status != Status::kMoved) return sending;
+  if (transfer.status == Status::kMoved) choose_records();
   return transfer;
 }
 
-// OpenSSL tells of the sending secret just as it begins to use it.
+std::string_view TlsSession::written() const {
+  char* bytes = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(SSL_get_wbio(ssl_.get()), &bytes));
+  return {bytes, size};
+}
+
+Transfer TlsSession::send_written() {
+  while (handshake_bytes_sent_ < written().size()) {
+    Transfer sent = send_some(socket_, written().substr(handshake_bytes_sent_));
+    if (sent.status != Status::kMoved) return sent;
+    handshake_bytes_sent_ += sent.bytes;
+  }
+  return {};
+}
+
 void TlsSession::on_secret(const SSL* connection, const char* line) {
   const std::string_view text = line;
   const bool of_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
   auto* session = static_cast<TlsSession*>(SSL_get_app_data(connection));
   if (session == nullptr || !(of_server || text.starts_with("CLIENT_TRAFFIC_SECRET_0 "))) return;
   TlsRecords::Start& start = session->start_;
-  std::string secret = boost::algorithm::unhex(std::string(text.substr(text.rfind(' ') + 1)));
-  if (of_server == start.is_server) {
-    start.sending_secret = std::move(secret);
-    start.records_sent = 0;
-  } else {
-    start.receiving_secret = std::move(secret);
-  }
+  (of_server == start.is_server ? start.sending_secret : start.receiving_secret) =
+      boost::algorithm::unhex(std::string(text.substr(text.rfind(' ') + 1)));
 }
 
 // The handshake does not read ahead, so all that follows it is still in the socket.
@@ -77,11 +87,12 @@ void TlsSession::choose_records() {
       SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl_.get())) == 0 &&
       crypto::AesGcm::is_available()) {
     invariant(!has_buffered_input(), "OpenSSL has read no further than the handshake");
+    start_.sent = written();
     records_ = std::make_unique<TlsRecords>(socket_, std::move(start_));
     return ssl_.reset();
   }
   start_ = {};
-  SSL_set_msg_callback(ssl_.get(), nullptr);
+  invariant(SSL_set_wfd(ssl_.get(), socket_) == 1, "OpenSSL has memory for a connection");
   // One system call for a record, instead of one for its header and one for the rest.
   SSL_set_read_ahead(ssl_.get(), 1);
 }
@@ -109,14 +120,9 @@ Transfer TlsSession::write(const Outbox& outbox, std::span<char> scratch) {
 
 bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
 
-bool TlsSession::has_written() const {
-  return ssl_ && BIO_number_written(SSL_get_wbio(ssl_.get())) > 0;
-}
-
 void TlsSession::send_close_notice() { SSL_shutdown(ssl_.get()); }
 
 Transfer TlsSession::outcome(int succeeded, std::size_t bytes) const {
-  using Status = Transfer::Status;
   if (succeeded == 1) return {Status::kMoved, bytes};
   const int error = SSL_get_error(ssl_.get(), succeeded);
   if (error == SSL_ERROR_WANT_READ) return {Status::kWantsRead};

@@ -54,6 +54,7 @@ struct Offer {
   const char* suite;  // Null for TLS 1.2.
   bool to_server;
   bool is_taken_over;
+  std::size_t tickets = 1;
 };
 
 // The other end is OpenSSL alone.
@@ -70,9 +71,10 @@ struct AgainstOpenSsl : testing::TestWithParam<Offer> {
     SSL_set_mode(peer.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
     SSL_set_fd(peer.get(), sockets.ends[1]);
     (offer.to_server ? SSL_set_connect_state : SSL_set_accept_state)(peer.get());
-    auto session =
-        std::make_unique<TlsSession>(offer.to_server ? keys.server() : keys.client(),
-                                     sockets.ends[0], offer.to_server ? "" : "127.0.0.1");
+    const Tls own_settings = offer.to_server ? keys.server() : keys.client();
+    SSL_CTX_set_num_tickets(own_settings.get(), offer.tickets);
+    auto session = std::make_unique<TlsSession>(own_settings, sockets.ends[0],
+                                                offer.to_server ? "" : "127.0.0.1");
     // What comes right behind the handshake's last message must not be lost in the change of hands.
     for (int step = 0; step < 10; ++step) {
       if (SSL_do_handshake(peer.get()) == 1 && to_us.empty()) peer_sends("early");
@@ -134,6 +136,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Offer{"Aes128Client", "TLS_AES_128_GCM_SHA256", false, true},
                     Offer{"Aes256Server", "TLS_AES_256_GCM_SHA384", true, true},
                     Offer{"Aes256Client", "TLS_AES_256_GCM_SHA384", false, true},
+                    Offer{"NoTicket", "TLS_AES_128_GCM_SHA256", true, true, 0},
+                    Offer{"ThreeTickets", "TLS_AES_128_GCM_SHA256", true, true, 3},
                     Offer{"ChaCha", "TLS_CHACHA20_POLY1305_SHA256", true, false},
                     Offer{"Tls12", nullptr, true, false}),
     [](const auto& test) { return test.param.name; });
@@ -189,11 +193,11 @@ struct RecordsInTransit : testing::Test {
     make_ends(1000);
   }
 
-  void make_ends(std::uint64_t records_for_each_key) {
+  void make_ends(std::uint64_t records_for_each_key, std::string_view sent = {}) {
     const std::string up(32, 'u');
     const std::string down(32, 'd');
     sender.channel = std::make_unique<TlsRecords>(
-        near.ends[0], TlsRecords::Start{false, up, down, 0, records_for_each_key});
+        near.ends[0], TlsRecords::Start{false, up, down, sent, records_for_each_key});
     receiver.channel = std::make_unique<TlsRecords>(far.ends[1], TlsRecords::Start{true, down, up});
     receiver.ending.reset();
     receiver.received.clear();
@@ -238,6 +242,19 @@ TEST_F(RecordsInTransit, CannotBeRepeated) {
   carry(record + record);
   EXPECT_EQ(receiver.received, "once");
   EXPECT_THAT(receiver.ending.value_or(""), HasSubstr("altered"));
+}
+
+TEST_F(RecordsInTransit, GoOnFromTheLastNonceThatTheHandshakeUsed) {
+  const std::string under_another_key = std::string("\x17\3\3\0\x20", 5) + std::string(32, 'x');
+  const std::string plain("\x14\3\3\0\1\1", 6);
+  for (const std::size_t tickets : {0, 1, 5}) {
+    make_ends(1000);
+    std::string used;
+    for (std::size_t count = 0; count < tickets; ++count) used += sealed("t");
+    make_ends(1000, std::string(plain).append(under_another_key).append(used));
+    carry(used + sealed("data"));
+    EXPECT_EQ(receiver.received, std::string(tickets, 't') + "data");
+  }
 }
 
 TEST_F(RecordsInTransit, ChangeAWornKeyButNotAtWill) {
