@@ -120,8 +120,3 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.node }} has failed or damaged data. Check it."
-      - alert: ConvoyLinksNotEncrypted
-        expr: increase(convoy_plain_node_links_total[1h]) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.node }} has opened links without TLS. Its log names the peers."

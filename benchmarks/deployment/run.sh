@@ -62,6 +62,6 @@ awk -v viewers=$viewers -v lectures=$lectures 'BEGIN {
   (($? == 1))
 "$convoy" stats | jq --compact-output --slurp --slurpfile report report --arg variant "$variant" \
   --argjson proxy "$([[ -v proxy ]] && processor_seconds "$proxy" || echo null)" '
-  {$variant, plain_node_links: (map(.plain_node_links) | add),
+  {$variant,
    cpu_seconds: (group_by(.role) | map({(.[0].role): (map(.cpu_seconds) | add)}) | add + {$proxy})}
   + ($report[0] | {streams_per_playing_viewer, first_frame_ms, violations, refused, bytes})'

@@ -19,9 +19,9 @@ void Tally::add(const Tally& other) {
   write_latency.add(other.write_latency);
 }
 
-Driver::Driver(const std::string& secret, std::vector<Address> seeds, Ledger& ledger,
+Driver::Driver(const net::LoopOptions& links, std::vector<Address> seeds, Ledger& ledger,
                const Plan& plan, std::uint64_t part)
-    : loop_({.cluster_secret = secret}),
+    : loop_(links),
       client_(loop_, std::move(seeds)),
       ledger_(ledger),
       plan_(plan),

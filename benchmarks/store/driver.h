@@ -41,8 +41,8 @@ struct Tally {
 // every answer against the ledger.
 class Driver final : public Actor {
  public:
-  Driver(const std::string& secret, std::vector<Address> seeds, Ledger& ledger, const Plan& plan,
-         std::uint64_t part);
+  Driver(const net::LoopOptions& links, std::vector<Address> seeds, Ledger& ledger,
+         const Plan& plan, std::uint64_t part);
 
   Tally run();
   Time poll(Time now) override;

@@ -10,13 +10,14 @@ namespace convoy::store_load {
 namespace {
 
 Tally drive(const Config& config, Ledger& ledger, const Plan& plan) {
-  const std::string secret =
-      auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret());
+  const net::LoopOptions links{.cluster_secret = auth::read_cluster_secret(
+                                   auth::KeyFolder{config.keys.folder}.cluster_secret()),
+                               .encrypt_node_links = config.cluster.encrypt};
   const std::vector<Address> seeds = store::first_layout(config.store.shards).addresses();
   std::vector<std::future<Tally>> parts;
   for (std::uint64_t part = 0; part < plan.threads; ++part) {
     parts.push_back(std::async(
-        std::launch::async, [&, part] { return Driver(secret, seeds, ledger, plan, part).run(); }));
+        std::launch::async, [&, part] { return Driver(links, seeds, ledger, plan, part).run(); }));
   }
   Tally total;
   for (std::future<Tally>& part : parts) total.add(part.get());

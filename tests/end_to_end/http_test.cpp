@@ -44,9 +44,6 @@ TEST_F(Http, AdminPortsSpeakTlsWithACertificateFromTheClustersAuthority) {
   const net::Tls trusting = net::make_client_tls(write("ca.crt", operate({"keys", "authority"})));
   EXPECT_TRUE(net::fetch_blocking({.url = url + "/healthz", .tls = trusting}).response);
   EXPECT_FALSE(net::fetch_blocking({.url = url + "/healthz"}).response);
-  for (const auto& [name, node] : cluster_.config().nodes) {
-    EXPECT_EQ(stat(name, "plain_node_links"), 0) << name;
-  }
 }
 
 TEST_F(Http, AMonitoringTokenReadsEverythingAndChangesNothing) {

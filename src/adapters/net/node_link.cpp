@@ -38,7 +38,8 @@ class NodeLink final : public Link {
   void on_end(Time now, std::string_view failure) override {
     if (handler() != nullptr && !is_open() && !nonces_.empty() && failure.empty()) {
       context_.log.warn(now, connection().peer() +
-                                 " hung up on this node's proof: do both have the same secret?");
+                                 " hung up on this node's proof: do both have the same secret and "
+                                 "cluster.encrypt?");
     }
     Link::on_end(now, failure);
   }
@@ -69,8 +70,7 @@ class NodeLink final : public Link {
       return reject(now, "does not know the cluster secret");
     }
     connection().write(proof("accept"));
-    conclude_proofs(now);
-    return kNonceBytes + kProofBytes;
+    return conclude_proofs(now, kNonceBytes + kProofBytes);
   }
 
   std::size_t read_acceptor_proof(Time now, std::string_view input) {
@@ -78,20 +78,15 @@ class NodeLink final : public Link {
     if (!crypto::equal_secrets(input.substr(0, kProofBytes), proof("accept"))) {
       return reject(now, "does not know the cluster secret");
     }
-    conclude_proofs(now);
-    return kProofBytes;
+    return conclude_proofs(now, kProofBytes);
   }
 
-  void conclude_proofs(Time now) {
-    if (nonces_.starts_with(kEncrypts) && nonces_.substr(kNonceBytes).starts_with(kEncrypts)) {
-      return connection().start_tls(context_.tls);
+  std::size_t conclude_proofs(Time now, std::size_t used) {
+    if (nonces_.starts_with(kEncrypts) != nonces_.substr(kNonceBytes).starts_with(kEncrypts)) {
+      return reject(now, "differs from this node in cluster.encrypt");
     }
-    ++context_.counters.plain_node_links;
-    if (context_.tls) {
-      context_.log.warn(now, "the link with " + connection().peer() +
-                                 " is not encrypted: it runs 0.2.0, or has cluster.encrypt off");
-    }
-    announce(now);
+    context_.tls ? connection().start_tls(context_.tls) : announce(now);
+    return used;
   }
 
   void announce(Time now) {

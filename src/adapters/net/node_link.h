@@ -10,8 +10,9 @@
 //   acceptor: HMAC(secret, "accept" A D)
 //
 // The dialler goes first, so a stranger who connects learns nothing that depends on the secret.
-// An end that encrypts begins its random bytes with "tls 1.3 ". If both do, TLS follows. The proofs
-// cover these marks, so nobody between two nodes can remove them.
+// An end that encrypts begins its random bytes with "tls 1.3 ". If both do, TLS follows, and if
+// only one does, the link closes. The proofs cover these marks, so nobody between two nodes can
+// alter them.
 //
 // Then each message is its length in four big-endian bytes, and its content.
 

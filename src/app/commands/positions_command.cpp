@@ -26,8 +26,9 @@ std::vector<Address> seeds_of(const Config& config) {
 class Console final : public Actor {
  public:
   explicit Console(const Config& config)
-      : loop_({.cluster_secret = auth::read_cluster_secret(
-                   auth::KeyFolder{config.keys.folder}.cluster_secret())}),
+      : loop_({.cluster_secret =
+                   auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
+               .encrypt_node_links = config.cluster.encrypt}),
         session_(loop_, seeds_of(config), EventLoop::now()) {
     loop_.add(session_);
     loop_.add(*this);

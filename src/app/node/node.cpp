@@ -194,7 +194,6 @@ Readings Node::measure(std::optional<LectureId> lecture) {
   readings.gauge("node_links", traffic.nodes.connections, "Open links to other nodes");
   readings.counter("node_bytes_sent", traffic.nodes.bytes_sent, "Bytes sent to other nodes");
   readings.counter("node_bytes_received", traffic.nodes.bytes_received, "Bytes from other nodes");
-  readings.counter("plain_node_links", traffic.plain_node_links, "Links opened without TLS");
   readings.counters("refused_tokens", "reason", tokens_.refusals(), "Tokens and launches refused");
   readings.counter("rejected_peers", traffic.rejected_peers,
                    "Connections with a wrong token or cluster secret");

@@ -13,14 +13,22 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct NodeLinks : testing::Test {
+  explicit NodeLinks(bool encrypt = true)
+      : loop({.cluster_secret = kSecret, .encrypt_node_links = encrypt, .handshake_timeout = 60s}) {
+  }
+
   Recorder server;
   Recorder client;
-  EventLoop loop{{.cluster_secret = kSecret, .handshake_timeout = 60s}};
+  EventLoop loop;
   Address address = loop.listen_nodes(kFreePort, server);
 
   void send(LinkId link, std::string message) {
     loop.send(link, Encoding::kBinary, make_bytes(std::move(message)));
   }
+};
+
+struct PlainNodeLinks : NodeLinks {
+  PlainNodeLinks() : NodeLinks(false) {}
 
   // Does the dialler's part by hand, and returns the bytes that it sent.
   static std::string authenticate(const RawSocket& socket) {
@@ -105,7 +113,7 @@ TEST_F(NodeLinks, RefuseAWrongSecret) {
   EXPECT_EQ(loop.counters().rejected_peers, 1);
 }
 
-TEST_F(NodeLinks, RefuseAProofFromAnEarlierConnection) {
+TEST_F(PlainNodeLinks, RefuseAProofFromAnEarlierConnection) {
   run_beside(loop, [&] {
     const std::string proof = authenticate(RawSocket(address));
     const RawSocket second(address);
@@ -116,7 +124,7 @@ TEST_F(NodeLinks, RefuseAProofFromAnEarlierConnection) {
   EXPECT_EQ(server.opened.size(), 1);
 }
 
-TEST_F(NodeLinks, RefuseAnAcceptorThatCannotProveTheSecret) {
+TEST_F(PlainNodeLinks, RefuseAnAcceptorThatCannotProveTheSecret) {
   const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
   sockaddr_in bound{AF_INET, 0, in_addr{htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof bound;
@@ -140,7 +148,7 @@ TEST_F(NodeLinks, RefuseAnAcceptorThatCannotProveTheSecret) {
   EXPECT_THAT(client.opened, IsEmpty());
 }
 
-TEST_F(NodeLinks, CloseOnAnOversizedLengthWithoutWaitingForTheContent) {
+TEST_F(PlainNodeLinks, CloseOnAnOversizedLengthWithoutWaitingForTheContent) {
   run_beside(loop, [&] {
     const RawSocket socket(address);
     authenticate(socket);
@@ -207,14 +215,30 @@ TEST_F(RelayedNodeLinks, ShowNothingOfTheirMessagesOnTheWire) {
   EventLoop dialler({.cluster_secret = kSecret, .handshake_timeout = 60s});
   EXPECT_THAT(overhear(dialler, [](auto&) {}), testing::Not(testing::HasSubstr("frame 900")));
   EXPECT_THAT(server.messages, ElementsAre("ada is at frame 900"));
-  EXPECT_EQ(loop.counters().plain_node_links, 0);
 }
 
-TEST_F(RelayedNodeLinks, ServeAndCountAPeerThatDoesNotEncrypt) {
-  EventLoop old({.cluster_secret = kSecret, .encrypt_node_links = false, .handshake_timeout = 60s});
-  EXPECT_THAT(overhear(old, [](auto&) {}), testing::HasSubstr("frame 900"));
-  EXPECT_THAT(server.messages, ElementsAre("ada is at frame 900"));
-  EXPECT_EQ(loop.counters().plain_node_links, 1);
+TEST_F(RelayedNodeLinks, RefuseADiallerThatDoesNotEncrypt) {
+  EventLoop plain(
+      {.cluster_secret = kSecret, .encrypt_node_links = false, .handshake_timeout = 60s});
+  overhear(plain, [](auto&) {});
+  EXPECT_THAT(server.opened, IsEmpty());
+  EXPECT_EQ(loop.counters().rejected_peers, 1);
+}
+
+TEST(NodeHandshake, APlainListenerServesOnlyAPlainDialler) {
+  for (const bool encrypts : {false, true}) {
+    Recorder server;
+    Recorder client;
+    EventLoop plain({.cluster_secret = kSecret, .encrypt_node_links = false});
+    EventLoop dialler({.cluster_secret = kSecret, .encrypt_node_links = encrypts});
+    const LinkId link = dialler.dial_node(plain.listen_nodes(kFreePort, server), client);
+    dialler.send(link, Encoding::kBinary, make_bytes("ada is at frame 900"));
+    run_beside(plain, [&] {
+      run_until(dialler, [&] { return !client.opened.empty() || !client.closed.empty(); });
+    });
+    EXPECT_EQ(client.opened.empty(), encrypts);
+    EXPECT_EQ(server.opened.empty(), encrypts);
+  }
 }
 
 TEST_F(RelayedNodeLinks, DoNotOpenIfTheOfferOfTlsIsAlteredOnTheWay) {
