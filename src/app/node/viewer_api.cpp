@@ -50,7 +50,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
   if (!info && library_.unsure_of(lecture)) {
     return reply(net::text_response(503, "this edge cannot read the lectures: try another"));
   }
-  if (!grant.allows(lecture, info ? info->course : "")) {
+  if (!grant.allows(lecture, info.value_or(LectureInfo{}).courses)) {
     return reply(net::text_response(403, "the token does not allow it"));
   }
   if (!info) return reply(net::text_response(404, "there is no such lecture"));

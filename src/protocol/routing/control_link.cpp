@@ -165,7 +165,6 @@ Report encode(const LoadReport& report) {
   message.set_used(report.load.used);
   message.set_shards_reached(report.load.shards_reached);
   message.set_room(report.load.room);
-  message.set_steering_room(report.load.steering_room);
   message.set_tightest(static_cast<std::uint32_t>(report.load.tightest));
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
@@ -193,7 +192,6 @@ std::optional<LoadReport> decode(const Report& message) {
   LoadReport report{.load = {.used = message.used(),
                              .shards_reached = message.shards_reached(),
                              .room = message.room(),
-                             .steering_room = message.steering_room(),
                              .tightest = static_cast<wire::Shortage>(message.tightest())},
                     .streams = message.streams(),
                     .receiving = message.receiving()};

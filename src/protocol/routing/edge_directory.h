@@ -52,6 +52,8 @@ class EdgeDirectory {
                                         double /*position*/) const {
     return std::nullopt;
   }
+  // False if the map says that every other edge that takes viewers is at its newcomer level.
+  virtual bool others_have_room() const { return true; }
   // The share of this edge's room that newcomers may fill. The rest is the cluster's reserve.
   virtual double newcomer_level() const { return 1; }
   // The reserve covers this many times the largest node of a role.

@@ -96,6 +96,13 @@ std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_fr
       router_.refuge(config_.self.name, cluster_clock(now), group, lecture_frames, position));
 }
 
+bool Member::others_have_room() const {
+  // A map that nobody keeps up says nothing about the others.
+  return !joined_ || std::ranges::any_of(router_.edges(), [this](const NodeInfo& edge) {
+    return edge.name != config_.self.name && !edge.full;
+  });
+}
+
 // A silent director may only be slow, and a new link would cost it more than the old one. So that
 // stays open while the others are called. The beats stop, so that a cut in one direction shows.
 Time Member::poll(Time now) {
@@ -209,6 +216,7 @@ void Member::send(control::ToDirector& message) {
   if (message.has_report() && config_.condition != nullptr) {
     control::Condition& condition = *message.mutable_condition();
     condition.set_obstacle(config_.condition->obstacle);
+    condition.set_trouble(config_.condition->trouble);
     condition.set_shard(config_.condition->shard);
     condition.set_shards(config_.condition->shards);
   }

@@ -64,6 +64,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
                                      double position) const override;
   std::optional<Address> refuge(Time now, GroupKey group, Frame lecture_frames,
                                 double position) const override;
+  bool others_have_room() const override;
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }

@@ -96,6 +96,9 @@ std::vector<std::string> Health::troubles(Time now) const {
       afflicted[node.alive ? "No report" : "Down"].push_back(name);
     } else if (!obstacle.empty() && !node.leaving && !node.drain_ordered) {
       afflicted[fmt::format("Not ready ({})", obstacle)].push_back(name);
+    } else if (const Condition* condition = condition_of(now, node);
+               condition != nullptr && !condition->trouble.empty()) {
+      afflicted[fmt::format("Impaired ({})", condition->trouble)].push_back(name);
     }
   }
   for (const auto& [trouble, names] : afflicted) {

@@ -87,7 +87,8 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   }
   if (!message.has_report()) return true;
   const control::Condition& condition = message.condition();
-  health_.hear(now, peer.name, {condition.obstacle(), condition.shard(), condition.shards()});
+  health_.hear(now, peer.name,
+               {condition.obstacle(), condition.shard(), condition.shards(), condition.trouble()});
   return take_report(now, peer, message.report());
 }
 

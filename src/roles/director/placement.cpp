@@ -123,8 +123,8 @@ std::vector<Balancer::Edge> Placement::describe_edges(
     if (report == reports.end()) continue;
     const NodeLoad& load = report->second.load;
     edge.load = std::max(load.used, report->second.receiving);
-    if (load.steering_room == 0) continue;
-    const double measured = kPlannedRoom * load.steering_room;
+    if (load.room == 0) continue;
+    const double measured = kPlannedRoom * load.room;
     edge.capacity = node.capacity > 0 ? std::min(edge.capacity, measured) : measured;
   }
   // While viewers are being handed over, both edges report them.
