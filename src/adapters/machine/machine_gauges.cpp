@@ -8,7 +8,7 @@
 #include <unistd.h>
 
 #include <array>
-#include <filesystem>
+#include <ctime>
 #include <fstream>
 #include <memory>
 #include <sstream>
@@ -23,14 +23,18 @@
 namespace convoy::machine {
 namespace {
 
-constexpr Duration kSurveyEvery = 1s;
 constexpr double kBytesPerMbit = 1e6 / 8;
-// The scheduler gives a thread this much of a core that one other wants too. Against more rivals,
-// the time that it waits shows the rest.
+// The scheduler gives a thread this much of a core that one other wants too.
 constexpr double kFairShare = 0.5;
-// A thread that runs for less than this share of the time that it wants is waking up on a busy
-// machine. That wait does not grow with its own work.
-constexpr double kLeastShare = 0.25;
+constexpr double kSaturated = 0.9;
+// With more, the one thread that decides is the busiest.
+constexpr int kMostUsefulCores = 3;
+
+double seconds_on(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
 std::string numeric_host(const sockaddr* address) {
   std::array<char, NI_MAXHOST> text{};
@@ -117,83 +121,43 @@ double idle_seconds_of_usable_cores() {
 }  // namespace
 
 MachineGauges::MachineGauges(Time now, const std::string& host, double link_mbit_s,
-                             std::function<Own()> own)
+                             std::size_t threads, std::function<Own()> own)
     : own_(std::move(own)),
       interface_(interface_for(host)),
       link_mbit_s_(link_mbit_s > 0 || interface_.empty() ? link_mbit_s
                                                          : mbit_s_stated_by(interface_)),
-      read_at_(now),
-      bytes_sent_(bytes_sent(own_())),
-      surveyed_at_(now),
-      idle_seconds_(idle_seconds_of_usable_cores()),
-      open_cores_(static_cast<double>(usable_cores())),
-      quota_(quota_of_cores()) {}
+      threads_(threads),
+      last_(count(now)) {}
 
-double MachineGauges::bytes_sent(const Own& own) const {
-  return interface_.empty() ? own.bytes_sent : bytes_sent_on(interface_);
-}
-
-std::optional<MachineGauges::Times> MachineGauges::read_times(Thread& thread) {
-  Times nanoseconds;
-  if (!(thread.counts.seekg(0) >> nanoseconds.ran >> nanoseconds.waited)) return std::nullopt;
-  return Times{nanoseconds.ran / 1e9, nanoseconds.waited / 1e9};
-}
-
-void MachineGauges::survey(Time now) {
-  std::error_code ignored;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
-    const auto [entry, is_new] = threads_.try_emplace(task.path().filename());
-    Thread& thread = entry->second;
-    // A thread names itself just after it starts.
-    if (is_new || now - thread.found < 2 * kSurveyEvery)
-      std::ifstream(task.path() / "comm") >> thread.name;
-    if (!is_new) continue;
-    thread.found = now;
-    thread.counts.open(task.path() / "schedstat");
-    thread.times = read_times(thread).value_or(Times{});
-  }
-  if (now - surveyed_at_ < kSurveyEvery) return;
-  const double before = std::exchange(idle_seconds_, idle_seconds_of_usable_cores());
-  open_cores_ = (std::max(idle_seconds_ - before, 0.0) + std::exchange(ran_seconds_, 0)) /
-                to_seconds(now - std::exchange(surveyed_at_, now));
-  quota_ = quota_of_cores();
+MachineGauges::Counts MachineGauges::count(Time now) const {
+  const Own own = own_();
+  return {.time = now,
+          .ran = seconds_on(CLOCK_PROCESS_CPUTIME_ID),
+          .deciding = seconds_on(CLOCK_THREAD_CPUTIME_ID),
+          .greeting = own.greeting_seconds,
+          .idle = idle_seconds_of_usable_cores(),
+          .bytes = interface_.empty() ? own.bytes_sent : bytes_sent_on(interface_)};
 }
 
 Usage MachineGauges::read(Time now) {
-  const double elapsed = to_seconds(std::max<Duration>(now - std::exchange(read_at_, now), 1ms));
-  const Own own = own_();
-  const double bytes_before = std::exchange(bytes_sent_, bytes_sent(own));
-  Usage usage{.bytes_per_second = std::max(bytes_sent_ - bytes_before, 0.0) / elapsed,
-              .link_bytes_per_second = link_mbit_s_ * kBytesPerMbit};
-  double all_ran = 0;
-  int socket_threads = 0;
-  for (auto next = threads_.begin(); next != threads_.end();) {
-    Thread& thread = next->second;
-    const std::optional<Times> times = read_times(thread);
-    next = times ? std::next(next) : threads_.erase(next);
-    // Handshakes run at a low priority, in the time that is left.
-    if (!times || thread.name == "handshakes") continue;
-    const Times before = std::exchange(thread.times, *times);
-    const double ran = (times->ran - before.ran) / elapsed;
-    const double waited = (times->waited - before.waited) / elapsed;
-    all_ran += ran;
-    socket_threads += thread.name == "sockets" ? 1 : 0;
-    usage.ran = std::max(usage.ran, ran);
-    usage.processor = std::max(usage.processor, std::min(ran + waited, ran / kLeastShare));
-  }
-  // A thread that sleeps often hardly waits for one rival, until it needs over half the core. So
-  // the time that is left idle counts too.
-  ran_seconds_ += all_ran * elapsed;
-  const double cores_in_use = usage.ran > 0 ? all_ran / usage.ran : 1;
-  const double fair = kFairShare * std::min(cores_in_use, static_cast<double>(usable_cores()));
-  const double could_have = std::min(std::max(open_cores_, fair), quota_);
-  usage.processor = std::min(std::max(usage.processor, all_ran / could_have), 1.0);
-  const double greeting =
-      (own.greeting_seconds - std::exchange(greeting_seconds_, own.greeting_seconds)) / elapsed;
-  if (all_ran > 0) usage.greeting = usage.processor * std::clamp(greeting / all_ran, 0.0, 1.0);
-  usage.threads = std::max(socket_threads, 1);
-  if (threads_.empty() || now - surveyed_at_ >= kSurveyEvery) survey(now);
-  return usage;
+  const Counts before = std::exchange(last_, count(now));
+  const auto rate = [&](double Counts::*field) {
+    return std::max(last_.*field - before.*field, 0.0) / to_seconds(now - before.time);
+  };
+  const double ran = rate(&Counts::ran);
+  const double lasting = std::max(ran - rate(&Counts::greeting), 0.0);
+  const double deciding = rate(&Counts::deciding);
+  const double most =
+      std::min(static_cast<double>(std::min(threads_, usable_cores())), quota_of_cores());
+  const double open = std::min(ran + rate(&Counts::idle), most);
+  // Beside a rival nothing is left idle, though there is more to be had.
+  const double could_have = std::max(open, kFairShare * most);
+  return {.processor = std::max(lasting / could_have,
+                                std::min(deciding, lasting) / std::min(could_have, 1.0)),
+          .saturated = deciding > kSaturated || ran > kSaturated * open,
+          .cores = std::min<double>(most, kMostUsefulCores),
+          .bytes_per_second = rate(&Counts::bytes),
+          .link_bytes_per_second = link_mbit_s_ * kBytesPerMbit};
 }
 
 }  // namespace convoy::machine

@@ -370,9 +370,12 @@ std::shared_ptr<const SocketGauge> EventLoop::gauge(LinkId link) {
 
 Time EventLoop::unread_since() const { return state_->unread_since; }
 
+std::size_t EventLoop::threads() const { return 1 + state_->options.socket_threads; }
+
 LoopCounters EventLoop::counters() const {
   LoopCounters counters = state_->counters;
-  counters.greeting_time = state_->connections.greeting_time;
+  counters.greeting_time =
+      state_->connections.greeting_time + state_->connections.handshake_pool.spent();
   if (state_->socket_threads) state_->socket_threads->add_counters_to(counters);
   return counters;
 }

@@ -65,9 +65,8 @@ struct LoopCounters {
   Traffic nodes;
   Traffic viewers;  // WebSockets, dialled or accepted.
   Traffic http;
-  std::uint64_t rejected_peers = 0;    // A wrong token or cluster secret.
-  std::uint64_t plain_node_links = 0;  // Opened without TLS so far.
-  // The loops' processor time for accepted connections, up to and with their first request.
+  std::uint64_t rejected_peers = 0;  // A wrong token or cluster secret.
+  // Processor time for TLS handshakes, and for accepted connections up to their first request.
   Duration greeting_time{};
 };
 
@@ -126,6 +125,8 @@ class EventLoop final : public Network {
   std::string peer_host(LinkId link) const override;
 
   LoopCounters counters() const;
+  // Those that serve sockets: this one and the socket threads.
+  std::size_t threads() const;
 
  private:
   friend class SocketThreads;

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "adapters/net/stopwatch.h"
+
 namespace convoy::net {
 namespace {
 
@@ -46,7 +48,12 @@ void HandshakePool::work(const std::stop_token& stop) {
 void HandshakePool::step(std::unique_lock<std::mutex> lock) {
   const auto first = waiting_.extract(waiting_.begin());
   lock.unlock();
-  on_stepped_(first.key().id, first.mapped()->shake_hands());
+  Duration taken{};
+  {
+    const Stopwatch watch(&taken);
+    on_stepped_(first.key().id, first.mapped()->shake_hands());
+  }
+  spent_ += taken.count();
 }
 
 }  // namespace convoy::net

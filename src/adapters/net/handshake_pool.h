@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -39,6 +40,8 @@ class HandshakePool {
   // A pool of no threads leaves the steps to its caller, who takes them when there is time.
   bool needs_caller() const { return thread_count_ == 0 && !waiting_.empty(); }
   void step_on_caller() { step(std::unique_lock(mutex_)); }
+  // Processor time, over all steps so far.
+  Duration spent() const { return Duration(spent_); }
 
  private:
   void work(const std::stop_token& stop);
@@ -46,6 +49,7 @@ class HandshakePool {
 
   std::size_t thread_count_;
   OnStepped on_stepped_;
+  std::atomic<Duration::rep> spent_ = 0;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::map<Rank, TlsSession*, std::greater<>> waiting_;

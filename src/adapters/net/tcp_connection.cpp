@@ -1,5 +1,7 @@
 #include "adapters/net/tcp_connection.h"
 
+#include "adapters/net/stopwatch.h"
+
 #include <netinet/tcp.h>
 
 #include <boost/asio/post.hpp>
@@ -20,27 +22,6 @@ constexpr std::size_t kBytesWorthAWrite = 32 << 10;
 // to the message instead.
 constexpr std::size_t kMostBytesCarriedOver = 128 << 10;
 constexpr char kTlsHandshakeRecord = 22;
-
-// Adds the thread's processor time during its life to a sum, if it is given one.
-class Stopwatch {
- public:
-  explicit Stopwatch(Duration* sum) : sum_(sum), start_(sum != nullptr ? thread_time() : 0s) {}
-  ~Stopwatch() {
-    if (sum_ != nullptr) *sum_ += thread_time() - start_;
-  }
-  Stopwatch(const Stopwatch&) = delete;
-  Stopwatch& operator=(const Stopwatch&) = delete;
-
- private:
-  static Duration thread_time() {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
-  }
-
-  Duration* sum_;
-  Duration start_;
-};
 
 }  // namespace
 
@@ -84,7 +65,6 @@ void ConnectionTable::do_costly_work(Duration for_reads, Duration for_handshakes
     connection->read_from_queue();
   }
   if (!costly_reads.empty() || !handshake_pool.needs_caller()) return;
-  const Stopwatch watch(&greeting_time);
   for (const Time end = EventLoop::now() + for_handshakes;
        handshake_pool.needs_caller() && EventLoop::now() < end;) {
     handshake_pool.step_on_caller();

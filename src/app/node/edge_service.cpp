@@ -115,8 +115,8 @@ class EdgeService final : public Service {
     measure_room(out, {stats.processor_load, stats.link_load}, static_cast<double>(stats.room));
     out.gauge("newcomer_level", stats.newcomer_level,
               "The share of the room that newcomers may fill");
-    out.gauge("thrifty", stats.thrifty ? 1 : 0,
-              "1 while the edge steers less, to save its processor");
+    out.gauge("steering_share", stats.steering_share,
+              "The share of the streams that the edge has the writes to steer in full");
     out.counters("refused_for", "short_of", by_name(stats.refused_for),
                  "Requests refused for want of room");
     out.counters("let_go", "short_of", by_name(stats.let_go_for),

@@ -9,7 +9,8 @@ machine::MachineGauges make_gauges(const Context& context, std::optional<double>
     return machine::MachineGauges::Own{static_cast<double>(bytes), to_seconds(sum.greeting_time)};
   };
   return {net::EventLoop::now(), host_of(context.addresses.listen),
-          context.addresses.link_mbit_s.value_or(link_mbit_s.value_or(0)), own};
+          context.addresses.link_mbit_s.value_or(link_mbit_s.value_or(0)), context.loop.threads(),
+          own};
 }
 
 void measure_room(Readings& out, const Room::Load& load, double room) {

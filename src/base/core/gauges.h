@@ -6,10 +6,11 @@ namespace convoy {
 
 // What a node used between two readings.
 struct Usage {
-  double ran = 0;        // The share of the time for which its busiest thread ran,
-  double processor = 0;  // and the share that this is of all the time that it could have had.
-  double greeting = 0;   // Of `processor`, what it spent on newcomers, and would give up.
-  int threads = 1;       // That share the sending.
+  // The share that it ran of the time that it could have had. Greeting newcomers gives way to all
+  // other work, and so is left out.
+  double processor = 0;
+  bool saturated = false;  // No time was left over.
+  double cores = 1;        // Over which its work can spread.
   double bytes_per_second = 0;
   double link_bytes_per_second = 0;  // 0 if neither the interface nor the config states it.
 };
@@ -17,6 +18,7 @@ struct Usage {
 class Gauges {
  public:
   virtual ~Gauges() = default;
+  // Call it on the thread that makes the node's decisions.
   virtual Usage read(Time now) = 0;
 };
 

@@ -6,59 +6,24 @@
 namespace convoy {
 namespace {
 
-using wire::PlayReason;
-
-// The best of the panel see less than this even behind the burst of one large audience. Twice the
-// lag is under half of the delay that the rate promise has room for.
-constexpr Congestion::Tolerance kTolerance{.least_links = 8, .queue = 10ms, .lag = 60ms};
-constexpr double kLateShare = 0.1;
-
-// Steering is given up from this share of the newcomers' level. A stream that takes it up again
-// writes several times as often. So it comes back when the viewers are fewer than steering had room
-// for, or when they have become so cheap that it must fit.
-constexpr double kThriftFrom = 0.92;
-constexpr double kThriftUntil = 0.85;
-constexpr double kSteeringSurelyFits = 0.4;
-constexpr Duration kThriftLingers = 10s;
-constexpr Duration kThriftAfterQueue = 60s;
-constexpr double kLeastLevelForThrift = 0.5;
-// Batching saves a link something only where headers are much of what it carries.
-constexpr double kMostBytesWorthBatching = 20'000;
-
-// A viewer who has a stream to themselves only swaps it for another, and one who changes to a
-// smaller rendition would otherwise stall.
-bool only_swaps(const Viewer& viewer) {
-  if (viewer.state() != Viewer::State::kMember) return false;
-  const wire::Play& play = viewer.request->play;
-  const SharedStream& present = *viewer.seat.stream();
-  const std::uint64_t has = stream_link::millislots_for(present.lecture(), present.group().speed);
-  const std::uint64_t wants = stream_link::millislots_for(viewer.lecture, play.speed);
-  return (present.audience_size() == 1 && wants <= has) || (play.switching && wants < has);
-}
+// A player's machine may delay an acknowledgement by this long.
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms};
+// One in this many is enough to say that frames are late, or that viewers are rushing in.
+constexpr int kTelling = 10;
+// The share of the streams that may go in small messages falls to nothing in this many reviews,
+// and comes back in the second.
+constexpr int kReviewsToStopSteering = 8;
+constexpr int kReviewsToResumeSteering = 64;
 
 }  // namespace
 
 Admission::Admission(const Network& network, const EdgeDirectory& directory,
-                     const EdgeSettings& settings, StreamTable& table, Sender& sender)
+                     const EdgeSettings& settings, StreamTable& table, const EdgeStats& stats)
     : directory_(directory),
       ceiling_(settings.capacity),
       table_(table),
-      sender_(sender),
-      passes_(settings.sign),
+      stats_(stats),
       room_(network, settings.gauges, kTolerance) {}
-
-Demand Admission::judge(Time now, Viewer& viewer) const {
-  const wire::Play& play = viewer.request->play;
-  if (play.reason == PlayReason::kStart) return Demand::kNew;
-  const Duration clock = directory_.cluster_clock(now);
-  std::optional<Pass>& pass = viewer.place.pass_;
-  if (!pass) pass = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
-  if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
-  if (!pass) return Demand::kNew;
-  if (only_swaps(viewer)) return Demand::kOwed;
-  const bool goes_on = play.reason != PlayReason::kSeek || play.after_failure || play.patience > 0s;
-  return goes_on && play.frame && pass->covers(clock, *play.frame) ? Demand::kOwed : Demand::kNew;
-}
 
 Work Admission::booked() const {
   const double promised = static_cast<double>(table_.sources().promised_millislots()) / 1000;
@@ -66,157 +31,115 @@ Work Admission::booked() const {
 }
 
 Shortage Admission::take_place(Time now, Viewer& viewer) {
-  Viewer::Request& request = *viewer.request;
-  request.demand = judge(now, viewer);
+  const Viewer::Request& request = *viewer.request;
+  const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
-  Viewer::Place& place = viewer.place;
-  // One who was detached here may have been detached for want of room.
-  if (request.play.reason == PlayReason::kRecover && !viewer.fed()) free_place(viewer);
   // A connection for saving alone costs next to nothing.
   if (!request.play.feed || (owed && place.held_)) return Shortage::kNone;
-  if (!owed && !place.held_ && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
+  if (!place.held_) {
+    if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
+    // A victim has nowhere better to be, whereas one who moves is playing.
+    const bool can_wait = !owed || request.play.reason == wire::PlayReason::kHandover;
+    if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
+    if (!can_wait) room_.expect_victims(now);
+  }
 
-  const Work work = work_of_sending(viewer.lecture, request.play.speed);
+  const Work copy = work_of_sending(viewer.lecture, request.play.speed);
   const Work stream = work_of_receiving(viewer.lecture, request.play.speed);
   if (each_stream_.processor == 0) each_stream_ = stream;
-  const Room::Load load = room_.load(booked() + work + stream + place.work_ * -1, request.demand);
-  const double limit = owed ? 1 : directory_.newcomer_level();
+  Room::Load load = room_.load(booked() + copy + stream + place.work_ * -1, request.demand);
   // A seek costs the link nothing, unless it is to a higher rate.
-  const bool adds_bytes = work.bytes > place.work_.bytes;
-  if (adds_bytes && load.share() > limit) return load.tightest();
-  if (load.processor > limit) return Shortage::kProcessor;
-  if (adds_bytes && room_.closed_to(request.demand, now)) return Shortage::kLink;
-  if (!std::exchange(place.held_, true)) {
-    ++places_taken_;
-    book(viewer, work);
-  }
+  if (copy.bytes <= place.work_.bytes) load.link = 0;
+  if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
+  if (place.held_) return Shortage::kNone;
+  hold_place(viewer, request.play.speed);
+  if (request.play.reason == wire::PlayReason::kStart) ++newcomers_;
   return Shortage::kNone;
 }
 
-void Admission::book(Viewer& viewer, const Work& work) {
-  places_ -= std::exchange(viewer.place.work_, work);
-  places_ += work;
+void Admission::hold_place(Viewer& viewer, SpeedPercent speed) {
+  free_place(viewer);
+  viewer.place.held_ = true;
+  viewer.place.work_ = work_of_sending(viewer.lecture, speed);
+  places_ += viewer.place.work_;
+  ++places_taken_;
 }
 
 void Admission::free_place(Viewer& viewer) {
   if (!std::exchange(viewer.place.held_, false)) return;
-  book(viewer, {});
+  places_ -= std::exchange(viewer.place.work_, {});
   if (--places_taken_ == 0) places_ = {};  // Rounding errors end here.
 }
 
-std::string Admission::on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) {
-  Viewer::Place& place = viewer.place;
-  if (!request.play.feed) return {};
-  if (!std::exchange(place.held_, true)) ++places_taken_;  // Let go while the request was open.
-  book(viewer, work_of_sending(viewer.lecture, request.play.speed));
-  if (request.play.reason == PlayReason::kStart) place.pass_.reset();
-  // New demand that is admitted before it has a slot is owed nothing until frames flow.
-  place.demand_ = request.stream != nullptr ? Demand::kOwed : request.demand;
-  if (place.demand_ == Demand::kNew) return {};
-  const Frame frame = *request.play.frame;
-  if (!place.pass_) place.pass_ = {directory_.cluster_clock(now), frame, frame};
-  place.pass_->stretch_to(frame);
-  return issue_pass(now, viewer);
+void Admission::watch(Time now, const Viewer& viewer) {
+  viewer.state() == Viewer::State::kMember ? room_.links().offer(now, viewer.link)
+                                           : room_.links().drop(viewer.link);
 }
 
-void Admission::revoke_pass(Time now, Viewer& viewer) {
-  viewer.place.pass_.reset();
-  viewer.place.demand_ = Demand::kNew;
-  sender_.tell(now, viewer, wire::Pass{});
-}
-
-bool Admission::has_just_come(Time now, const Viewer& viewer) const {
-  return viewer.place.since() > directory_.cluster_clock(now) - Room::kJustAdded;
-}
-
-std::string Admission::issue_pass(Time now, Viewer& viewer) const {
-  viewer.place.pass_->issued = directory_.cluster_clock(now);
-  return passes_.write(*viewer.place.pass_, viewer.grant.student, viewer.group->lecture);
-}
-
-void Admission::tend(Time now, Viewer& viewer) {
-  Viewer::Place& place = viewer.place;
-  const Duration clock = directory_.cluster_clock(now);
-  bool newly_owed = false;
-  if (viewer.state() == Viewer::State::kMember) {
-    room_.congestion().offer(now, viewer.link);
-    const Frame next = viewer.seat.stream()->next();
-    newly_owed = std::exchange(place.demand_, Demand::kOwed) == Demand::kNew || !place.pass_;
-    if (!place.pass_) place.pass_ = {clock, next, next};
-    place.pass_->stretch_to(next);
-  } else {
-    room_.congestion().drop(viewer.link);
-  }
-  if (!place.pass_) return;
-  if (!newly_owed && abs(clock - place.pass_->issued) < Pass::kRenewal) return;
-  if (std::string pass = issue_pass(now, viewer); !pass.empty()) {
-    sender_.tell(now, viewer, wire::Pass{std::move(pass)});
-  }
-}
-
-std::optional<Room::Excess> Admission::poll(Time now, bool shedding) {
-  if (now < room_.next_poll()) return std::nullopt;
-  Work copies;
-  Work streams;
+Admission::Flow Admission::add_up_streams() const {
+  Flow flow;
   for (const auto& [id, stream] : table_.streams()) {
     const SpeedPercent speed = stream.group().speed;
-    copies +=
-        work_of_sending(stream.lecture(), speed) * static_cast<double>(stream.members().size());
-    streams += work_of_receiving(stream.lecture(), speed);
+    const auto members = static_cast<double>(stream.members().size());
+    flow.batched += work_of_sending(stream.lecture(), speed) * members;
+    flow.receiving += work_of_receiving(stream.lecture(), speed);
+    flow.steering += work_of_steering(speed, stream.batch()) * members;
   }
-  if (!table_.streams().empty()) each_stream_ = streams * (1.0 / table_.streams().size());
-  const EdgeStats& stats = sender_.stats();
-  const std::uint64_t sent = stats.frames_sent - std::exchange(frames_sent_, stats.frames_sent);
-  const std::uint64_t late = stats.late_frames - std::exchange(late_frames_, stats.late_frames);
-  const std::optional<Room::Excess> excess =
-      room_.poll(now, {copies + streams, booked(), late > kLateShare * sent, shedding});
+  flow.batched += flow.receiving;
+  return flow;
+}
+
+bool Admission::look(Time now) {
+  if (reviewed_ == kNever) reviewed_ = now;
+  if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
+  const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
+  const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
+  if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
+  carried_.frames = stats_.frames_sent + table_.sources().frames_received();
+  const bool must_shed = room_.look(now, carried_);
   table_.sources().set_congested(room_.congested(now));
-  adjust_thrift(now);
-  return excess;
+  return must_shed;
 }
 
-void Admission::adjust_thrift(Time now) {
-  const Room::Load load = room_.load(booked(), Demand::kNew);
-  const bool small_frames = places_.bytes < kMostBytesWorthBatching * places_taken_;
-  const double level = std::max(directory_.newcomer_level(), kLeastLevelForThrift);
-  const double share = std::max(load.processor, small_frames ? load.link : 0) / level;
-  if (!thrifty_) steering_room_ = room_for_viewers();
-  const bool steering_fits =
-      places_taken_ < kThriftUntil * level * steering_room_ || share < kSteeringSurelyFits;
-  if (share > kThriftFrom || (thrifty_ && !steering_fits)) {
-    thrifty_until_ = std::max(thrifty_until_, now + kThriftLingers);
-  }
-  // Such a link may be short of packets rather than bytes, and batching saves most of those.
-  if (small_frames && room_.congestion().standing()) thrifty_until_ = now + kThriftAfterQueue;
-  thrifty_ = now < thrifty_until_;
-  table_.set_steering_share(thrifty_ ? 0 : 1);
-}
+void Admission::review_streams(Time now) {
+  const Flow flow = add_up_streams();
+  carried_.flowing = flow.batched + flow.steering;
+  if (!table_.streams().empty()) each_stream_ = flow.receiving * (1.0 / table_.streams().size());
 
-// Of viewers like those that it has. Infinite if nothing limits it.
-double Admission::room_for_viewers() const {
   const Work work = booked();
-  const Work each = places_taken_ > 0 ? work * (1.0 / places_taken_)
-                                      : work_of_sending(LectureInfo{}, kNormalSpeed);
-  return places_taken_ + room_.spare(work, each, Demand::kNew);
+  const Duration elapsed = now - std::exchange(reviewed_, now);
+  newcomers_ *= std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
+  carried_.rushed = newcomers_ * kTelling > static_cast<double>(places_taken_);
+  viewers_.add(static_cast<double>(places_taken_), elapsed);
+  processor_.add(work.processor, elapsed);
+  bytes_.add(work.bytes, elapsed);
+
+  // Viewers are booked in full batches, so small messages get only the room that nobody has booked.
+  const bool fits = room_.guard() == Shortage::kNone &&
+                    room_.load(work + flow.steering, Demand::kNew).share() < 1;
+  steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
+  steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
+  table_.set_steering_share(steering_share_);
 }
 
 void Admission::describe(EdgeStats& stats) const {
+  // An edge that has had next to nobody reckons with viewers who watch alone.
+  const Work each = (Work{processor_.value(), bytes_.value()} + work_of_sending({}, kNormalSpeed) +
+                     work_of_receiving({}, kNormalSpeed)) *
+                    (1 / (viewers_.value() + 1));
+  const Room::Load of_each = room_.load(each, Demand::kNew);
   const Room::Load load = room_.load(booked(), Demand::kNew);
-  const double room = room_for_viewers();
-  const auto whole = [](double viewers) {
-    return std::isfinite(viewers) ? std::llround(std::clamp(viewers, 1.0, 1e9)) : 0;
-  };
+  const double room = of_each.share() > 0 ? std::clamp(1 / of_each.share(), 1.0, 1e9) : 0;
   stats.viewers = places_taken_;
-  stats.room = whole(room);
-  stats.steering_room = whole(thrifty_ ? std::min(room, steering_room_) : room);
+  stats.room = std::llround(room);
   stats.processor_load = load.processor;
   stats.link_load = load.link;
   stats.newcomer_level = directory_.newcomer_level();
-  stats.thrifty = thrifty_;
-  const bool by_ceiling = ceiling_ > 0 && ceiling_ < room * directory_.newcomer_level();
-  stats.tightest = by_ceiling       ? Shortage::kCeiling
-                   : stats.room > 0 ? load.tightest()
-                                    : Shortage::kNone;
+  stats.steering_share = steering_share_;
+  const bool by_ceiling = ceiling_ > 0 && (room == 0 || ceiling_ < room * stats.newcomer_level);
+  stats.tightest = by_ceiling ? Shortage::kCeiling
+                   : room > 0 ? of_each.tightest()
+                              : Shortage::kNone;
 }
 
 }  // namespace convoy

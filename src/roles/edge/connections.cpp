@@ -14,7 +14,10 @@ constexpr int kPlayBurst = 20;
 constexpr Duration kMessageInterval = 5ms;
 constexpr int kMessageBurst = 200;
 constexpr Duration kSlowAdmission = promise::kStart / 5;
+constexpr Duration kNeverAdmitted = 60s;
 constexpr Duration kNewRetry = 1s;
+// However many wait, their retries come about twice this far apart. Each is a few hundred bytes.
+constexpr Duration kBetweenRetries = 2500us;
 
 }  // namespace
 
@@ -32,8 +35,10 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       handovers_(table_, plays_, sender_, directory),
       routes_(directory, sender_),
       saving_(store, sender_, random_, *this),
-      admission_(network, directory, settings, table_, sender_),
-      shedding_(network, viewers_, admission_, table_, plays_, handovers_, random_) {}
+      admission_(network, directory, settings, table_, stats_),
+      entitlements_(directory, settings.sign, sender_),
+      shedding_(network, viewers_, admission_, entitlements_, table_, plays_, handovers_, random_) {
+}
 
 EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;
@@ -53,7 +58,8 @@ void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   viewer.link = link;
   viewer.round = random_();
   viewer.grant = grant;
-  viewer.conduct.connected_ = viewer.conduct.last_heard_ = viewer.last_sent = now;
+  viewer.conduct.last_heard_ = viewer.last_sent = now;
+  viewer.conduct.asks_by_ = now + kNeverAdmitted;
   if (++connections_by_student_[grant.student] > kConnectionsPerStudent) {
     expel(now, viewer, {"flooding", "this student has too many connections to this edge"});
   }
@@ -83,6 +89,7 @@ void Connections::on_close(LinkId link) {
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
   admission_.free_place(*viewer);
+  stop_waiting(*viewer);
   const auto connections = connections_by_student_.find(viewer->grant.student);
   if (--connections->second == 0) connections_by_student_.erase(connections);
   viewers_.erase(link);
@@ -100,9 +107,11 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
     return expel(now, viewer, {"malformed", "one connection serves one lecture"});
   }
   plays_.withdraw_request(viewer);
+  stop_waiting(viewer);
   viewer.request = {play, now};
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
+  viewer.request->demand = entitlements_.judge(now, viewer);
   if (const Shortage short_of = admission_.take_place(now, viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }
@@ -118,13 +127,13 @@ std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer
   // A new recording may lack a rendition that the old one had.
   const std::optional<LectureInfo> known = lecture ? lecture : library_.find(play.lecture);
   if (!known && library_.unsure_of(play.lecture)) return RefusalReason::kEdgeFull;
-  if (!viewer.grant.allows(play.lecture, known ? known->course : "")) {
+  if (!viewer.grant.allows(play.lecture, known.value_or(LectureInfo{}).courses)) {
     return RefusalReason::kForbidden;
   }
   if (known && play.recording != 0 && play.recording != known->recording) {
     return RefusalReason::kReplaced;
   }
-  if (!lecture || !lecture->released) return RefusalReason::kNotFound;
+  if (!lecture || !(lecture->released || viewer.grant.preview)) return RefusalReason::kNotFound;
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.sources().links().answering() == 0) return RefusalReason::kEdgeFull;
   if (!viewer.place.held() && directory_.draining()) return RefusalReason::kEdgeFull;
@@ -151,6 +160,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   const wire::Play& play = request.play;
   plays_.release(viewer);
   viewer.group = request.group();
+  if (play.feed) admission_.hold_place(viewer, play.speed);
   viewer.told.forget_server();
   const std::uint64_t viewing = saving_.on_admitted(now, viewer, request);
   ++stats_.admitted;
@@ -165,7 +175,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .frames = viewer.lecture.frames,
                               .viewing = viewing,
                               .due_in = due_in,
-                              .pass = admission_.on_admitted(now, viewer, request),
+                              .pass = entitlements_.on_admitted(now, viewer, request),
                               .stamp = play.reports ? wire::stamp_of(now) : 0});
   routes_.send_if_owed(now, viewer);
 }
@@ -175,9 +185,23 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   if (viewer.state() == Viewer::State::kStranger) admission_.free_place(viewer);
   ++stats_.refused;
   stats_.refused_for.add(short_of);
-  const Duration soonest = request.demand == Demand::kOwed ? promise::kVictimRetry : kNewRetry;
+  const Duration soonest =
+      std::max(request.demand == Demand::kOwed ? promise::kVictimRetry : kNewRetry,
+               waiting_[request.demand] * kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);
-  sender_.tell(now, viewer, wire::Refused{request.play.request, reason, retry, short_of});
+  // One who is still being fed plays on, and does not ask again.
+  if (short_of != Shortage::kNone && !viewer.fed()) {
+    ++waiting_[*(viewer.conduct.waiting_ = request.demand)];
+    viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
+  }
+  const bool everywhere = reason == RefusalReason::kEdgeFull && short_of != Shortage::kNone &&
+                          request.demand == Demand::kNew && !directory_.others_have_room();
+  sender_.tell(now, viewer,
+               wire::Refused{request.play.request, reason, retry, short_of, everywhere});
+}
+
+void Connections::stop_waiting(Viewer& viewer) {
+  if (const auto demand = std::exchange(viewer.conduct.waiting_, std::nullopt)) --waiting_[*demand];
 }
 
 void Connections::handle(Time, Viewer& viewer, const wire::Halt& halt) {

@@ -55,6 +55,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
   std::optional<wire::RefusalReason> check_at_door(Time now, Viewer& viewer,
                                                    const wire::Play& play);
+  void stop_waiting(Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
 
   // In connections_rounds.cpp.
@@ -78,8 +79,10 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   Saving saving_;
   std::map<LinkId, Viewer> viewers_;
   Admission admission_;
+  Entitlements entitlements_;
   Shedding shedding_;
   std::unordered_map<StudentId, int> connections_by_student_;
+  std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.
   Time next_round_ = kNever;
   std::uint64_t round_ = 0;
 };

@@ -16,7 +16,6 @@ constexpr Duration kBeatWhenIdle = 4500ms;
 // to a tick after that.
 constexpr Duration kDeafAfter = stream_link::kServerSilence - 2 * stream_link::kTick;
 constexpr Duration kSilentViewer = 20s;
-constexpr Duration kNeverAdmitted = 60s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;
 
@@ -82,7 +81,9 @@ void Connections::make_rounds(Time now) {
     if (cut_off && viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
     if (viewer.fed()) ++stats_.fed_viewers;
     const bool owing = viewer.fed() || viewer.request;
-    if (now - viewer.last_sent >= (owing ? kBeatWhenOwing : kBeatWhenIdle)) {
+    // Beats to thousands who wait for room would themselves take a share of it.
+    if ((viewer.writer || !viewer.conduct.waiting_) &&
+        now - viewer.last_sent >= (owing ? kBeatWhenOwing : kBeatWhenIdle)) {
       sender_.send(now, viewer, Encoding::kText, beat);
     }
     // A tenth of the viewers each round, so that the slower checks come as no burst.
@@ -98,15 +99,18 @@ void Connections::make_rounds(Time now) {
 }
 
 bool Connections::check_connection(Time now, Viewer& viewer) {
+  const bool in_time = now < viewer.conduct.asks_by_;
+  if (viewer.conduct.waiting_ && !viewer.writer) return in_time;
   if (now - viewer.conduct.last_heard_ > kSilentViewer) return false;
-  if (!viewer.writer) return viewer.request || now - viewer.conduct.connected_ < kNeverAdmitted;
+  if (!viewer.writer) return viewer.request || in_time;
   const bool backlogged = network_.backlog_bytes(viewer.link) > kNoticeableBacklogBytes;
   viewer.conduct.seconds_backlogged_ = backlogged ? viewer.conduct.seconds_backlogged_ + 1 : 0;
   if (viewer.conduct.seconds_backlogged_ >= kSecondsOfBacklog && viewer.fed()) {
     // The player reads this only once the backlog has gone, so it need not wait any longer.
     plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});
   }
-  admission_.tend(now, viewer);
+  admission_.watch(now, viewer);
+  entitlements_.renew(now, viewer);
   routes_.send_if_owed(now, viewer);
   if (directory_.draining()) handovers_.move_on(now, viewer);
   return true;

@@ -33,7 +33,6 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
                          .recovered = now.recovered},
           .shards_reached = shards_reached,
           .room = static_cast<std::uint32_t>(now.room),
-          .steering_room = static_cast<std::uint32_t>(now.steering_room),
           .tightest = now.tightest};
 }
 

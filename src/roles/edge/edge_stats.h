@@ -28,12 +28,11 @@ struct EdgeStats {
   std::uint64_t streams = 0;
   std::uint64_t stream_servers = 0;  // Those that answer.
   std::uint64_t room = 0;            // How many viewers like these it could carry. 0 if unknown.
-  std::uint64_t steering_room = 0;   // The same, without giving up steering.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   double processor_load = 0;                        // These three are shares of the room.
   double link_load = 0;
   double newcomer_level = 1;
-  bool thrifty = false;
+  double steering_share = 1;  // Of its streams, which may go in small messages.
 
   // Since the process started.
   std::uint64_t admitted = 0;

@@ -181,11 +181,14 @@ void Plays::on_running(Time now, SharedStream& stream) {
 }
 
 void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
-  if (short_of != wire::Shortage::kMedia) short_of_slots_until_ = now + kShortage;
+  const bool unreadable = short_of == wire::Shortage::kMedia;
+  if (!unreadable) short_of_slots_until_ = now + kShortage;
   table_.review(stream);
   for (Viewer* viewer : std::exchange(stream.applicants, {})) {
     if (!join_passing_stream(now, *viewer)) {
-      answers_.refuse(now, *viewer, wire::RefusalReason::kNoSlot, short_of);
+      answers_.refuse(now, *viewer,
+                      unreadable ? wire::RefusalReason::kNoMedia : wire::RefusalReason::kNoSlot,
+                      short_of);
     }
   }
   // One delay for all, so that companions come back together and share a stream again.

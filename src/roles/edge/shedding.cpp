@@ -2,97 +2,89 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
+#include <ranges>
+#include <utility>
 
 #include "base/core/promises.h"
 
 namespace convoy {
 namespace {
 
-// By then a player that was offered another edge has moved, or has been refused there. The offer
-// itself may have waited in the queue.
-constexpr Duration kTimeToMove = edge_rules::kHandoverNotice + 1500ms;
+constexpr Duration kLookEvery = 25ms;
+// By then a player that was offered another edge has moved, or has been refused there. One who has
+// let two offers pass is let go.
+constexpr Duration kTimeToMove = promise::kRecovery;
 // Fewer are the troubles of single homes, which the reserve absorbs.
 constexpr double kShareUnreachable = 0.25;
-// Thousands of offers at once, and the handshakes that follow, would overflow the links further.
-constexpr std::size_t kLooksForOffers = 2500ms / Congestion::kLookEvery;
-constexpr std::size_t kLeastOffersALook = 20;
-constexpr Duration kSweepEvery = 200ms;
 
 }  // namespace
 
 Time Shedding::poll(Time now) {
-  if (now < admission_.next_poll()) return admission_.next_poll();
-  for (; !offered_.empty() && offered_.front().gone_by <= now; offered_.pop_front()) {
-    const auto found = viewers_.find(offered_.front().link);
-    if (found != viewers_.end() && found->second.fed() && !found->second.seat.halting()) {
-      let_go(now, found->second, short_of_, /*soon=*/true);
-    }
-  }
-  const bool shedding = !to_offer_.empty() || !offered_.empty();
-  if (const auto excess = admission_.poll(now, shedding)) shed_newest(now, *excess);
-  offer_some(now);
+  if (now < next_look_) return next_look_;
+  if (admission_.look(now) && began_ == kNever) began_ = next_shed_ = now;
+  if (now >= next_shed_) shed(now);
   if (now >= next_sweep_ &&
-      admission_.congestion().share_unheard_for(promise::kUnreachable) >= kShareUnreachable) {
-    next_sweep_ = now + kSweepEvery;
+      admission_.links().share_silent_for(promise::kUnreachable) >= kShareUnreachable) {
+    next_sweep_ = now + promise::kVictimRetry;
     free_slots_of_unreachable(now);
   }
-  return admission_.next_poll();
+  return next_look_ = now + kLookEvery;
 }
 
-void Shedding::shed_newest(Time now, const Room::Excess& excess) {
+std::vector<Viewer*> Shedding::choose_newest(const Room::Load& overload) {
+  const auto cost = [&overload](const Viewer* viewer) {
+    const Work& work = viewer->place.work();
+    return overload.tightest() == Shortage::kLink ? work.bytes : work.processor;
+  };
   std::vector<Viewer*> members;
-  double bytes = 0;
+  double all = 0;
   for (auto& [link, viewer] : viewers_) {
-    if (viewer.state() != Viewer::State::kMember) continue;
-    members.push_back(&viewer);
-    bytes += viewer.place.work().bytes;
+    if (viewer.state() == Viewer::State::kMember) all += cost(members.emplace_back(&viewer));
   }
-  if (members.empty()) return;
   std::ranges::stable_sort(members, std::greater{},
                            [](const Viewer* viewer) { return viewer->place.since(); });
-  // A link is relieved by bytes, and a processor mostly by writes.
-  const bool by_bytes = excess.short_of == Shortage::kLink;
-  double to_go = excess.share * (by_bytes ? bytes : static_cast<double>(members.size()));
   std::size_t count = 0;
-  for (; count < members.size() && to_go > 0; ++count) {
-    Viewer& viewer = *members[count];
-    to_go -= by_bytes ? viewer.place.work().bytes : 1;
-    if (!excess.just_added) {
-      to_offer_.push_back(viewer.link);
-      continue;
-    }
-    // A handover would keep everyone late for another two seconds.
-    if (admission_.has_just_come(now, viewer)) admission_.revoke_pass(now, viewer);
-    let_go(now, viewer, excess.short_of);
+  for (double left = all; count < members.size() && left * overload.share() > all; ++count) {
+    left -= cost(members[count]);
   }
-  spdlog::warn("the {} cannot carry this edge's {} viewers: shedding the newest {} (TCP shows, {})",
-               wire::name_of(excess.short_of), members.size(), count,
-               admission_.congestion().evidence());
-  short_of_ = excess.short_of;
-  offers_a_look_ = std::max(kLeastOffersALook, to_offer_.size() / kLooksForOffers);
+  members.resize(count);
+  return members;
 }
 
-void Shedding::offer_some(Time now) {
-  std::map<StreamId, std::vector<Viewer*>> leaving;
-  for (std::size_t count = 0; count < offers_a_look_ && !to_offer_.empty(); ++count) {
-    const auto found = viewers_.find(to_offer_.front());
-    to_offer_.pop_front();
-    if (found == viewers_.end() || found->second.state() != Viewer::State::kMember) continue;
-    leaving[found->second.seat.stream()->id()].push_back(&found->second);
+void Shedding::shed(Time now) {
+  const Room::Load overload = admission_.overload();
+  const std::vector<Viewer*> newest = choose_newest(overload);
+  const Time began = std::exchange(began_, kNever);
+  next_shed_ = kNever;
+  if (newest.empty()) return;
+  spdlog::warn("the {} cannot carry this edge's viewers: shedding the newest {}",
+               wire::name_of(overload.tightest()), newest.size());
+  // If those who have only just come are most of the cause, they should have been refused. Moving
+  // them would keep everyone late for longer, and in a rush would only fill the next edge.
+  const auto just_came = [&](const Viewer* viewer) {
+    return entitlements_.age(now, *viewer) < 2 * kTimeToMove;
+  };
+  if (just_came(newest[newest.size() / 2])) {
+    for (Viewer* viewer : newest | std::views::take_while(just_came)) {
+      entitlements_.revoke(now, *viewer);
+      let_go(now, *viewer, overload.tightest());
+    }
+    return;
   }
-  for (const auto& [id, viewers] : leaving) {
-    const bool offered = handovers_.offer_refuge(now, *table_.find(id), viewers);
-    for (Viewer* viewer : viewers) {
-      offered ? offered_.push_back({now + kTimeToMove, viewer->link})
-              : let_go(now, *viewer, short_of_);
+  std::map<StreamId, std::vector<Viewer*>> by_stream;
+  for (Viewer* viewer : newest) by_stream[viewer->seat.stream()->id()].push_back(viewer);
+  for (const auto& [id, viewers] : by_stream) {
+    if (now - began < 2 * kTimeToMove && handovers_.offer_refuge(now, *table_.find(id), viewers)) {
+      began_ = began;
+      next_shed_ = now + kTimeToMove;
+    } else {
+      for (Viewer* viewer : viewers) let_go(now, *viewer, overload.tightest());
     }
   }
 }
 
-void Shedding::let_go(Time now, Viewer& viewer, Shortage short_of, bool soon) {
-  plays_.let_go(now, viewer, short_of,
-                soon ? 0s : random_between(random_, promise::kVictimRetry, 2s));
+void Shedding::let_go(Time now, Viewer& viewer, Shortage short_of) {
+  plays_.let_go(now, viewer, short_of, random_between(random_, promise::kVictimRetry, 2s));
   admission_.free_place(viewer);
 }
 

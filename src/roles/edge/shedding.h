@@ -1,23 +1,25 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "roles/edge/admission.h"
+#include "roles/edge/entitlements.h"
 #include "roles/edge/handovers.h"
 
 namespace convoy {
 
-// Gives up viewers whom this edge can no longer serve, so that the rest play on.
+// Gives up viewers whom this edge can no longer serve, the newest first, so that the rest play on.
 class Shedding {
  public:
   using Viewers = std::map<LinkId, Viewer>;
 
-  Shedding(const Network& network, Viewers& viewers, Admission& admission, StreamTable& table,
-           Plays& plays, Handovers& handovers, Random& random)
+  Shedding(const Network& network, Viewers& viewers, Admission& admission,
+           Entitlements& entitlements, StreamTable& table, Plays& plays, Handovers& handovers,
+           Random& random)
       : network_(network),
         viewers_(viewers),
         admission_(admission),
+        entitlements_(entitlements),
         table_(table),
         plays_(plays),
         handovers_(handovers),
@@ -26,27 +28,22 @@ class Shedding {
   Time poll(Time now);
 
  private:
-  struct Offered {
-    Time gone_by;
-    LinkId link = 0;
-  };
-
-  void shed_newest(Time now, const Room::Excess& excess);
-  void offer_some(Time now);
-  void let_go(Time now, Viewer& viewer, Shortage short_of, bool soon = false);
+  std::vector<Viewer*> choose_newest(const Room::Load& overload);
+  void shed(Time now);
+  void let_go(Time now, Viewer& viewer, Shortage short_of);
   void free_slots_of_unreachable(Time now);
 
   const Network& network_;
   Viewers& viewers_;
   Admission& admission_;
+  Entitlements& entitlements_;
   StreamTable& table_;
   Plays& plays_;
   Handovers& handovers_;
   Random& random_;
-  Shortage short_of_ = Shortage::kNone;
-  std::deque<LinkId> to_offer_;
-  std::size_t offers_a_look_ = 0;
-  std::deque<Offered> offered_;
+  Time began_ = kNever;  // The present shedding.
+  Time next_shed_ = kNever;
+  Time next_look_;
   Time next_sweep_;
 };
 

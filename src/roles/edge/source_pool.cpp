@@ -84,6 +84,7 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
   std::vector<LinkId> except = source.tried;
   except.insert(except.end(), source.starved_on.begin(), source.starved_on.end());
+  except.insert(except.end(), source.evicted_from.begin(), source.evicted_from.end());
   const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
   ServerLinks::Server* server = links_.pick(now, millislots, demand, except, cached);
   if (server == nullptr || (moving && !starving && server->retiring())) return false;
@@ -157,7 +158,11 @@ void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& de
     if (lacking) note_starved(source, source.trial);
     source.trial.server->streams.erase(tap);
     close_tap(source.trial);
-    if (lacking) try_server(now, stream, source);
+    if (!source.evicted_from.empty()) {
+      rehouse(now, stream, source);
+    } else if (lacking) {
+      try_server(now, stream, source);
+    }
     next_opening_round_ = now;
   }
   prefetch_for(delivery);
@@ -214,15 +219,19 @@ void SourcePool::relieve(Time now, const ServerLinks::Server& server, double sha
   newest_first.resize(std::ceil(share * static_cast<double>(newest_first.size())));
   // If the other servers cannot take them all, the oldest of these move.
   for (auto next = newest_first.rbegin(); next != newest_first.rend(); ++next) {
-    const StreamId stream = next->second;
-    Source& source = *sources_.at(stream);
-    source.tried = {server.link};
-    const bool moving = try_server(now, stream, source);
-    source.tried.clear();
-    if (moving) continue;
-    close(stream);
-    listener_.on_no_slot(now, stream, links_.tightest());
+    Source& source = *sources_.at(next->second);
+    source.evicted_from = {server.link};
+    rehouse(now, next->second, source);
   }
+}
+
+void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
+  if (try_server(now, stream, source)) {
+    source.evicted_from.push_back(source.trial.server->link);
+    return;
+  }
+  close(stream);
+  listener_.on_no_slot(now, stream, links_.tightest());
 }
 
 void SourcePool::keep_for_victims(Time now, std::uint64_t millislots) {
@@ -240,6 +249,7 @@ void SourcePool::prefetch_for(const Delivery& delivery) {
 }
 
 void SourcePool::take_run(Time now, const Run& run) {
+  frames_received_ += run.payloads_size();
   const auto found = stream_of_tap_.find(run.stream());
   if (found == stream_of_tap_.end()) return;
   const StreamId stream = found->second;
@@ -248,6 +258,7 @@ void SourcePool::take_run(Time now, const Run& run) {
   if (run.stream() == source.trial.id) {
     adopt_trial(now, stream, source);
     source.starved_on.clear();
+    source.evicted_from.clear();
   }
   source.starving_since = kNever;
   const bool had_started = source.started();

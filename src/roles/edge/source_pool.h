@@ -55,6 +55,7 @@ class SourcePool : ServerLinks::Listener {
   // Streams that this edge is closing will be asked for again at other edges.
   void keep_for_victims(Time now, std::uint64_t millislots);
   void set_congested(bool congested) { links_.set_congested(congested); }
+  std::uint64_t frames_received() const { return frames_received_; }
   const ServerLinks& links() const { return links_; }
   void drop_links(Time now) { links_.drop_all(now); }
   Time poll(Time now);
@@ -73,6 +74,8 @@ class SourcePool : ServerLinks::Listener {
     Tap trial;
     std::vector<LinkId> tried;
     std::vector<LinkId> starved_on;  // Servers that could not read what it needs next.
+    // A server that cannot carry it, and those that have been asked to take it since.
+    std::vector<LinkId> evicted_from;
     Time starving_since = kNever;
     std::optional<Schedule> schedule;
     bool pace_owed = false;
@@ -85,6 +88,8 @@ class SourcePool : ServerLinks::Listener {
   void before_orders(Time now, ServerLinks::Server& server) override;
 
   void relieve(Time now, const ServerLinks::Server& server, double share);
+  // Asks one more server to take an evicted stream, or gives the stream up.
+  void rehouse(Time now, StreamId stream, Source& source);
   void prefetch_for(const stream_link::Delivery& delivery);
   void take_run(Time now, const stream_link::Run& run);
   static void note_starved(Source& source, const Tap& tap);
@@ -104,6 +109,7 @@ class SourcePool : ServerLinks::Listener {
   std::vector<std::string_view> payloads_;  // Reused, to keep its memory.
   std::set<StreamId> opening_;
   StreamId next_tap_ = 1;
+  std::uint64_t frames_received_ = 0;
   std::uint64_t promised_millislots_ = 0;
   std::uint64_t kept_millislots_ = 0;
   Time kept_until_;

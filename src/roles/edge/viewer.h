@@ -136,6 +136,7 @@ struct Viewer {
 
    private:
     friend class Admission;
+    friend class Entitlements;
     bool held_ = false;
     Demand demand_ = Demand::kNew;
     Work work_;
@@ -145,8 +146,9 @@ struct Viewer {
   class Conduct {
     friend class Connections;
     int seconds_backlogged_ = 0;
-    Time connected_;
     Time last_heard_;
+    Time asks_by_;                   // One that was never admitted is closed after this.
+    std::optional<Demand> waiting_;  // It was refused for want of room, and may ask again.
     FloodGuard plays_;
     FloodGuard messages_;
   };

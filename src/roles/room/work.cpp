@@ -1,28 +1,35 @@
 #include "roles/room/work.h"
 
+#include <algorithm>
+
 namespace convoy {
 namespace {
 
 constexpr double kBytesPerMillislot = 1.5e6 / 8 / 1000;
-// From docs/viewer-cost.md, between the figures with and without TLS.
-constexpr double kCoresPerCopy = 1.0 / 10'000;
-constexpr double kCoresPerByte = 1e-9;
-// The headers of five messages a second, and of the packets that the bytes fill.
-constexpr double kHeaderBytes = 600;
-constexpr double kPacketOverhead = 1.05;
+// With TLS, from docs/viewer-cost.md. The bytes include the headers of every layer.
+constexpr Work kWrite{.processor = 15e-6, .bytes = 120};
+constexpr Work kByte{.processor = 0.7e-9, .bytes = 1.05};
+constexpr int kBatchesPerSecond = 5;
 
 }  // namespace
 
 Work work_of_sending(const LectureInfo& lecture, SpeedPercent speed) {
-  const double normal = lecture.frame_bytes > 0
-                            ? static_cast<double>(lecture.frame_bytes) * kFramesPerSecond
-                            : lecture.millislots * kBytesPerMillislot;
-  const double bytes = normal * speed / kNormalSpeed;
-  return {kCoresPerCopy + bytes * kCoresPerByte, kHeaderBytes + bytes * kPacketOverhead};
+  const double frame_bytes = lecture.frame_bytes > 0
+                                 ? lecture.frame_bytes
+                                 : lecture.millislots * kBytesPerMillislot / kFramesPerSecond;
+  const double frames = nominal_frames_per_second(speed);
+  // Saves and other upkeep cost about one more write.
+  return kWrite * (kBatchesPerSecond + 1) + kByte * (frames * frame_bytes) + Work{.frames = frames};
+}
+
+Work work_of_steering(SpeedPercent speed, int batch) {
+  return kWrite * std::max(nominal_frames_per_second(speed) / batch - kBatchesPerSecond, 0.0);
 }
 
 Work work_of_receiving(const LectureInfo& lecture, SpeedPercent speed) {
-  return {.processor = work_of_sending(lecture, speed).processor};
+  Work work = work_of_sending(lecture, speed);
+  work.bytes = 0;
+  return work;
 }
 
 }  // namespace convoy

@@ -21,7 +21,7 @@ constexpr Duration kMostAtOnce = kRun + 2 * kTick;
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
 // An edge may delay its acknowledgements by 40 ms, and holds frames in hand that cover the rest.
-constexpr Congestion::Tolerance kTolerance{.least_links = 1, .queue = 50ms, .lag = 100ms};
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = 2 * kTick - 5ms};
 
 }  // namespace
 
@@ -86,9 +86,8 @@ void StreamServer::on_close(Time now, LinkId link) {
 Time StreamServer::poll(Time now) {
   drop_edges_after_stall(now);
   if (edges_.empty()) return kNever;
-  if (now >= room_.next_poll()) review_room(now);
-  if (now < next_tick_) return std::min(next_tick_, room_.next_poll());
-  late_ = late_ || now - next_tick_ > kTick / 2;
+  if (now < next_tick_) return next_tick_;
+  review_room(now);
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
     const bool congested = edge->second.congested || room_.congested(now);
@@ -105,7 +104,7 @@ Time StreamServer::poll(Time now) {
     send_delivery(now, edge->first);
     ++edge;
   }
-  return std::min(next_tick_, room_.next_poll());
+  return next_tick_;
 }
 
 void StreamServer::review_room(Time now) {
@@ -113,24 +112,18 @@ void StreamServer::review_room(Time now) {
   for (const auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
     if (edge.congested || edge.streams.empty()) {
-      room_.congestion().drop(link);
+      room_.links().drop(link);
     } else {
-      room_.congestion().offer(now, link);
+      room_.links().offer(now, link);
     }
   }
-  const auto excess =
-      room_.poll(now, {work_, work_, std::exchange(late_, false), now < shedding_until_});
-  if (stats_.used_millislots <= shed_to_millislots_)
-    shedding_until_ = std::min(shedding_until_, now);
-  if (!excess) return;
-  // The edges' orders to shed wait behind the backlog, so they may take long to act.
-  shedding_until_ = now + promise::kRecovery;
-  shed_to_millislots_ =
-      static_cast<std::uint64_t>((1 - excess->share / 2) * stats_.used_millislots);
-  spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}% (TCP shows, {})",
-               wire::name_of(excess->short_of), stats_.streams, 100 * excess->share,
-               room_.congestion().evidence());
-  for (auto& [link, edge] : edges_) edge.shed_share = excess->share;
+  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
+  const Room::Load overload = room_.overload(work_);
+  if (overload.share() <= 1) return;
+  const double share = 1 - 1 / overload.share();
+  spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
+               wire::name_of(overload.tightest()), stats_.streams, 100 * share);
+  for (auto& [link, edge] : edges_) edge.shed_share = share;
 }
 
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
@@ -165,7 +158,7 @@ std::uint64_t StreamServer::room_millislots(Demand demand) const {
   const auto used = static_cast<double>(stats_.used_millislots);
   const Work each =
       used > 0 ? work_ * (1 / used) : work_of_sending(LectureInfo{}, kNormalSpeed) * (1.0 / 1000);
-  return static_cast<std::uint64_t>(std::clamp(used + room_.spare(work_, each, demand), 1.0,
+  return static_cast<std::uint64_t>(std::clamp(1 / room_.load(each, demand).share(), 1.0,
                                                static_cast<double>(stats_.total_millislots)));
 }
 
@@ -179,13 +172,14 @@ NodeLoad StreamServer::report() const {
           .tightest = tightest()};
 }
 
-bool StreamServer::has_room(Time now, std::uint64_t millislots, const Open& request) const {
+bool StreamServer::has_room(std::uint64_t millislots, const Open& request) const {
   const Demand demand = request.has_newcomer_level() ? Demand::kNew : Demand::kOwed;
   const std::uint64_t room = room_millislots(demand);
-  if (room_.closed_to(demand, now) || stats_.used_millislots + millislots > room) return false;
+  if (stats_.used_millislots + millislots > room) return false;
   return demand == Demand::kOwed ||
-         fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
-                            request.newcomer_level());
+         (room_.guard() == Shortage::kNone &&
+          fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
+                             request.newcomer_level()));
 }
 
 void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
@@ -197,7 +191,7 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const bool valid = held && request.first() < lecture->frames &&
                      is_offered_speed(request.speed()) && !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
-  if (!valid || !has_room(now, millislots, request)) {
+  if (!valid || !has_room(millislots, request)) {
     ++stats_.refused;
     delivery_.add_refused(request.stream());
     return;
@@ -277,8 +271,8 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_total_millislots(room);
   delivery_.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery_.set_promised_millislots(promised_millislots());
-  delivery_.set_tightest(static_cast<std::uint32_t>(
-      room_.closed_to(Demand::kNew, now) ? Shortage::kLink : tightest()));
+  delivery_.set_tightest(
+      static_cast<std::uint32_t>(room_.guard() != Shortage::kNone ? room_.guard() : tightest()));
   delivery_.set_congested(room_.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
   Bytes message = make_bytes(delivery_.SerializeAsString());

@@ -76,7 +76,7 @@ class StreamServer : public LinkHandler, public Actor {
   Edges::iterator drop_edge(Time now, Edges::iterator edge);
   Shortage tightest() const;
   void review_room(Time now);
-  bool has_room(Time now, std::uint64_t millislots, const stream_link::Open& request) const;
+  bool has_room(std::uint64_t millislots, const stream_link::Open& request) const;
   void open(Time now, EdgeLink& edge, const stream_link::Open& request);
   void release(const Stream& stream);
   void append_due_frames(Time now, StreamId id, Stream& stream);
@@ -85,10 +85,7 @@ class StreamServer : public LinkHandler, public Actor {
   Network& network_;
   Library& library_;
   Room room_;
-  Work work_;  // Of all streams.
-  bool late_ = false;
-  Time shedding_until_;
-  std::uint64_t shed_to_millislots_ = 0;
+  Work work_;                          // Of all streams.
   std::uint64_t kept_millislots_ = 0;  // For the victims of a failed edge,
   Time kept_until_;                    // until then.
   Edges edges_;

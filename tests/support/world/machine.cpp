@@ -1,12 +1,15 @@
 #include "support/world/machine.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace convoy::testing {
 namespace {
 
 constexpr double kHeaderBytes = 70;
+constexpr double kPacketBytes = 1500;
+constexpr std::size_t kHandshakeBytes = 2000;
 // Shorter work is added to the next turn's.
 constexpr double kShortestTurn = 1e-3;
 
@@ -22,6 +25,17 @@ void Machine::set_link(double bytes_per_second, double stated) {
   stated_ = stated;
 }
 
+void Machine::set_noise(double spread, std::uint32_t seed) {
+  noise_ = spread;
+  random_ = Random(seed);
+}
+
+Duration Machine::shake_hands(Time now) {
+  if (handshake_time_ == 0s) return {};
+  handshakes_end_ = std::max(handshakes_end_, now) + handshake_time_;
+  return handshakes_end_ - now + std::min(transmit(now, kHandshakeBytes), kLinkQueue);
+}
+
 void Machine::work_on(std::size_t bytes) {
   const double seconds =
       cost_.seconds_per_message + static_cast<double>(bytes) * cost_.seconds_per_byte;
@@ -34,10 +48,12 @@ Duration Machine::end_turn() {
 }
 
 Duration Machine::transmit(Time now, std::size_t bytes) {
-  if (rate_ == 0) return {};
+  if (rate_ == 0 && seconds_per_packet_ == 0) return {};
   const double on_the_wire = static_cast<double>(bytes) + kHeaderBytes;
   bytes_ += on_the_wire;
-  link_free_ = std::max(link_free_, now) + from_seconds(on_the_wire / rate_);
+  link_free_ = std::max(link_free_, now) +
+               from_seconds(std::max(rate_ > 0 ? on_the_wire / rate_ : 0,
+                                     std::ceil(on_the_wire / kPacketBytes) * seconds_per_packet_));
   return link_free_ - now;
 }
 
@@ -47,8 +63,8 @@ Usage Machine::read(Time now) {
   const double sent = std::min(bytes_ / elapsed, rate_);
   ran_seconds_ -= ran * elapsed;
   bytes_ -= sent * elapsed;
-  return {.ran = ran,
-          .processor = ran / share_,
+  return {.processor = ran / share_ * (1 + noise_ * to_seconds(random_between(random_, -1s, 1s))),
+          .saturated = ran > 0.9 * share_,
           .bytes_per_second = sent,
           .link_bytes_per_second = stated_};
 }

@@ -78,7 +78,8 @@ void World::push(LinkId sender, Packet packet) {
   packet.round_trip = 2 * one_way + queued;
   if (packet.kind == Packet::Kind::kViewerDial && pipe.from->tls_) {
     packet.refused = pipe.to->viewer_handler_ == nullptr;
-    if (!packet.refused) packet.arrival += 4 * pipe.from->distance_;
+    if (!packet.refused)
+      packet.arrival += 4 * pipe.from->distance_ + pipe.to->machine_.shake_hands(now_);
   }
   pipe.bytes += size;
   if (pipe.packets.empty()) at(packet.arrival, [this, sender] { pump(sender); });

@@ -1,0 +1,85 @@
+#include "roles/edge/entitlements.h"
+
+#include <utility>
+
+#include "protocol/stream_link/link_rules.h"
+
+namespace convoy {
+namespace {
+
+using wire::PlayReason;
+
+// A viewer who has a stream to themselves only swaps it for another, and one who changes to a
+// smaller rendition would otherwise stall.
+bool only_swaps(const Viewer& viewer) {
+  if (viewer.state() != Viewer::State::kMember) return false;
+  const wire::Play& play = viewer.request->play;
+  const SharedStream& present = *viewer.seat.stream();
+  const std::uint64_t has = stream_link::millislots_for(present.lecture(), present.group().speed);
+  const std::uint64_t wants = stream_link::millislots_for(viewer.lecture, play.speed);
+  return (present.audience_size() == 1 && wants <= has) || (play.switching && wants < has);
+}
+
+}  // namespace
+
+Demand Entitlements::judge(Time now, Viewer& viewer) const {
+  const wire::Play& play = viewer.request->play;
+  if (play.reason == PlayReason::kStart) return Demand::kNew;
+  const Duration clock = directory_.cluster_clock(now);
+  std::optional<Pass>& pass = viewer.place.pass_;
+  if (!pass) pass = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
+  if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
+  if (!pass) return Demand::kNew;
+  if (only_swaps(viewer)) return Demand::kOwed;
+  const bool goes_on = play.reason != PlayReason::kSeek || play.after_failure || play.patience > 0s;
+  return goes_on && play.frame && pass->covers(clock, *play.frame) ? Demand::kOwed : Demand::kNew;
+}
+
+std::string Entitlements::on_admitted(Time now, Viewer& viewer,
+                                      const Viewer::Request& request) const {
+  Viewer::Place& place = viewer.place;
+  if (!request.play.feed) return {};
+  if (request.play.reason == PlayReason::kStart) place.pass_.reset();
+  // New demand that is admitted before it has a slot is owed nothing until frames flow.
+  place.demand_ = request.stream != nullptr ? Demand::kOwed : request.demand;
+  if (place.demand_ == Demand::kNew) return {};
+  const Frame frame = *request.play.frame;
+  if (!place.pass_) place.pass_ = {directory_.cluster_clock(now), frame, frame};
+  place.pass_->stretch_to(frame);
+  return issue_pass(now, viewer);
+}
+
+Duration Entitlements::age(Time now, const Viewer& viewer) const {
+  const Duration clock = directory_.cluster_clock(now);
+  return clock - std::min(viewer.place.since(), clock);
+}
+
+void Entitlements::revoke(Time now, Viewer& viewer) {
+  viewer.place.pass_.reset();
+  viewer.place.demand_ = Demand::kNew;
+  sender_.tell(now, viewer, wire::Pass{});
+}
+
+std::string Entitlements::issue_pass(Time now, Viewer& viewer) const {
+  viewer.place.pass_->issued = directory_.cluster_clock(now);
+  return passes_.write(*viewer.place.pass_, viewer.grant.student, viewer.group->lecture);
+}
+
+void Entitlements::renew(Time now, Viewer& viewer) {
+  Viewer::Place& place = viewer.place;
+  const Duration clock = directory_.cluster_clock(now);
+  bool newly_owed = false;
+  if (viewer.state() == Viewer::State::kMember) {
+    const Frame next = viewer.seat.stream()->next();
+    newly_owed = std::exchange(place.demand_, Demand::kOwed) == Demand::kNew || !place.pass_;
+    if (!place.pass_) place.pass_ = {clock, next, next};
+    place.pass_->stretch_to(next);
+  }
+  if (!place.pass_) return;
+  if (!newly_owed && abs(clock - place.pass_->issued) < Pass::kRenewal) return;
+  if (std::string pass = issue_pass(now, viewer); !pass.empty()) {
+    sender_.tell(now, viewer, wire::Pass{std::move(pass)});
+  }
+}
+
+}  // namespace convoy

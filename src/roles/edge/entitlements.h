@@ -1,0 +1,33 @@
+#pragma once
+
+#include "roles/edge/edge.h"
+#include "roles/edge/shared_stream.h"
+
+namespace convoy {
+
+// What the cluster owes each viewer: judges requests by their passes, and keeps the passes fresh.
+class Entitlements {
+ public:
+  Entitlements(const EdgeDirectory& directory, const Passes::Sign& sign, Sender& sender)
+      : directory_(directory), sender_(sender), passes_(sign) {}
+
+  // The one place where a request is found to be a victim's, or that of a screen that is playing.
+  Demand judge(Time now, Viewer& viewer) const;
+  // The pass for `admitted`, if the viewer is owed frames from now on.
+  std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) const;
+  // How long ago the cluster first admitted this viewing.
+  Duration age(Time now, const Viewer& viewer) const;
+  // The viewer is a newcomer again.
+  void revoke(Time now, Viewer& viewer);
+  // Once a second for each admitted viewer.
+  void renew(Time now, Viewer& viewer);
+
+ private:
+  std::string issue_pass(Time now, Viewer& viewer) const;
+
+  const EdgeDirectory& directory_;
+  Sender& sender_;
+  Passes passes_;
+};
+
+}  // namespace convoy

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <limits>
+
+#include "base/core/time.h"
+#include "protocol/routing/reserve.h"
+
+namespace convoy {
+
+// A sum in which each value's weight fades over minutes.
+class SlowSum {
+ public:
+  void add(double value, Duration elapsed);
+  double value() const { return sum_; }
+
+ private:
+  double sum_ = 0;
+};
+
+// How much work one resource of a node holds. Only `lower` changes that quickly.
+class Capacity {
+ public:
+  // `usable` is the share of the resource that can be filled with nobody noticing.
+  explicit Capacity(double usable) : usable_(usable) {}
+
+  // The share of its room that `work` takes. Owed demand may also use half of the margin.
+  double load(double work, Demand demand) const;
+  // By what was found in trouble alone. Above 1, work must go.
+  double overload(double work) const { return work / ceiling_; }
+
+  // For `elapsed`, `work` took `share` of the resource. On paper a unit takes `list_price` of it.
+  void calibrate(Duration elapsed, double work, double share, double list_price);
+  // Of `offered`, only `carried` gets through, whatever the gauges say.
+  void lower(double offered, double carried);
+
+ private:
+  double usable_;
+  SlowSum weight_;
+  SlowSum work_;
+  SlowSum share_;
+  double ceiling_ = std::numeric_limits<double>::infinity();
+  double price_ = 0;
+};
+
+}  // namespace convoy
