@@ -6,8 +6,8 @@
 namespace convoy {
 namespace {
 
-// A player's machine may delay an acknowledgement by this long.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms};
+// A player's machine may delay an acknowledgement by the first time.
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms, .round_trip = 10ms};
 // One in this many is enough to say that frames are late, or that viewers are rushing in.
 constexpr int kTelling = 10;
 // The share of the streams that may go in small messages falls to nothing in this many reviews,

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
 #include <utility>
 
 #include "base/core/promises.h"
@@ -64,21 +63,18 @@ void Shedding::shed(Time now) {
   const auto just_came = [&](const Viewer* viewer) {
     return entitlements_.age(now, *viewer) < 2 * kTimeToMove;
   };
-  if (just_came(newest[newest.size() / 2])) {
-    for (Viewer* viewer : newest | std::views::take_while(just_came)) {
-      entitlements_.revoke(now, *viewer);
-      let_go(now, *viewer, overload.tightest());
-    }
-    return;
-  }
+  const bool may_move = !just_came(newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
   std::map<StreamId, std::vector<Viewer*>> by_stream;
   for (Viewer* viewer : newest) by_stream[viewer->seat.stream()->id()].push_back(viewer);
   for (const auto& [id, viewers] : by_stream) {
-    if (now - began < 2 * kTimeToMove && handovers_.offer_refuge(now, *table_.find(id), viewers)) {
+    if (may_move && handovers_.offer_refuge(now, *table_.find(id), viewers)) {
       began_ = began;
       next_shed_ = now + kTimeToMove;
-    } else {
-      for (Viewer* viewer : viewers) let_go(now, *viewer, overload.tightest());
+      continue;
+    }
+    for (Viewer* viewer : viewers) {
+      if (just_came(viewer)) entitlements_.revoke(now, *viewer);
+      let_go(now, *viewer, overload.tightest());
     }
   }
 }

@@ -10,6 +10,7 @@ namespace convoy {
 namespace {
 
 constexpr std::size_t kSample = 32;
+constexpr int kLooksToGetUsed = 200;
 constexpr double kMost = 0.75;
 // A policer drops packets and queues none. Paths of their own lose a few, and so does chance.
 constexpr double kLossAtBottleneck = 0.06;
@@ -28,7 +29,8 @@ std::uint64_t handed_over(const PathState& path) {
 void LinkWatch::offer(Time now, LinkId link) {
   const std::uint64_t key = mix(link, 0);
   if (sample_.contains(key) || (sample_.size() == kSample && key > sample_.rbegin()->first)) return;
-  if (const auto path = network_.path(link)) sample_[key] = {link, *path, *path, now};
+  if (const auto path = network_.path(link))
+    sample_[key] = {link, *path, *path, now, path->round_trip};
   if (sample_.size() > kSample) sample_.erase(std::prev(sample_.end()));
 }
 
@@ -43,7 +45,7 @@ void LinkWatch::look(Time now) {
     Link& link = next->second;
     const std::optional<PathState> path = network_.path(link.id);
     if (path) examine(now, link, *path);
-    late += path && link.late ? 1 : 0;
+    late += path && (link.late || link.slowed) ? 1 : 0;
     next = path ? std::next(next) : sample_.erase(next);
   }
   if (share_silent_for(kOutage) > kMost) outage_clears_ = now + kAfterOutage;
@@ -64,9 +66,14 @@ void LinkWatch::examine(Time now, Link& link, const PathState& path) {
   if (delivered > 0 || excused) link.heard = now;
   if (delivered > 0) {
     const PathState before = std::exchange(link.at_progress, path);
-    sent_ += static_cast<double>(path.packets_sent - before.packets_sent);
+    const std::uint64_t packets = path.packets_sent - before.packets_sent;
+    sent_ += static_cast<double>(packets);
     resent_ += static_cast<double>(path.packets_resent - before.packets_resent);
+    // Only of several packets is each second one sure to be acknowledged at once.
+    link.slowed = packets > 2 && path.round_trip > link.usual_round_trip + tolerance_.round_trip;
   }
+  if (!queueing_)
+    link.usual_round_trip += (path.round_trip - link.usual_round_trip) / kLooksToGetUsed;
 
   if (!link.mark && handed_over(path) > handed_over(last)) {
     link.mark = {handed_over(last), now + 2 * path.least_round_trip + tolerance_.delay};

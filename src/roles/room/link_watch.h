@@ -13,6 +13,7 @@ class LinkWatch {
   struct Tolerance {
     std::size_t least_links = 0;  // Fewer than these prove nothing.
     Duration delay{};             // Beyond twice a link's least round trip.
+    Duration round_trip{};        // What that may gain on a link's own past.
   };
   // Totals over the links while they were watched.
   struct Bytes {
@@ -46,6 +47,8 @@ class LinkWatch {
     PathState last;
     PathState at_progress;  // When it last acknowledged something,
     Time heard;             // and when it did so or had nothing to acknowledge.
+    Duration usual_round_trip{};
+    bool slowed = false;  // Its round trip has grown.
     std::optional<Mark> mark;
     bool late = false;  // By the latest mark that has a verdict.
   };

@@ -47,8 +47,11 @@ bool Room::look(Time now, const Carried& carried) {
              static_cast<double>(carried.frames), links_.bytes()};
   if (now - at_reading_.time >= kReadEvery) calibrate();
 
-  // Frames that are late while the node has time to spare are a stream server's or a disk's doing.
-  const bool troubled = links_.queueing() || (carried.late && usage_.saturated);
+  // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
+  // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
+  if (links_.queueing()) queue_matters_until_ = now + kLasting;
+  const bool troubled =
+      links_.queueing() || (carried.late && (usage_.saturated || now < queue_matters_until_));
   if (troubled) {
     short_of_ = usage_.saturated ? Shortage::kProcessor : Shortage::kLink;
     congested_until_ = now + promise::kRecovery;

@@ -74,6 +74,7 @@ class Room {
   Totals before_trouble_;
   Duration trouble_{};  // How long it has lasted, less the time since in which it has not.
   Shortage short_of_ = Shortage::kNone;
+  Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();
   Time congested_until_ = Time::min();
 };

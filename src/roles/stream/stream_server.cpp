@@ -21,7 +21,8 @@ constexpr Duration kMostAtOnce = kRun + 2 * kTick;
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
 // An edge may delay its acknowledgements by 40 ms, and holds frames in hand that cover the rest.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = 2 * kTick - 5ms};
+constexpr LinkWatch::Tolerance kTolerance{
+    .least_links = 1, .delay = 2 * kTick - 5ms, .round_trip = 2 * kTick};
 
 }  // namespace
 
