@@ -30,7 +30,7 @@ Work Admission::booked() const {
   return places_ + each_stream_ * (static_cast<double>(table_.streams().size()) + promised);
 }
 
-Shortage Admission::take_place(Time now, Viewer& viewer) {
+Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
@@ -41,7 +41,6 @@ Shortage Admission::take_place(Time now, Viewer& viewer) {
     // A victim has nowhere better to be, whereas one who moves is playing.
     const bool can_wait = !owed || request.play.reason == wire::PlayReason::kHandover;
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
-    if (!can_wait) room_.expect_victims(now);
   }
 
   const Work copy = work_of_sending(viewer.lecture, request.play.speed);
@@ -54,6 +53,7 @@ Shortage Admission::take_place(Time now, Viewer& viewer) {
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request.play.speed);
   if (request.play.reason == wire::PlayReason::kStart) ++newcomers_;
+  if (request.play.reason == wire::PlayReason::kRecover) ++victims_;
   return Shortage::kNone;
 }
 
@@ -96,6 +96,8 @@ bool Admission::look(Time now) {
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
   carried_.frames = stats_.frames_sent + table_.sources().frames_received();
+  carried_.rushed = newcomers_ * kTelling > static_cast<double>(places_taken_);
+  if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
   const bool must_shed = room_.look(now, carried_);
   table_.sources().set_congested(room_.congested(now));
   return must_shed;
@@ -108,8 +110,9 @@ void Admission::review_streams(Time now) {
 
   const Work work = booked();
   const Duration elapsed = now - std::exchange(reviewed_, now);
-  newcomers_ *= std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
-  carried_.rushed = newcomers_ * kTelling > static_cast<double>(places_taken_);
+  const double fading = std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
+  newcomers_ *= fading;
+  victims_ *= fading;
   viewers_.add(static_cast<double>(places_taken_), elapsed);
   processor_.add(work.processor, elapsed);
   bytes_.add(work.bytes, elapsed);

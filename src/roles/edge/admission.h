@@ -13,7 +13,7 @@ class Admission {
             StreamTable& table, const EdgeStats& stats);
 
   // For the viewer's request. Returns what is short, or kNone once the viewer holds a place.
-  Shortage take_place(Time now, Viewer& viewer);
+  Shortage take_place(Viewer& viewer);
   // Books the viewer's present lecture and speed, whatever room there is.
   void hold_place(Viewer& viewer, SpeedPercent speed);
   void free_place(Viewer& viewer);
@@ -48,7 +48,8 @@ class Admission {
   Work places_;       // Of all who hold one.
   Work each_stream_;  // The mean.
   Room::Carried carried_;
-  double newcomers_ = 0;  // Of the last few seconds.
+  double newcomers_ = 0;  // These two are of the last few seconds.
+  double victims_ = 0;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;

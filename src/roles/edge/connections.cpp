@@ -112,7 +112,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
   viewer.request->demand = entitlements_.judge(now, viewer);
-  if (const Shortage short_of = admission_.take_place(now, viewer); short_of != Shortage::kNone) {
+  if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }
   if (play.frame) return serve(now, viewer);
