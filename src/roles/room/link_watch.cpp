@@ -17,7 +17,7 @@ constexpr double kLossAtBottleneck = 0.06;
 constexpr int kLostByChance = 4;
 // A narrow link still delivers something to somebody. When nothing gets through, the way is cut or
 // stalled, and what TCP needs to repair that says nothing about its width.
-constexpr Duration kOutage = 200ms;
+constexpr Duration kOutage = 150ms;
 constexpr Duration kAfterOutage = 1500ms;
 
 std::uint64_t handed_over(const PathState& path) {
@@ -48,10 +48,10 @@ void LinkWatch::look(Time now) {
     late += path && (link.late || link.slowed) ? 1 : 0;
     next = path ? std::next(next) : sample_.erase(next);
   }
-  if (share_silent_for(kOutage) > kMost) outage_clears_ = now + kAfterOutage;
+  const bool most_are_late = late > kMost * static_cast<double>(sample_.size());
+  if (most_are_late && now - last_progress_ > kOutage) outage_clears_ = now + kAfterOutage;
   queueing_ = sample_.size() >= tolerance_.least_links && now >= outage_clears_ &&
-              (late > kMost * static_cast<double>(sample_.size()) ||
-               resent_ > kLossAtBottleneck * sent_ + kLostByChance);
+              (most_are_late || resent_ > kLossAtBottleneck * sent_ + kLostByChance);
 }
 
 // It times the first byte of a message. The last may wait for a delayed acknowledgement, or for the
@@ -65,6 +65,7 @@ void LinkWatch::examine(Time now, Link& link, const PathState& path) {
   bytes_.sent += static_cast<double>(handed_over(path)) - static_cast<double>(handed_over(last));
   if (delivered > 0 || excused) link.heard = now;
   if (delivered > 0) {
+    last_progress_ = now;
     const PathState before = std::exchange(link.at_progress, path);
     const std::uint64_t packets = path.packets_sent - before.packets_sent;
     sent_ += static_cast<double>(packets);

@@ -63,6 +63,7 @@ class LinkWatch {
   double resent_ = 0;
   bool queueing_ = false;
   Time last_look_;
+  Time last_progress_;
   Time outage_clears_ = Time::min();
 };
 
