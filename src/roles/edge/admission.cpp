@@ -27,7 +27,7 @@ Admission::Admission(const Network& network, const EdgeDirectory& directory,
 
 Work Admission::booked() const {
   const double promised = static_cast<double>(table_.sources().promised_millislots()) / 1000;
-  return places_ + each_stream_ * (static_cast<double>(table_.streams().size()) + promised);
+  return places_ + streams() + each_stream_ * promised;
 }
 
 Shortage Admission::take_place(Viewer& viewer) {
@@ -76,19 +76,6 @@ void Admission::watch(Time now, const Viewer& viewer) {
                                            : room_.links().drop(viewer.link);
 }
 
-Admission::Flow Admission::add_up_streams() const {
-  Flow flow;
-  for (const auto& [id, stream] : table_.streams()) {
-    const SpeedPercent speed = stream.group().speed;
-    const auto members = static_cast<double>(stream.members().size());
-    flow.batched += work_of_sending(stream.lecture(), speed) * members;
-    flow.receiving += work_of_receiving(stream.lecture(), speed);
-    flow.steering += work_of_steering(speed, stream.batch()) * members;
-  }
-  flow.batched += flow.receiving;
-  return flow;
-}
-
 bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
@@ -104,9 +91,18 @@ bool Admission::look(Time now) {
 }
 
 void Admission::review_streams(Time now) {
-  const Flow flow = add_up_streams();
-  carried_.flowing = flow.batched + flow.steering;
-  if (!table_.streams().empty()) each_stream_ = flow.receiving * (1.0 / table_.streams().size());
+  Work sending;
+  Work receiving;
+  Work steering;
+  for (const auto& [id, stream] : table_.streams()) {
+    const SpeedPercent speed = stream.group().speed;
+    const auto members = static_cast<double>(stream.members().size());
+    sending += work_of_sending(stream.lecture(), speed) * members;
+    receiving += work_of_receiving(stream.lecture(), speed);
+    steering += work_of_steering(speed, stream.batch()) * members;
+  }
+  carried_.flowing = sending + receiving + steering;
+  if (!table_.streams().empty()) each_stream_ = receiving * (1.0 / table_.streams().size());
 
   const Work work = booked();
   const Duration elapsed = now - std::exchange(reviewed_, now);
@@ -118,8 +114,8 @@ void Admission::review_streams(Time now) {
   bytes_.add(work.bytes, elapsed);
 
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked.
-  const bool fits = room_.guard() == Shortage::kNone &&
-                    room_.load(work + flow.steering, Demand::kNew).share() < 1;
+  const bool fits =
+      room_.guard() == Shortage::kNone && room_.load(work + steering, Demand::kNew).share() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
   table_.set_steering_share(steering_share_);

@@ -23,19 +23,13 @@ class Admission {
   std::size_t places_taken() const { return places_taken_; }
   void describe(EdgeStats& stats) const;
   const LinkWatch& links() const { return room_.links(); }
-  // Of the streams that flow, in full batches.
-  Room::Load overload() const { return room_.overload(add_up_streams().batched); }
+  // If it sent these copies of its streams, in full batches.
+  Room::Load overload(const Work& copies) const { return room_.overload(copies + streams()); }
   // True if the edge must now shed its overload.
   bool look(Time now);
 
  private:
-  struct Flow {
-    Work batched;
-    Work receiving;  // Part of that.
-    Work steering;   // On top of it.
-  };
-
-  Flow add_up_streams() const;
+  Work streams() const { return each_stream_ * static_cast<double>(table_.streams().size()); }
   Work booked() const;
   void review_streams(Time now);
 

@@ -37,8 +37,8 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       saving_(store, sender_, random_, *this),
       admission_(network, directory, settings, table_, stats_),
       entitlements_(directory, settings.sign, sender_),
-      shedding_(network, viewers_, admission_, entitlements_, table_, plays_, handovers_, random_) {
-}
+      shedding_(network, directory, viewers_, admission_, entitlements_, table_, plays_, handovers_,
+                random_) {}
 
 EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;
@@ -112,6 +112,14 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
   viewer.request->demand = entitlements_.judge(now, viewer);
+  const Shedding::Fate fate = shedding_.fate_of(now, viewer);
+  if (fate == Shedding::Fate::kGoes) {
+    // The word that it was let go is stuck behind the frames on its old connection.
+    admit(now, viewer, {});
+    if (play.save) handle(now, viewer, *play.save);
+    return shedding_.let_go(now, viewer);
+  }
+  if (fate == Shedding::Fate::kStays) admission_.hold_place(viewer, play.speed);
   if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }

@@ -30,57 +30,81 @@ Time Shedding::poll(Time now) {
   return next_look_ = now + kLookEvery;
 }
 
-std::vector<Viewer*> Shedding::choose_newest(const Room::Load& overload) {
-  const auto cost = [&overload](const Viewer* viewer) {
-    const Work& work = viewer->place.work();
-    return overload.tightest() == Shortage::kLink ? work.bytes : work.processor;
-  };
-  std::vector<Viewer*> members;
-  double all = 0;
+std::vector<Viewer*> Shedding::choose_newest() {
+  std::vector<Viewer*> fed;
   for (auto& [link, viewer] : viewers_) {
-    if (viewer.state() == Viewer::State::kMember) all += cost(members.emplace_back(&viewer));
+    if (viewer.fed()) fed.push_back(&viewer);
   }
-  std::ranges::stable_sort(members, std::greater{},
-                           [](const Viewer* viewer) { return viewer->place.since(); });
+  const auto viewing = [](const Viewer* viewer) {
+    return std::pair(viewer->place.since() / 1ms, std::string_view(viewer->grant.student));
+  };
+  std::ranges::stable_sort(fed, std::greater{}, viewing);
+  // A viewer who has dialled anew is here twice for a moment.
+  const auto work_of = [&](std::size_t index) {
+    const bool again = index + 1 < fed.size() && viewing(fed[index]) == viewing(fed[index + 1]);
+    return again ? Work{} : fed[index]->place.work();
+  };
+  Work copies;
+  for (std::size_t index = 0; index < fed.size(); ++index) copies += work_of(index);
+  const Room::Load overload = admission_.overload(copies);
+  short_of_ = overload.tightest();
+  const auto cost = short_of_ == Shortage::kLink ? &Work::bytes : &Work::processor;
   std::size_t count = 0;
-  for (double left = all; count < members.size() && left * overload.share() > all; ++count) {
-    left -= cost(members[count]);
+  for (Work left = copies; count < fed.size() && left.*cost * overload.share() > copies.*cost;) {
+    left -= work_of(count++);
   }
-  members.resize(count);
-  return members;
+  fed.resize(count);
+  return fed;
 }
 
 void Shedding::shed(Time now) {
-  const Room::Load overload = admission_.overload();
-  const std::vector<Viewer*> newest = choose_newest(overload);
+  const std::vector<Viewer*> newest = choose_newest();
   const Time began = std::exchange(began_, kNever);
   next_shed_ = kNever;
   if (newest.empty()) return;
   spdlog::warn("the {} cannot carry this edge's viewers: shedding the newest {}",
-               wire::name_of(overload.tightest()), newest.size());
+               wire::name_of(short_of_), newest.size());
   // If those who have only just come are most of the cause, they should have been refused. Moving
   // them would keep everyone late for longer, and in a rush would only fill the next edge.
   const auto just_came = [&](const Viewer* viewer) {
     return entitlements_.age(now, *viewer) < 2 * kTimeToMove;
   };
   const bool may_move = !just_came(newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
-  std::map<StreamId, std::vector<Viewer*>> by_stream;
-  for (Viewer* viewer : newest) by_stream[viewer->seat.stream()->id()].push_back(viewer);
+  const Duration oldest =
+      std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
+  std::map<StreamId, std::vector<Viewer*>> by_stream;  // 0 for those who are not on one yet.
+  for (Viewer* viewer : newest) {
+    const bool member = viewer->state() == Viewer::State::kMember;
+    by_stream[member ? viewer->seat.stream()->id() : 0].push_back(viewer);
+  }
   for (const auto& [id, viewers] : by_stream) {
-    if (may_move && handovers_.offer_refuge(now, *table_.find(id), viewers)) {
+    if (may_move && (id == 0 ? directory_.others_have_room()
+                             : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
       began_ = began;
       next_shed_ = now + kTimeToMove;
       continue;
     }
+    oldest_let_go_ = oldest;
+    letting_go_until_ = now + 2 * kTimeToMove;
     for (Viewer* viewer : viewers) {
       if (just_came(viewer)) entitlements_.revoke(now, *viewer);
-      let_go(now, *viewer, overload.tightest());
+      let_go(now, *viewer);
     }
   }
 }
 
-void Shedding::let_go(Time now, Viewer& viewer, Shortage short_of) {
-  plays_.let_go(now, viewer, short_of, random_between(random_, promise::kVictimRetry, 2s));
+Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
+  const Viewer::Request& request = *asking.request;
+  if (now >= letting_go_until_ || request.play.reason != wire::PlayReason::kRecover ||
+      request.demand != Demand::kOwed || !request.play.feed) {
+    return Fate::kOpen;
+  }
+  if (asking.place.since() < oldest_let_go_) return Fate::kStays;
+  return asking.writer || directory_.others_have_room() ? Fate::kOpen : Fate::kGoes;
+}
+
+void Shedding::let_go(Time now, Viewer& viewer) {
+  plays_.let_go(now, viewer, short_of_, random_between(random_, promise::kVictimRetry, 2s));
   admission_.free_place(viewer);
 }
 

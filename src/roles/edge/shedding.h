@@ -13,10 +13,11 @@ class Shedding {
  public:
   using Viewers = std::map<LinkId, Viewer>;
 
-  Shedding(const Network& network, Viewers& viewers, Admission& admission,
-           Entitlements& entitlements, StreamTable& table, Plays& plays, Handovers& handovers,
-           Random& random)
+  Shedding(const Network& network, const EdgeDirectory& directory, Viewers& viewers,
+           Admission& admission, Entitlements& entitlements, StreamTable& table, Plays& plays,
+           Handovers& handovers, Random& random)
       : network_(network),
+        directory_(directory),
         viewers_(viewers),
         admission_(admission),
         entitlements_(entitlements),
@@ -25,15 +26,19 @@ class Shedding {
         handovers_(handovers),
         random_(random) {}
 
+  // On a link that overflows, players dial anew. That must not change who stays and who goes.
+  enum class Fate : std::uint8_t { kOpen, kStays, kGoes };
+  Fate fate_of(Time now, const Viewer& asking) const;
+  void let_go(Time now, Viewer& viewer);
   Time poll(Time now);
 
  private:
-  std::vector<Viewer*> choose_newest(const Room::Load& overload);
+  std::vector<Viewer*> choose_newest();
   void shed(Time now);
-  void let_go(Time now, Viewer& viewer, Shortage short_of);
   void free_slots_of_unreachable(Time now);
 
   const Network& network_;
+  const EdgeDirectory& directory_;
   Viewers& viewers_;
   Admission& admission_;
   Entitlements& entitlements_;
@@ -41,7 +46,10 @@ class Shedding {
   Plays& plays_;
   Handovers& handovers_;
   Random& random_;
-  Time began_ = kNever;  // The present shedding.
+  Shortage short_of_ = Shortage::kNone;
+  Duration oldest_let_go_{};             // When the cluster had admitted them,
+  Time letting_go_until_ = Time::min();  // and for how long that decides.
+  Time began_ = kNever;                  // The present shedding.
   Time next_shed_ = kNever;
   Time next_look_;
   Time next_sweep_;

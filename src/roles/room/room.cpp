@@ -59,7 +59,7 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
-  if (trouble_ == 0s) before_trouble_ = *totals_;
+  if (trouble_ == 0s || now < patient_until_) before_trouble_ = *totals_;
   return troubled && judge_trouble(carried);
 }
 
@@ -92,7 +92,7 @@ bool Room::judge_trouble(const Carried& carried) {
   const bool rushed = by_link && carried.rushed;
   const Duration needed = rushed ? 3 * kBrief : kLasting;
   const Duration lasted = totals_->time - before_trouble_.time;
-  if (std::min(lasted, trouble_) < needed || totals_->time < patient_until_) return false;
+  if (std::min(lasted, trouble_) < needed) return false;
 
   const Totals before = std::exchange(before_trouble_, *totals_);
   const double sent = totals_->bytes.sent - before.bytes.sent;
