@@ -322,7 +322,9 @@ void SourcePool::move_some(Time now, const ServerLinks::Server& from) {
     const StreamId stream = stream_of_tap_.at(tap);
     Source& source = *sources_.at(stream);
     if (source.trial.server != nullptr || !source.started()) continue;
-    if (!try_server(now, stream, source) || --moves == 0) return;
+    // A server whose cache was cold a moment ago has been fetching since.
+    if (source.starving_since == kNever) source.starved_on.clear();
+    if (try_server(now, stream, source) && --moves == 0) return;
   }
 }
 

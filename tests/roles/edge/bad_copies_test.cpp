@@ -95,6 +95,25 @@ TEST_F(BadCopies, AStreamMovesToAGoodCopyUnnoticed) {
   EXPECT_EQ(streams_served(), 1);
 }
 
+TEST_F(BadCopies, ADrainWaitsForAColdCacheAndThenEnds) {
+  start_with(2);
+  for (Frame i = 0; i < 20; ++i) play(i * 1000);
+  world.run_for(1s);
+  const std::string drained = source_of(clients.front());
+  const std::string other = drained == "stream0" ? "stream1" : "stream0";
+  copies[other].hangs = true;
+  copies[other].bad = {0, 100};
+  directory.servers[drained == "stream0" ? 0 : 1].draining = true;
+  ++directory.changes;
+  world.run_for(1s);
+  EXPECT_EQ(servers.at(drained).stats().streams, 1);
+  copies[other].bad = {};
+  world.run_for(1s);
+  EXPECT_EQ(servers.at(drained).stats().streams, 0);
+  EXPECT_TRUE(clients.front().in_order());
+  EXPECT_LT(clients.front().longest_gap(), 250ms);
+}
+
 TEST_F(BadCopies, TheOneGoodCopyAmongManyIsFoundInTime) {
   start_with(8);
   for (auto& [name, copy] : copies) {
