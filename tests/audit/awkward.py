@@ -21,7 +21,7 @@ def slow_reader(stage: Stage, edge: str) -> str:
         require(message["reason"] == "slow_reader", f"got {message}")
         detached = viewer.frames
         time.sleep(message["retry_ms"] / 1000)
-        save = {"sequence": 1, "position": viewer.due}
+        save = {"sequence": 1, "position": viewer.due, "epoch": 0}
         viewer.play(frame=viewer.due, reason="recover", viewing=viewing, save=save)
         viewer.expect("frames", within=3)
         return f"detached after {detached} frames, and went on with none missing"
@@ -75,7 +75,7 @@ def straggler(stage: Stage, edge: str, frozen: float) -> str:
         stage.at(frozen + 0.7)
     with closing(Viewer(stage.cluster, "straggler", successor)) as new:
         new.lecture = CLASS_LECTURE
-        save = {"sequence": 1, "position": old.due}
+        save = {"sequence": 1, "position": old.due, "epoch": 0}
         new.play(frame=old.due, reason="recover", viewing=viewing, stream=old.stream, save=save)
         new.expect("frames", within=frozen + RECOVERY_LIMIT - stage.now())
         return f"went on {stage.now() - frozen:.2f} s after the freeze"

@@ -45,6 +45,7 @@ class Viewer:
         while self.input.readline().strip():
             pass
         self.requests, self.due, self.frames = 0, 0, 0
+        self.epoch, self.claims = 0, False
         self.lecture, self.stream, self.shared = LECTURE, 0, False
         self.payload: Callable[[int, int], bytes] = payload
 
@@ -58,6 +59,8 @@ class Viewer:
         self.socket.sendall(b"\x81" + size + bytes(4) + text)  # A mask of zeros changes nothing.
 
     def ask(self, **fields: object) -> None:
+        if "reason" not in fields:
+            self.epoch, self.claims = 0, True
         self.requests += 1
         self.send("play", request=self.requests, lecture=self.lecture, **fields)
 
@@ -70,9 +73,18 @@ class Viewer:
             time.sleep(min(answer["retry_ms"] / 1000, 1))
         raise Broken(f"refused ten times: {answer}")
 
+    def send_save(self, sequence: int, position: int) -> None:
+        self.send("save", sequence=sequence, position=position, epoch=self.epoch, claim=self.claims)
+
     def save(self, sequence: int, position: int) -> Message:
-        self.send("save", sequence=sequence, position=position)
-        return self.expect("saved", "unsaved")
+        """As a device that has played since its start."""
+        self.send_save(sequence, position)
+        while (answer := self.expect("saved", "unsaved", "ticket"))["type"] == "ticket":
+            self.epoch = answer["epoch"]
+            self.send_save(sequence, position)
+        self.epoch = answer.get("epoch", self.epoch)
+        self.claims &= answer.get("reason") == "no_quorum"
+        return answer
 
     def read(self) -> Message:
         head = self.input.read(2)

@@ -116,14 +116,15 @@ def saves_behind_a_freeze(stage: Stage, edge: str, frozen: float, awake: float) 
         epoch, _ = [require_saved(viewer, 1, 1000)["epoch"] for viewer in old[:2]]
         stage.at(frozen + 0.5)
         for viewer in old:
-            viewer.send("save", sequence=2, position=9000)
+            viewer.send_save(2, 9000)
         for student in students:
             with closing(Viewer(cluster, student, other)) as viewer:
-                same = {"reason": "seek", "viewing": viewing, "epoch": epoch}
+                same = {"reason": "seek", "viewing": viewing}
+                viewer.epoch = epoch  # A start forgets it.
                 viewer.play(frame=500, feed=False, **same if student == "recovered" else {})
                 require_saved(viewer, 3, 500)
         require(stage.now() < awake, "the edge woke before the newer saves were made")
-        answers = [viewer.expect("saved", "unsaved", "closed") for viewer in old]
+        answers = [viewer.expect("saved", "unsaved", "ticket", "closed") for viewer in old]
         require(all(a["type"] != "saved" for a in answers[1:]), f"the old saves got {answers}")
     stage.at(awake + 2)
     for student in students:
@@ -155,8 +156,8 @@ def expiring_token(stage: Stage, edge: str, failure: float) -> str:
         require(answer.get("code") == "unauthorized", f"an expired token got {answer}")
     began = time.monotonic()
     with closing(Viewer(cluster, "expiring", other)) as new:
-        save = {"sequence": 2, "position": old.due}
-        same = {"viewing": viewing, "epoch": epoch, "stream": old.stream, "save": save}
+        save = {"sequence": 2, "position": old.due, "epoch": epoch}
+        same = {"viewing": viewing, "stream": old.stream, "save": save}
         require(new.play(frame=old.due, reason="recover", **same)["frame"] == old.due, "a skip")
         new.expect("frames", within=3)
         took = time.monotonic() - began

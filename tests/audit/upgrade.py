@@ -3,9 +3,6 @@
 
 It fails if an acknowledged position is lost or playback suffers, and says how long saving stopped.
 It needs root, for a network namespace of its own.
-
-The tokens of 0.2.0's `convoy load` state no permission, which later releases refuse. For PLAYERS,
-build it with `{prefix + student, std::vector<LectureId>{0, 1, 2}}` in src/load/worker.cpp.
 """
 
 import argparse
@@ -93,7 +90,7 @@ def keep_saving(cluster: Cluster, student: str, stop: Event) -> tuple[int, float
     """One viewing that moves on when its edge fails it. Gives its last save and longest wait."""
     edges, sequence, acknowledged = cluster.roles["edge"], 0, 0
     viewing: dict[str, object] = {}
-    last, longest = time.monotonic(), 0.0
+    epoch, last, longest = 0, time.monotonic(), 0.0
     while not stop.is_set() or acknowledged != sequence:
         edges = edges[1:] + edges[:1]
         try:
@@ -104,11 +101,11 @@ def keep_saving(cluster: Cluster, student: str, stop: Event) -> tuple[int, float
                     viewing |= {"reason": "seek", "viewing": answer["viewing"]}
                 while answer["type"] in ("admitted", "saved"):
                     sequence += 1
-                    viewer.send("save", sequence=sequence, position=sequence)
+                    viewer.send("save", sequence=sequence, position=sequence, epoch=epoch)
                     answer = viewer.expect("saved", "unsaved", "handover", "closed")
                     require(answer.get("reason") != "superseded", f"{student} was superseded")
                     if answer["type"] == "saved":
-                        viewing["epoch"], acknowledged = answer["epoch"], answer["position"]
+                        epoch, acknowledged = answer["epoch"], answer["position"]
                         longest, last = max(longest, time.monotonic() - last), time.monotonic()
                         if stop.wait(0.1):
                             break
@@ -161,7 +158,7 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     cluster.start(*cluster.nodes)
     cluster.await_ready(*cluster.nodes)
     before = fill(cluster, options.sample)
-    positions = before | upgrade(cluster, options.new.resolve(), options.players)
+    positions = before | upgrade(cluster, options.new.resolve(), options.old)
     require_all(cluster, positions)
     positions |= {key: 3 for key in before}
     save(cluster, positions)
@@ -174,7 +171,6 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="the convoy program of the last release")
     parser.add_argument("new", type=Path)
-    parser.add_argument("players", type=Path, help="one whose `load` has tokens that both accept")
     parser.add_argument("--sample", type=Path, help="copy what the old one stored to this folder")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -2,16 +2,14 @@
 
 namespace convoy::testing {
 
-Device::Device(Host& host, Ledger& ledger, bool keeps_tickets, std::uint32_t seed)
-    : host_(host), ledger_(ledger), keeps_tickets_(keeps_tickets), context_{host,  *this,
-                                                                            *this, *this,
-                                                                            {},    Random(seed)} {
+Device::Device(Host& host, Ledger& ledger, std::uint32_t seed)
+    : host_(host), ledger_(ledger), context_{host, *this, *this, *this, {}, Random(seed)} {
   host.add_actor(*this);
 }
 
 void Device::start(const Address& edge, bool reloaded, bool continues) {
   note_playing();
-  if (reloaded || !keeps_tickets_) context_.device = {};
+  if (reloaded) context_.device = {};
   ++sitting_;
   viewing_ = 0;
   saver_.emplace(context_);
@@ -22,10 +20,7 @@ void Device::start(const Address& edge, bool reloaded, bool continues) {
 
 void Device::reconnect(const Address& edge, bool close_old) {
   if (close_old) host_.close(link_);
-  dial(edge, {.frame = 0,
-              .reason = wire::PlayReason::kSeek,
-              .viewing = viewing_,
-              .epoch = saver().epoch()});
+  dial(edge, {.frame = 0, .reason = wire::PlayReason::kSeek, .viewing = viewing_});
 }
 
 void Device::dial(const Address& edge, wire::Play play) {
@@ -38,7 +33,7 @@ void Device::dial(const Address& edge, wire::Play play) {
 
 void Device::press() {
   playing_ = true;
-  if (keeps_tickets_) saver_.value().press();
+  saver_.value().press();
 }
 
 void Device::pause() {
@@ -66,10 +61,12 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   Link& from = links_.at(link);
   const auto* saved = std::get_if<wire::Saved>(&message);
   if (saved != nullptr) ledger_.on_saved(from.viewing, *saved);
+  const auto* ticket = std::get_if<wire::Ticket>(&message);
+  if (ticket != nullptr) ledger_.on_ticket(from.viewing, *ticket);
   if (from.sitting != sitting_) return;
   player::Saver& saver = saver_.value();
   if (saved != nullptr) saver.on_saved(now, *saved);
-  if (const auto* ticket = std::get_if<wire::Ticket>(&message)) saver.on_ticket(now, *ticket);
+  if (ticket != nullptr) saver.on_ticket(now, *ticket);
   if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver.on_unsaved(now, *unsaved);
     if (unsaved->reason == wire::UnsavedReason::kSuperseded) ++times_superseded_;
@@ -89,8 +86,7 @@ Time Device::poll(Time now) {
   if (!connected()) return kNever;
   player::Saver& saver = saver_.value();
   if (saver.send_due() > now) return saver.send_due();
-  wire::Save save = saver.take(now);
-  if (!keeps_tickets_) save.epoch.reset();
+  const wire::Save save = saver.take(now);
   note_playing();
   ledger_.on_sent(viewing_, save);
   send(save);

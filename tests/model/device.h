@@ -15,7 +15,7 @@ inline const PositionKey kModelKey{"ana", 7};
 // open, and it still hears their answers.
 class Device : public LinkHandler, public Actor, private PlayerHost, private ViewerEvents {
  public:
-  Device(Host& host, Ledger& ledger, bool keeps_tickets, std::uint32_t seed);
+  Device(Host& host, Ledger& ledger, std::uint32_t seed);
 
   // A new viewing. A reloaded page has forgotten the last.
   void start(const Address& edge, bool reloaded, bool continues);
@@ -49,7 +49,6 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
 
   Host& host_;
   Ledger& ledger_;
-  bool keeps_tickets_;
   player::Context context_;
   std::optional<player::Saver> saver_;
   std::map<LinkId, Link> links_;

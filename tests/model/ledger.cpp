@@ -35,10 +35,17 @@ void Ledger::on_saved(std::uint64_t viewing, const wire::Saved& saved) {
   highest_ = std::max(highest_, version);
 }
 
+void Ledger::on_ticket(std::uint64_t viewing, const wire::Ticket& ticket) {
+  if (!ticket.position) return;
+  offered_[viewing] = std::max(offered_[viewing], written_as_.at(*ticket.position));
+}
+
 void Ledger::on_write(const PositionRecord& record) {
   if (!record.place()) return;
   const Sent* sent = find(record.version.viewing, record.version.sequence, record.position);
-  if (sent != nullptr) writes_.push_back({record.version, sent->last_played});
+  if (sent == nullptr) return;
+  writes_.push_back({record.version, sent->last_played, offered_[record.version.viewing]});
+  written_as_[record.position] = std::max(written_as_[record.position], record.version);
 }
 
 void Ledger::on_read(const PositionVersion& floor, const std::optional<PositionRecord>& record) {
@@ -46,21 +53,13 @@ void Ledger::on_read(const PositionVersion& floor, const std::optional<PositionR
   if (found < floor) complain(fmt::format("a read missed {}", describe(floor)));
 }
 
-bool Ledger::rival_between(const PositionVersion& low, const PositionVersion& high) const {
-  return std::ranges::any_of(writes_, [&](const Write& write) {
-    return write.version.viewing != low.viewing && low < write.version && write.version < high;
-  });
-}
-
-std::vector<std::string> Ledger::judge(bool players_keep_tickets) {
+std::vector<std::string> Ledger::judge() {
   for (const Write& write : writes_) {
     for (const auto& [version, first_sent] : acknowledged_) {
       if (version >= write.version) break;
-      const bool allowed =
-          version.viewing == write.version.viewing
-              ? write.version.sequence >= version.sequence ||
-                    (!players_keep_tickets && rival_between(version, write.version))
-              : write.last_played > first_sent || !players_keep_tickets;
+      const bool allowed = version.viewing == write.version.viewing
+                               ? write.version.sequence >= version.sequence
+                               : write.last_played > first_sent && write.offered >= version;
       if (allowed) continue;
       complain(fmt::format("{} outranks the acknowledged {}", describe(write.version),
                            describe(version)));

@@ -11,12 +11,14 @@ namespace convoy::testing {
 
 // All that one student's devices sent and heard, and all that edges wrote for them. It judges the
 // rule of docs/store.md over every pair of a write and an acknowledgement, so a wrong write counts
-// even if it was lost or hidden. Times are counts of events.
+// even if it was lost or hidden. A viewing must also have been offered the place that it displaces.
+// Times are counts of events.
 class Ledger {
  public:
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }
   void on_sent(std::uint64_t viewing, const wire::Save& save);
   void on_saved(std::uint64_t viewing, const wire::Saved& saved);
+  void on_ticket(std::uint64_t viewing, const wire::Ticket& ticket);
   void on_write(const PositionRecord& record);
   // A read must give at least what this gave when the read began.
   PositionVersion highest_acknowledged() const { return highest_; }
@@ -26,9 +28,7 @@ class Ledger {
   std::size_t acknowledgements() const { return acknowledged_.size(); }
   // Acknowledged saves that another viewing wrote over.
   std::size_t takeovers() const { return takeovers_; }
-  // An edge that keeps a player's tickets takes any connection that is open and has not halted for
-  // one that plays. So a save on it may take the position from a rival.
-  std::vector<std::string> judge(bool players_keep_tickets);
+  std::vector<std::string> judge();
 
  private:
   struct Sent {
@@ -39,15 +39,17 @@ class Ledger {
   struct Write {
     PositionVersion version;
     std::uint64_t last_played = 0;
+    PositionVersion offered;
   };
 
-  bool rival_between(const PositionVersion& low, const PositionVersion& high) const;
   const Sent* find(std::uint64_t viewing, std::uint64_t sequence, Frame position);
 
   std::uint64_t clock_ = 0;
   std::map<std::uint64_t, std::uint64_t> last_played_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Sent> sent_;
   std::vector<Write> writes_;
+  std::map<Frame, PositionVersion> written_as_;       // The highest. No two saves name one frame.
+  std::map<std::uint64_t, PositionVersion> offered_;  // The highest save that a viewing was shown.
   std::map<PositionVersion, std::uint64_t> acknowledged_;  // With when each was first sent.
   PositionVersion highest_;
   std::size_t takeovers_ = 0;

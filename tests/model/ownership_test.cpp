@@ -79,8 +79,7 @@ class Race {
       sites_.emplace_back(world_.host(name), ledger_).restart(random_());
     }
     for (int count = any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
-      devices_.emplace_back(world_.host(fmt::format("d{}", count)), ledger_, keep_tickets_,
-                            random_());
+      devices_.emplace_back(world_.host(fmt::format("d{}", count)), ledger_, random_());
     }
   }
 
@@ -93,13 +92,12 @@ class Race {
       chance(steps_to_a_fault) ? strike(pace) : act(pick(devices_));
       world_.run_for(random_between(random_, 0s, pace));
     }
-    if (devices_.size() == 1 && !reloaded_ && keep_tickets_ && devices_[0].times_superseded() > 0) {
+    if (devices_.size() == 1 && !reloaded_ && devices_[0].times_superseded() > 0) {
       ledger_.complain("a student's only device was superseded");
     }
     let_one_device_play_on();
-    for (const std::string& problem : ledger_.judge(keep_tickets_)) {
-      totals.problems.push_back(fmt::format(
-          "seed {}{}: {}", seed_, keep_tickets_ ? "" : " (edges keep the tickets)", problem));
+    for (const std::string& problem : ledger_.judge()) {
+      totals.problems.push_back(fmt::format("seed {}: {}", seed_, problem));
       break;
     }
     totals.acknowledgements += ledger_.acknowledgements();
@@ -192,12 +190,10 @@ class Race {
     for (Device& device : devices_) {
       if (device.admitted()) device.pause();
     }
-    if (lone.admitted() && keep_tickets_) {
+    if (lone.admitted()) {
       lone.press();
       lone.reconnect(any_edge(), chance(2));
     } else {
-      // The edges must have heard that the others have paused.
-      if (!keep_tickets_) world_.run_for(3s);
       lone.start(any_edge(), /*reloaded=*/false, /*continues=*/false);
     }
     lone.save(++last_position_);
@@ -221,7 +217,6 @@ class Race {
   std::uint32_t seed_;
   World world_;
   Random random_;
-  bool keep_tickets_ = !chance(8);
   Ledger ledger_;
   std::deque<SimulatedStoreNode> replicas_;
   std::deque<Site> sites_;

@@ -48,7 +48,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.required("sequence", save.sequence);
   io.required("position", save.position);
   io.optional("interrupted", save.interrupted);
-  io.optional("epoch", save.epoch);
+  io.required("epoch", save.epoch);
   io.optional("claim", save.claim);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }

@@ -30,8 +30,7 @@ struct Save {
   std::uint64_t sequence = 0;
   Frame position = 0;
   std::optional<Frame> interrupted;
-  // The player's ticket, or 0. Absent if it leaves the tickets to the edge.
-  std::optional<std::uint64_t> epoch;
+  std::uint64_t epoch = 0;  // The player's ticket, or 0.
   bool claim = false;
 };
 

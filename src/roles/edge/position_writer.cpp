@@ -24,15 +24,11 @@ PositionWriter::PositionWriter(PositionStore& store, PositionKey key, std::uint6
 }
 
 void PositionWriter::on_admitted(Time now, const wire::Play& play, std::uint64_t seen) {
-  const bool starts = play.reason == wire::PlayReason::kStart;
   highest_epoch_ = std::max(highest_epoch_, seen);
-  if (!starts) carried_ = std::max(carried_, if_plausible(play.epoch));
-  pressed_ = pressed_ || std::max(epoch_, carried_) == 0;
-  watched_ = starts || play.feed;
-  if (!starts) return;
+  if (play.reason != wire::PlayReason::kStart) return;
   invariant(!busy_, "a start has a writer of its own");
   busy_ = true;
-  take_ticket(now, Purpose::kClaim, &PositionWriter::keep_offer);
+  take_ticket(now, &PositionWriter::keep_offer);
 }
 
 void PositionWriter::save(Time now, const wire::Save& save) {
@@ -46,9 +42,9 @@ void PositionWriter::begin_next(Time now) {
   if (!busy_) return;
   tickets_tried_ = 0;
   latest_ = std::max(latest_, {in_hand_->sequence, in_hand_->position});
-  epoch_ = std::max({epoch_, carried_, if_plausible(in_hand_->epoch.value_or(offer_))});
+  epoch_ = std::max(epoch_, if_plausible(in_hand_->epoch));
   if (epoch_ != 0) return write(now);
-  if (!outranked() || claims()) return seek_ticket(now);
+  if (!outranked() || in_hand_->claim) return seek_ticket(now);
   // It will be told the rival's position, which has moved since the last answer.
   submit(now, ticket_alone({}), [this](Time then) { seek_ticket(then); });
 }
@@ -64,7 +60,6 @@ void PositionWriter::write(Time now) {
 void PositionWriter::judge_write(Time now, const PositionRecord& written) {
   invariant(stored_.owner() >= written.owner(), "the answer to a write includes it");
   if (stored_.highest_ticket() == written.owner()) {
-    pressed_ = false;
     const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
     return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
   }
@@ -73,12 +68,12 @@ void PositionWriter::judge_write(Time now, const PositionRecord& written) {
 }
 
 void PositionWriter::seek_ticket(Time now) {
-  if ((outranked() || epoch_ == 0) && claims()) {
+  if ((outranked() || epoch_ == 0) && in_hand_->claim) {
     if (offer_ > epoch_ && offer_ == highest_epoch_) return offer_ticket(now);
-    return take_ticket(now, Purpose::kClaim, &PositionWriter::offer_ticket);
+    return take_ticket(now, &PositionWriter::offer_ticket);
   }
   if (outranked()) return judge_renewal(now);
-  take_ticket(now, Purpose::kRenewal, &PositionWriter::judge_renewal);
+  take_ticket(now, &PositionWriter::judge_renewal);
 }
 
 // The answer that granted the ticket showed every save that a lower one can have acknowledged.
@@ -87,16 +82,8 @@ void PositionWriter::judge_renewal(Time now) {
     epoch_ = stored_.ticket.epoch;
     return write(now);
   }
-  if (claims()) return seek_ticket(now);
-  pressed_ = false;
+  if (in_hand_->claim) return seek_ticket(now);
   finish(now, wire::Unsaved{in_hand_->sequence, wire::UnsavedReason::kSuperseded, stored_.place()});
-}
-
-// A player that leaves the tickets to the edge gives way to a later claim, but not to a renewal.
-bool PositionWriter::claims() const {
-  if (in_hand_->epoch) return in_hand_->claim;
-  const bool renewed = stored_.owner().epoch % 2 == static_cast<unsigned>(Purpose::kRenewal);
-  return pressed_ && watched_ && (epoch_ == 0 || renewed);
 }
 
 // With no rival's save to displace, it is as good as a renewal.
@@ -108,23 +95,17 @@ void PositionWriter::keep_offer(Time now) {
 // Only the player knows whether it is still playing, now that the ticket is granted.
 void PositionWriter::offer_ticket(Time now) {
   offer_ = highest_epoch_;
-  if (in_hand_->epoch)
-    return finish(now, wire::Ticket{in_hand_->sequence, offer_,
-                                    outranked() ? stored_.place() : std::nullopt});
-  if (!claims()) return seek_ticket(now);
-  epoch_ = offer_;
-  write(now);
+  finish(now,
+         wire::Ticket{in_hand_->sequence, offer_, outranked() ? stored_.place() : std::nullopt});
 }
 
 // The first try may be too low. It then costs what a read would, and its answer tells the next.
-void PositionWriter::take_ticket(Time now, Purpose purpose, Step granted) {
+void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
-  std::uint64_t epoch = std::max(highest_epoch_, epoch_) + 1;
-  if (epoch % 2 != static_cast<unsigned>(purpose)) ++epoch;
-  const Ticket ticket{epoch, viewing_};
+  const Ticket ticket{std::max(highest_epoch_, epoch_) + 1, viewing_};
   submit(now, ticket_alone(ticket), [=, this](Time then) {
     invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
-    if (stored_.highest_ticket() != ticket) return take_ticket(then, purpose, granted);
+    if (stored_.highest_ticket() != ticket) return take_ticket(then, granted);
     std::invoke(granted, *this, then);
   });
 }

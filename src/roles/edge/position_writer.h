@@ -21,14 +21,10 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // `seen` is the highest epoch that the edge happens to know of. It may save a round.
   void on_admitted(Time now, const wire::Play& play, std::uint64_t seen);
-  // The player has halted or gone.
-  void on_stopped() { watched_ = false; }
   // One save is in hand at a time, and only the newest waits behind it.
   void save(Time now, const wire::Save& save);
 
  private:
-  // A ticket's parity says what it was taken for.
-  enum class Purpose : std::uint8_t { kClaim, kRenewal };
   using Step = void (PositionWriter::*)(Time now);
 
   void begin_next(Time now);
@@ -38,14 +34,13 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void judge_renewal(Time now);
   void keep_offer(Time now);
   void offer_ticket(Time now);
-  void take_ticket(Time now, Purpose purpose, Step granted);
+  void take_ticket(Time now, Step granted);
   void submit(Time now, const PositionRecord& record, std::function<void(Time)> next);
   void note(const PositionRecord& record);
   void fail(Time now);
   void finish(Time now, const wire::EdgeMessage& answer);
 
   bool outranked() const { return stored_.owner() > Ticket{epoch_, viewing_}; }
-  bool claims() const;
 
   PositionStore& store_;
   PositionKey key_;
@@ -54,8 +49,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   PositionRecord stored_ = ticket_alone({});  // As the latest answer had it.
   std::uint64_t highest_epoch_ = 0;
-  std::uint64_t epoch_ = 0;    // Of the ticket to write under, or 0.
-  std::uint64_t carried_ = 0;  // As a `play` named it. It applies from the next save on.
+  std::uint64_t epoch_ = 0;  // Of the ticket to write under, or 0.
   std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.
   // The viewing's latest save that this edge knows of. Under a new ticket, an earlier one would
   // hide it.
@@ -65,10 +59,6 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   std::optional<wire::Save> waiting_;
   bool busy_ = false;
   int tickets_tried_ = 0;
-
-  // What the edge goes by if the player leaves the tickets to it.
-  bool pressed_ = false;  // Play was pressed, and no save has been decided since.
-  bool watched_ = false;
 };
 
 }  // namespace convoy

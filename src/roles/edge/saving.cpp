@@ -32,7 +32,6 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
   std::uint64_t id = starts ? play.device : play.viewing;
   if (id == 0) id = 1 + random_below(random_, wire::kLargestInteger);
   if (starts || !viewer.writer || id != viewer.writer->viewing()) {
-    on_stopped(viewer);
     viewer.acknowledged = starts ? 0 : play.acknowledged.value_or(0);
     viewer.writer = std::make_shared<PositionWriter>(
         store_, PositionKey{viewer.grant.student, play.lecture}, id,
@@ -43,10 +42,6 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
   viewer.standing.on_admitted();
   viewer.writer->on_admitted(now, play, request.highest_epoch);
   return id;
-}
-
-void Saving::on_stopped(Viewer& viewer) {
-  if (viewer.writer) viewer.writer->on_stopped();
 }
 
 void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {

@@ -31,8 +31,7 @@ class Saving {
   std::uint64_t on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Requires that the viewer has been admitted.
   void save(Time now, Viewer& viewer, const wire::Save& save);
-  // The viewer has halted or gone.
-  static void on_stopped(Viewer& viewer);
+  static void on_stopped(Viewer& /*viewer*/) {}
 
  private:
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,

@@ -19,11 +19,12 @@ TEST(Wire, PlayerMessagesSurviveARoundTrip) {
   const std::string recover =
       R"({"type":"play","request":2,"lecture":7,"frame":9,"speed":150,"reason":"recover",)"
       R"("viewing":9007199254740991,"epoch":3,"feed":false,"patience_ms":20,"stream":5,)"
-      R"("due_in_ms":30,"save":{"sequence":4,"position":8},"acknowledged":0})";
+      R"("due_in_ms":30,"save":{"sequence":4,"position":8,"epoch":3},"acknowledged":0})";
   for (const std::string_view text :
        {R"({"type":"play","request":1,"lecture":7})", recover.c_str(), R"({"type":"halt"})",
-        R"({"type":"halt","before":0})", R"({"type":"save","sequence":4,"position":1200})",
-        R"({"type":"save","sequence":4,"position":1200,"interrupted":1210})",
+        R"({"type":"halt","before":0})",
+        R"({"type":"save","sequence":4,"position":1200,"epoch":0})",
+        R"({"type":"save","sequence":4,"position":1200,"interrupted":1210,"epoch":2,"claim":true})",
         R"({"type":"beat"})"}) {
     const Decoded<PlayerMessage> decoded = decode_player_message(text);
     ASSERT_EQ(decoded.index(), 0) << text;
@@ -75,7 +76,9 @@ TEST(Wire, SaysWhatIsWrongWithAPlayersMessage) {
       {play + R"("reason":"seek"})", R"("viewing" is required)"},
       {play + R"("reason":"recover","viewing":1})", R"("frame" is required)"},
       {play + R"("save":3})", "must be an object"},
-      {R"({"type":"save","sequence":0,"position":1})", "starts at 1"},
+      {R"({"type":"save","sequence":0,"position":1,"epoch":0})", "starts at 1"},
+      {R"({"type":"save","sequence":1,"position":1})", R"("epoch" is required)"},
+      {play + R"("save":{"sequence":1,"position":1}})", R"("epoch" is required)"},
   };
   for (const auto& [text, problem] : cases) {
     EXPECT_EQ(error_of(text).code, "malformed") << text;

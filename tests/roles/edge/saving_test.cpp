@@ -3,7 +3,6 @@
 namespace convoy::testing {
 namespace {
 
-// Unless a test says otherwise, its clients leave the tickets to the edge.
 class Saving : public EdgeBench {
  protected:
   Saving() { start(); }
@@ -15,8 +14,8 @@ class Saving : public EdgeBench {
   }
   Client& watch_and_save(Frame position) {
     Client& client = watch(position);
-    client.save(position);
-    world.run_for(2s);
+    claim(client, position);
+    world.run_for(1s);
     return client;
   }
   Client& start_in_an_outage(Frame position) {
@@ -32,9 +31,9 @@ class Saving : public EdgeBench {
   Client& reconnect(const Client& old, bool feed = true) {
     wire::Play play = seek(old, 0);
     play.feed = feed;
-    if (!old.told<wire::Saved>().empty()) play.epoch = old.told<wire::Saved>().back().epoch;
     Client& client = connect(play, "ana");
     client.sequence = old.sequence;
+    epochs_[&client] = epochs_[&old];
     world.run_for(100ms);
     return client;
   }
@@ -45,9 +44,20 @@ class Saving : public EdgeBench {
   void save(Client& client, Frame position, std::optional<std::uint64_t> epoch = {},
             bool claim = false) {
     const std::size_t before = answers(client);
-    client.send(wire::Save{++client.sequence, position, {}, epoch, claim});
-    world.run_for(1s);
+    client.send(
+        wire::Save{++client.sequence, position, {}, epoch.value_or(epochs_[&client]), claim});
+    world.run_for(PositionStore::kWriteDeadline + 100ms);
     EXPECT_EQ(answers(client), before + 1);
+    if (!client.told<wire::Saved>().empty())
+      epochs_[&client] = client.told<wire::Saved>().back().epoch;
+  }
+  // The first save after a press of play, which takes up a ticket if it is offered one.
+  void claim(Client& client, Frame position) {
+    std::size_t seen = client.told<wire::Ticket>().size();
+    save(client, position, {}, true);
+    while (client.told<wire::Ticket>().size() > seen) {
+      save(client, position, client.told<wire::Ticket>().at(seen++).epoch, true);
+    }
   }
   static void expect_superseded_by(const Client& client, std::optional<Frame> position) {
     ASSERT_FALSE(client.told<wire::Unsaved>().empty());
@@ -59,6 +69,9 @@ class Saving : public EdgeBench {
     world.run_for(100ms);
     return client.frames.at(0).frame;
   }
+
+ private:
+  std::map<const Client*, std::uint64_t> epochs_;
 };
 
 TEST_F(Saving, ContinuesFromTheLatestPositionNotTheLargest) {
@@ -87,8 +100,8 @@ TEST_F(Saving, OfTwoStartsTheLaterWinsWhicheverSavesFirst) {
   for (const bool earlier_saves_first : {false, true}) {
     Client& earlier = watch(100);
     Client& later = watch(900);
-    if (earlier_saves_first) save(earlier, 150);
-    save(later, 900);
+    if (earlier_saves_first) claim(earlier, 150);
+    claim(later, 900);
     save(earlier, 200);
     expect_superseded_by(earlier, 900);
     EXPECT_EQ(continues_at(), 900U);
@@ -103,8 +116,8 @@ TEST_F(Saving, TwoTabsThatNameOnePreviousViewingStayApart) {
   world.run_for(100ms);
   EXPECT_NE(id_of(one), id_of(other));
   one.sequence = 10;
-  save(one, 900);
-  save(other, 40'000);
+  claim(one, 900);
+  claim(other, 40'000);
   EXPECT_EQ(other.told<wire::Saved>().at(0).position, 40'000U);
 }
 
@@ -158,9 +171,9 @@ TEST_F(Saving, ASaveThatCameThroughAnotherEdgeIsNotAcknowledgedWithThisOne) {
 
 TEST_F(Saving, AViewingThatBeganInAnOutageTakesThePositionIfItStillPlays) {
   watch_and_save(100);
-  save(start_in_an_outage(900), 950);
+  claim(start_in_an_outage(900), 950);
   EXPECT_EQ(continues_at(), 950U);
-  save(reconnect(start_in_an_outage(20)), 30);
+  claim(reconnect(start_in_an_outage(20)), 30);
   EXPECT_EQ(continues_at(), 30U);
 }
 
@@ -190,10 +203,10 @@ TEST_F(Saving, AViewingWithNoTicketIsToldTheRivalsLatestPositionEachTime) {
 TEST_F(Saving, AClaimWithAHaltBehindItTakesNothing) {
   Client& late = start_in_an_outage(100);
   watch_and_save(900);
-  late.save(200);
+  late.send(wire::Save{++late.sequence, 200, {}, 0, /*claim=*/true});
   late.send(wire::Halt{});
   world.run_for(1s);
-  expect_superseded_by(late, 900);
+  EXPECT_EQ(late.told<wire::Ticket>().at(0).position, 900U);
   EXPECT_EQ(continues_at(), 900U);
 }
 
@@ -228,6 +241,49 @@ TEST_F(Saving, ATicketCountsOnlyOnceThePlayerHasTakenItUp) {
   EXPECT_EQ(continues_at(), 120U);
 }
 
+TEST_F(Saving, ATicketDisplacesNoLaterPlaceThanTheOneThatItNamed) {
+  Client& owner = watch_and_save(900);
+  Client& client = watch(100);
+  save(client, 100, 0, /*claim=*/true);
+  save(owner, 6000);
+  save(client, 100, client.told<wire::Ticket>().at(0).epoch, /*claim=*/true);
+  EXPECT_EQ(client.told<wire::Ticket>().at(1).position, 6000U);
+  EXPECT_EQ(continues_at(), 6000U);
+}
+
+TEST_F(Saving, ASaveThatIsAnsweredWithATicketMayHaveBeenStoredForAMoment) {
+  Client& first = watch_and_save(100);
+  Client& second = watch(900);
+  save(second, 900, 0, /*claim=*/true);
+  first.send(wire::Save{++first.sequence, 200, {}, first.told<wire::Saved>().at(0).epoch, true});
+  while (store.records.at({"ana", 7})->place() != 200U) world.run_for(100us);
+  // The second's save under its ticket overtakes the first's renewal.
+  const PositionVersion version{second.told<wire::Ticket>().at(0).epoch, id_of(second), 2};
+  merge_into(store.records[{"ana", 7}], PositionRecord{version, 900});
+  world.run_for(100ms);
+  EXPECT_EQ(first.told<wire::Ticket>().at(0).position, 900U);
+  EXPECT_EQ(continues_at(), 900U);
+}
+
+TEST_F(Saving, ANewConnectionDoesNotTakeThePositionBack) {
+  const Client& first = watch_and_save(100);
+  watch_and_save(900);
+  for (const std::optional<std::uint64_t> epoch : {std::optional<std::uint64_t>(), {0}}) {
+    Client& again = reconnect(first);
+    save(again, 200, epoch);
+    expect_superseded_by(again, 900);
+  }
+}
+
+TEST_F(Saving, ASaveWithNoEpochIsRefusedAndChangesNothing) {
+  watch_and_save(900);
+  Client& client = watch(100);
+  client.send_text(R"({"type":"save","sequence":1,"position":100})");
+  world.run_for(1s);
+  EXPECT_EQ(client.told<wire::Error>().at(0).message, R"("epoch" is required)");
+  EXPECT_EQ(continues_at(), 900U);
+}
+
 TEST_F(Saving, ASupersededPlayerTakesThePositionBackByClaimingIt) {
   Client& first = watch_and_save(100);
   const std::uint64_t epoch = first.told<wire::Saved>().at(0).epoch;
@@ -259,12 +315,11 @@ TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOutranked) {
                             .lecture = 7,
                             .frame = 700,
                             .reason = wire::PlayReason::kSeek,
-                            .viewing = kOldRecord.version.viewing,
-                            .epoch = kOldRecord.version.epoch},
+                            .viewing = kOldRecord.version.viewing},
                            "ana");
   client.sequence = kOldRecord.version.sequence;
   world.run_for(100ms);
-  save(client, 750);
+  save(client, 750, kOldRecord.version.epoch);
   EXPECT_EQ(continues_at(), 750U);
   watch_and_save(20);
   save(client, 800);
@@ -272,12 +327,8 @@ TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOutranked) {
 }
 
 TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
-  Client& broken = connect({.lecture = 7,
-                            .frame = 0,
-                            .reason = wire::PlayReason::kSeek,
-                            .viewing = 1,
-                            .epoch = wire::kLargestInteger},
-                           "ana");
+  Client& broken =
+      connect({.lecture = 7, .frame = 0, .reason = wire::PlayReason::kSeek, .viewing = 1}, "ana");
   world.run_for(100ms);
   save(broken, 5, wire::kLargestInteger);
   const Client& next = watch_and_save(100);
