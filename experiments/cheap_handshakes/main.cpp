@@ -52,6 +52,36 @@ Costs measure(const Tls& client_tls, const Tls& server_tls) {
   return costs;
 }
 
+// The client is OpenSSL alone, which can offer the last connection's ticket as a browser does.
+Costs measure_returning(const Tls& client_tls, const Tls& server_tls) {
+  asio::io_context io;
+  Costs costs;
+  std::shared_ptr<SSL_SESSION> ticket;
+  for (int count = 0; count < kHandshakes; ++count) {
+    asio::local::stream_protocol::socket near(io);
+    asio::local::stream_protocol::socket far(io);
+    asio::local::connect_pair(near, far);
+    near.non_blocking(true);
+    far.non_blocking(true);
+    TlsSession server(server_tls, far.native_handle(), "");
+    const Time start = EventLoop::now();
+    const Duration server_before = costs.server;
+    const std::shared_ptr<SSL> client(SSL_new(client_tls.get()), SSL_free);
+    SSL_set_fd(client.get(), near.native_handle());
+    SSL_set_session(client.get(), ticket.get());
+    do {
+      SSL_connect(client.get());
+    } while (!step(server, costs.server));
+    char unused = 0;
+    SSL_read(client.get(), &unused, 1);
+    invariant(SSL_session_reused(client.get()) == (ticket ? 1 : 0), "the session is resumed");
+    ticket.reset(SSL_get1_session(client.get()), SSL_SESSION_free);
+    SSL_set_shutdown(client.get(), SSL_SENT_SHUTDOWN);
+    costs.client += EventLoop::now() - start - (costs.server - server_before);
+  }
+  return costs;
+}
+
 void tune(SSL_CTX* server, const std::string& certificate, const std::string& key) {
   SSL_CTX_set_num_tickets(server, 0);
   SSL_CTX_set_mode(server, SSL_MODE_NO_AUTO_CHAIN);
@@ -68,12 +98,14 @@ int run(int argc, char** argv) {
   std::size_t threads = 1;
   bool tuned = false;
   bool unshared = false;
+  bool resumed = false;
   CLI::App app("Prints the microseconds that each side spends on a TLS handshake.");
   app.add_option("certificate", certificate, "Self-signed for 127.0.0.1")->required();
   app.add_option("key", key)->required();
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   app.add_flag("--tuned", tuned, "The server saves all that it can");
   app.add_flag("--unshared", unshared, "Each client thread has its own library context");
+  app.add_flag("--resumed", resumed, "Each connection resumes the session of the one before");
   CLI11_PARSE(app, argc, argv);
 
   const Tls server = make_server_tls(certificate, key);
@@ -85,7 +117,8 @@ int run(int argc, char** argv) {
   std::vector<std::future<Costs>> results;
   results.reserve(threads);
   for (const Tls& client : clients) {
-    results.push_back(std::async(std::launch::async, measure, client, server));
+    results.push_back(
+        std::async(std::launch::async, resumed ? measure_returning : measure, client, server));
   }
   Costs total;
   for (auto& result : results) {
