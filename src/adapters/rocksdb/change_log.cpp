@@ -19,6 +19,16 @@ std::uint64_t take_number(std::string_view& bytes) {
   return number;
 }
 
+Mark oldest(rocksdb::DB& database, Mark head) {
+  const std::string end = numbered_key(kPrefix, head.offset);
+  const std::unique_ptr<rocksdb::Iterator> cursor(database.NewIterator({}));
+  cursor->Seek(kPrefix);
+  if (!cursor->Valid() || cursor->key().ToStringView() >= end) return head;
+  std::string_view record = cursor->value().ToStringView();
+  take_number(record);
+  return {trailing_number(cursor->key().ToStringView()), take_number(record)};
+}
+
 }  // namespace
 
 void ChangeLog::load(std::string_view stored_head) {
@@ -61,9 +71,10 @@ void ChangeLog::trim(rocksdb::WriteBatch& batch, std::uint64_t before) {
   trimmed_ = before;
 }
 
-rocksdb::Status ChangeLog::read(rocksdb::DB& database, Mark after, std::size_t max_bytes,
-                                Changes& changes) const {
-  changes = {.reached = after, .head = head()};
+rocksdb::Status ChangeLog::read(rocksdb::DB& database, std::optional<Mark> after,
+                                std::size_t max_bytes, Changes& changes) const {
+  changes = {.head = head()};
+  changes.reached = after ? *after : oldest(database, changes.head);
   while (changes.reached != changes.head && changes.entries.size() < max_bytes) {
     rocksdb::PinnableSlice found;
     rocksdb::Status status = database.Get({}, database.DefaultColumnFamily(),

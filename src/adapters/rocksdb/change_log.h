@@ -31,7 +31,7 @@ class ChangeLog {
 
   std::uint64_t trimmed() const { return trimmed_; }
 
-  rocksdb::Status read(rocksdb::DB& database, Mark after, std::size_t max_bytes,
+  rocksdb::Status read(rocksdb::DB& database, std::optional<Mark> after, std::size_t max_bytes,
                        Changes& changes) const;
 
  private:

@@ -321,7 +321,7 @@ rocksdb::Status RocksDisk::add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool
   return rocksdb::Status::OK();
 }
 
-void RocksDisk::read_changes(Mark after, std::size_t max_bytes, Changed done) {
+void RocksDisk::read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) {
   boost::asio::post(scanners_, [=, this, done = std::move(done)] {
     const std::shared_lock lock(database_mutex_);
     std::optional<Changes> changes;

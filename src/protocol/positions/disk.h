@@ -53,7 +53,8 @@ class Disk {
   // Stops at the first entry that takes the page to `max_bytes`.
   virtual void scan(KeyRange range, std::size_t max_bytes, Scanned done) = 0;
   // Like a scan, of what merges have changed. It stops after the commit that reaches `max_bytes`.
-  virtual void read_changes(Mark after, std::size_t max_bytes, Changed done) = 0;
+  // With no mark it starts at the oldest change that is not forgotten.
+  virtual void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) = 0;
   // Also forgets later ones, if they take too much room.
   virtual void forget_changes(std::uint64_t before_offset, Saved done) = 0;
   // For the merges and sweeps that follow.

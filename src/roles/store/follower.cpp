@@ -19,13 +19,15 @@ constexpr std::size_t kPagesAtOnce = 4;
 }  // namespace
 
 Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Address peer,
-                   std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor)
+                   std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
+                   std::shared_ptr<OwnChanges> own_changes)
     : surroundings_(surroundings),
       keeper_(keeper),
       peer_(std::move(peer)),
       ranges_(std::move(ranges)),
       cursor_(saved_cursor),
       keep_from_(saved_cursor.value_or(Mark()).offset),
+      own_changes_(saved_cursor ? std::move(own_changes) : nullptr),
       read_to_(saved_cursor) {}
 
 Time Follower::advance(Time now, bool serving) {
@@ -42,6 +44,8 @@ Time Follower::advance(Time now, bool serving) {
     comparison_.reset();
   }
   level_ = level_ || (reached_head_ && !comparison_);
+  if (level_ || comparison_) own_changes_.reset();
+  if (own_changes_ && !own_changes_->load()) return now + kRetryPause;
   if (now >= next_ask_) ask(now);
   return comparison_ ? std::min(next_ask_, now + kRetryPause) : next_ask_;
 }
@@ -101,8 +105,9 @@ void Follower::merge_gathered(Time now) {
   std::string page;
   for (; !unmerged_.empty() && page.size() < kPagesAtOnce * surroundings_.settings.page_bytes;
        unmerged_.pop_back()) {
-    const auto& [key, value] = unmerged_.back();
-    if (keeper_.holds(slot_of(key))) append_entry(page, key, value);
+    const Entry& entry = unmerged_.back();
+    if (!keeper_.holds(slot_of(entry.key)) || (own_changes_ && own_changes_->has(entry))) continue;
+    append_entry(page, entry.key, entry.value);
   }
   if (page.empty()) {
     invariant(read_to_.has_value(), "a round that ends has read from a mark");

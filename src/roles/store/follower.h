@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "roles/store/layout_keeper.h"
+#include "roles/store/own_changes.h"
 #include "roles/store/pull.h"
 
 namespace convoy::store {
@@ -19,7 +20,8 @@ class Follower : public std::enable_shared_from_this<Follower> {
  public:
   // Dropping it ends it.
   Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Address peer,
-           std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor);
+           std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
+           std::shared_ptr<OwnChanges> own_changes);
 
   // Returns when to call it again. A replica that is `serving` leaves alone a peer that is not,
   // which may be copying millions of positions that this one has.
@@ -46,6 +48,7 @@ class Follower : public std::enable_shared_from_this<Follower> {
   std::vector<KeyRange> ranges_;
   std::optional<Mark> cursor_;
   std::uint64_t keep_from_ = 0;
+  std::shared_ptr<OwnChanges> own_changes_;  // Only while it catches up from a saved cursor.
   std::shared_ptr<Pull> comparison_;
   Incarnation compared_with_ = 0;
   bool serving_ = false;

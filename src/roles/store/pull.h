@@ -17,6 +17,8 @@ struct PullSettings {
   std::size_t entries_per_bucket = 8;
   // Short enough that a round of a busy peer's changes holds up no save for long.
   Duration follow_period = 200ms;
+
+  std::size_t log_page_bytes() const { return 4 * page_bytes; }
 };
 
 // Raises the local disk to at least what one peer held when this began. It compares the contents

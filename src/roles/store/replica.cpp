@@ -102,14 +102,15 @@ void Replica::take_seat(Time now) {
     next_sweep_ = incarnation_ % kSlots;
     next_complaint_ = now + kComplaintPeriod;
   }
+  const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
   for (std::size_t index = 0; index < kReplicas; ++index) {
     const Member& member = layout().at({seat->shard, index});
     if (index == seat->index || (peers_[index] && peers_[index]->member() == member)) continue;
     peers_[index] = std::make_shared<Peer>(
         surroundings_, keeper_, Peer::Self{seat->index, incarnation_}, index, member, random_(),
         std::make_shared<Follower>(surroundings_, keeper_, member.address,
-                                   ranges_to_compare(*seat, index),
-                                   keeper_.cursor(member_, index)));
+                                   ranges_to_compare(*seat, index), keeper_.cursor(member_, index),
+                                   own_changes));
   }
 }
 

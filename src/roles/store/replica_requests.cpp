@@ -122,7 +122,7 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
   }
   ++scans_;
   disk_.read_changes(
-      from_message(request.after()), 4 * settings_.pull.page_bytes,
+      from_message(request.after()), settings_.pull.log_page_bytes(),
       [this, ticket, request](Time now, const std::optional<Changes>& changes) {
         --scans_;
         if (!changes) on_disk_error(now);

@@ -37,6 +37,18 @@ TEST_F(Following, AnAbsenceCostsEachMissedKeyOnceForEachPeer) {
   EXPECT_EQ(disk("a0").entries, disk("b0").entries);
 }
 
+TEST_F(Following, ABurstJustBeforeAStopIsNotMergedAgain) {
+  std::uint64_t sequence = 1;
+  for (Duration rest = 100ms; rest < 4s; rest += 300ms) {
+    cluster.write_many(2000, ++sequence);
+    cluster.world.run_for(rest);
+    cluster.node("a0").stop();
+    cluster.write_many(20, ++sequence);
+    EXPECT_EQ(restart("a0").positions_fetched, 40) << to_seconds(rest);
+    EXPECT_EQ(disk("a0").entries, disk("b0").entries);
+  }
+}
+
 TEST_F(Following, NeitherARollingRestartNorAPowerLossComparesAnything) {
   for (const Address& name : cluster.seeds()) {
     cluster.write_many(20, 2);
@@ -92,6 +104,9 @@ TEST_F(Following, AScrubFindsDamageThatNobodyReads) {
 class ChangeLogTest : public RocksDiskTest {
  protected:
   Changes changes(Mark after, std::size_t max_bytes = 1 << 20) {
+    return changes_from(after, max_bytes);
+  }
+  Changes changes_from(std::optional<Mark> after, std::size_t max_bytes = 1 << 20) {
     return await<std::optional<Changes>>(
                [&](auto done) { disk->read_changes(after, max_bytes, done); })
         .value_or(Changes());
@@ -106,6 +121,7 @@ class ChangeLogTest : public RocksDiskTest {
 TEST_F(ChangeLogTest, HoldsWhatChangedThroughRestartsUntilItIsForgotten) {
   const Changes none = changes({});
   EXPECT_TRUE(none.gap);
+  EXPECT_FALSE(changes_from(std::nullopt).gap);
   const std::string first = write(1, 5);
   write(1, 4);
   read(2);
@@ -120,6 +136,7 @@ TEST_F(ChangeLogTest, HoldsWhatChangedThroughRestartsUntilItIsForgotten) {
   EXPECT_TRUE(changes(none.head).gap);
   EXPECT_EQ(changes(page.reached).entries, second);
   EXPECT_FALSE(changes(page.head).gap);
+  EXPECT_EQ(changes_from(std::nullopt).entries, second);
 }
 
 TEST_F(ChangeLogTest, AnOldDiskThatHasWrittenAsMuchAgainIsNotTakenForTheNewOne) {

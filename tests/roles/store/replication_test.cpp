@@ -197,7 +197,7 @@ TEST(CatchUp, AnOldOrEmptyDiskGetsWhatOnlyOnePeerHolds) {
 TEST(CatchUp, AShortAbsenceFetchesLittle) {
   StoreCluster cluster;
   cluster.write_many(5000, 1);
-  cluster.world.run_for(3s);  // What came in the last seconds before a stop is read again.
+  cluster.world.run_for(100ms);
   cluster.node("a0").stop();
   cluster.write_many(20, 2);
   cluster.node("a0").start();

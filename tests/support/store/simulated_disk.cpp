@@ -137,9 +137,13 @@ void SimulatedDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   });
 }
 
-void SimulatedDisk::read_changes(store::Mark after, std::size_t max_bytes, Changed done) {
-  store::Changes changes{.reached = after, .head = head()};
+void SimulatedDisk::read_changes(std::optional<store::Mark> from, std::size_t max_bytes,
+                                 Changed done) {
+  const auto oldest = contents.log.begin();
   const auto end = contents.log.end();
+  const store::Mark after =
+      from.value_or(oldest == end ? head() : store::Mark{oldest->first, oldest->second.first});
+  store::Changes changes{.reached = after, .head = head()};
   auto next = contents.log.find(after.offset);
   if (after != changes.head && (next == end || next->second.first != after.branch)) {
     changes = {.gap = true, .reached = head(), .head = head()};
