@@ -23,6 +23,7 @@ from cluster import Cluster, Shape
 Positions = dict[tuple[str, int], int]
 VIEWERS = 300
 SECONDS = 75
+ERASED = "erased"
 
 
 def connect(cluster: Cluster, student: str, lecture: int, edge: str = "edge-1") -> Viewer:
@@ -61,11 +62,21 @@ def restart(cluster: Cluster, node: str) -> None:
 
 
 def fill(cluster: Cluster, sample: Path | None) -> Positions:
-    """Leaves positions in tables and in logs, and one replica without the last of them."""
+    """Leaves every kind of record, in tables and in logs, and one replica without the last."""
     students = [f"student-{n}" for n in range(40)] + ['José 李, "Jr"', "x" * 128]
     keys = [(student, lecture) for lecture in (0, 7, 11999) for student in students]
     positions = {key: 1 + 701 * n for n, key in enumerate(keys)}
-    save(cluster, positions)
+    save(cluster, positions | {(ERASED, 7): 5})
+    operate(cluster, "backup", cluster.folder / "lost.backup")
+    cluster.kill(*cluster.roles["store"])
+    for node in cluster.roles["store"]:
+        cluster.swap_disk(node, None)
+    cluster.start(*cluster.roles["store"])
+    cluster.await_ready(*cluster.roles["store"])
+    operate(cluster, "restore", cluster.folder / "lost.backup")
+    operate(cluster, "erase", ERASED)
+    save(cluster, dict(list(positions.items())[::2]))
+    require_all(cluster, positions | {("only-opened", 7): 0})
     for node in cluster.roles["store"]:
         restart(cluster, node)
     cluster.kill("store-3")
@@ -163,7 +174,7 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     positions |= {key: 3 for key in before}
     save(cluster, positions)
     operate(cluster, "restore", folder / "positions.backup")
-    require_all(cluster, positions)
+    require_all(cluster, positions | {(ERASED, 7): 0})
     print(f"all {len(positions)} positions are right")
 
 

@@ -41,6 +41,17 @@ TEST_F(ConfigTest, ThePackagedFileListensOnLoopbackAlone) {
   }
 }
 
+// Each file is a release's packaged one, with every setting switched on.
+TEST_F(ConfigTest, EverySettingOfAnEarlierReleaseIsStillRead) {
+  for (const char* release : {"0.2.0.toml", "0.3.0.toml"}) {
+    const Config config = load_config(fs::path(RELEASED) / release);
+    EXPECT_EQ(config.edge.capacity, 2500);
+    EXPECT_EQ(config.nodes.at("store-2").data, "/var/lib/convoy/store-2");
+    EXPECT_THAT(config.store.shards,
+                ElementsAre(ElementsAre("127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603")));
+  }
+}
+
 TEST_F(ConfigTest, MistakesAreRefusedWithTheirLine) {
   expect_refused("[stream]\n\nslot = 3", "convoy.toml:3: `slot` is not a known setting");
   expect_refused("\n[streams]\nslots = 3", "convoy.toml:2: `streams` is not a known setting");

@@ -1,5 +1,6 @@
-// format-1/ holds what release 0.2.0 stored, as `tests/audit/upgrade.py --sample` left it: the data
-// folders of three killed replicas, of which the third missed the last saves, and a backup.
+// format-1/ and format-2/ hold what releases 0.2.0 and 0.3.0 stored, as `tests/audit/upgrade.py
+// --sample` left it: the data folders of three killed replicas, of which the third missed the last
+// saves, and a backup. The second also has restored positions, tickets and an erasure.
 
 #include <fstream>
 
@@ -14,12 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 using testing::StoreCluster;
 
-const fs::path kOldData = OLD_DATA;
-
-class OldData : public RocksDiskTest {
+class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> {
  protected:
   OldData() {
-    std::ifstream rows(kOldData / "positions.txt");
+    std::ifstream rows(sample / "positions.txt");
     PositionKey key;
     for (Frame frame = 0; rows >> key.lecture >> frame >> std::ws;) {
       std::getline(rows, key.student);
@@ -29,7 +28,7 @@ class OldData : public RocksDiskTest {
   }
 
   testing::SimulatedDisk::Contents open_copy_of(const std::string& node) {
-    fs::copy(kOldData / node, copies.path() / node);
+    fs::copy(sample / node, copies.path() / node);
     disk = std::make_unique<RocksDisk>(copies.path() / node, loop);
     testing::SimulatedDisk::Contents contents{.state = disk->state_at_start(),
                                               .identity = disk->identity()};
@@ -47,13 +46,22 @@ class OldData : public RocksDiskTest {
       const std::uint64_t epoch = result.record.value().highest_ticket().epoch + 1;
       EXPECT_EQ(cluster.write(key, {{epoch, 1, 1}, 0}).place(), 0);
     }
+    if (GetParam() < 2) return;
+    // A backup from before the erasure must not bring the student back.
+    const PositionRecord restored{{1, 1, 1}, 5, PositionRecord::Origin::kRestored};
+    const PositionStore::Result erased = cluster.write({"erased", 7}, restored);
+    EXPECT_TRUE(erased.quorum);
+    EXPECT_EQ(erased.place(), std::nullopt);
   }
 
+  fs::path sample = SAMPLES "/format-" + std::to_string(GetParam());
   local::ScratchFolder copies;
   std::map<PositionKey, Frame> saved;
 };
 
-TEST_F(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
+INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Values(1, 2));
+
+TEST_P(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
   const std::vector<Address> replicas{"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"};
   StoreCluster cluster(std::vector(1, replicas));
   for (const Address& address : replicas) cluster.node(address).stop();
@@ -73,9 +81,9 @@ TEST_F(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
   expect_all_and_save_over_them(cluster);
 }
 
-TEST_F(OldData, ABackupRestoresWhole) {
+TEST_P(OldData, ABackupRestoresWhole) {
   StoreCluster cluster(2);
-  BackupFileReader file(kOldData / "positions.backup");
+  BackupFileReader file(sample / "positions.backup");
   const testing::Operator<Restore> job(cluster.world.host("operator"), cluster.seeds(),
                                        [&] { return file.next(); });
   ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }));
