@@ -25,4 +25,27 @@ list of nodes. `convoy keys issue` makes its certificates, and the manual's reci
 
 ## What it costs
 
-The manual has [the figures](../docs/security.md#links-between-nodes).
+600 viewers on a lecture each, at 1.5 Mbit/s for 40 s, with three edges on two shared cores of an AMD EPYC. Three runs each
+of `benchmarks/deployment/run.sh`:
+
+| Links | Stream servers' CPU seconds | Edges' CPU seconds | Median first frame, ms |
+|---|---|---|---|
+| Plain | 3.0–3.2 | 8.2–8.8 | 4.7 |
+| TLS | 3.6–4.0 | 9.0–10.2 | 4.7–4.8 |
+
+After 0.3.0 a node refuses a peer with the other setting, so one wrong config cannot leave links in the clear. The price is that
+the setting changes only with a full stop. The store's commands had always offered TLS, and worked in a plain cluster only through
+that leniency.
+
+## No nonce twice
+
+Convoy seals TLS 1.3 records itself after OpenSSL's handshake. A server's ticket has then used the first nonce, and we learnt that by
+counting OpenSSL's debug callbacks. Had another version made fewer, a nonce would have repeated, which breaks AES-GCM.
+
+| Option | Verdict |
+|---|---|
+| Send no tickets, and start at 0 | It still trusts OpenSSL to send nothing, and browsers could not resume |
+| Have OpenSSL end with a key update, and start a fresh key | Safe, but every viewer's TLS library must then get a rarely used message right |
+| **Pass the handshake's output through our own code, and count the records that open under the key** | Only bytes on the wire can repeat a nonce, and all of them are seen. It keeps a few KB until the handshake ends |
+
+The fuzz target `tls_records` is a peer that has the keys, as random bytes would never pass the cipher.

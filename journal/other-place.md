@@ -29,3 +29,17 @@ ends the student's choice, and so it paused and asked again.
 A paused seek that reached no edge hid the old picture, and fetched the new one once an edge answered. But an edge that
 wakes from a freeze answers `edge_full` at first, and after a refusal the player left the picture for the resume. The browser
 test failed now and then. The picture is now asked for again after anything but a shortage of slots.
+
+## What a choice covers
+
+Any answer to an offer used to permit the next takeover, because the other device "may have moved on a little". A student who
+left an offer of 1:31 in view, watched to 4:01 elsewhere and then clicked it, lost 4:01. So did one who dismissed it or pressed Play.
+
+| Option | Flaw |
+|---|---|
+| Let the choice cover as far as the other device can have played since | That is exactly the case above |
+| Keep the offer fresh by polling | The last few seconds still race, and an idle page costs reads |
+| **The choice covers the offered place, within 3 s** | If the other device is still playing, the student may be asked twice |
+
+This is exact, because a ticket displaces no later place than it named: a later save renews its own ticket first. The seeded model
+now checks that. "Save it here" names no place, so it covers whatever is stored, until the page pauses or is acknowledged.

@@ -15,11 +15,11 @@ cares. They expect the device that they are watching to keep their place.
 | Design | Verdict |
 |---|---|
 | Mend the old rule with a flag for confirmed claims and a wider id | It needs a new stored format too, and keeps the tick, the proofs and the hold. Not built |
-| The edge takes a ticket at each start, and saves under it | A start that is delayed takes a high ticket for a device that has stopped. Built, and kept for players that send no `epoch`. Judged by the strict rule, it fails 2,426 of 20,000 seeds |
+| The edge takes a ticket at each start, and saves under it | A start that is delayed takes a high ticket for a device that has stopped. Built, and kept through 0.3.0 for players that sent no `epoch`. Judged by the strict rule, it fails 2,426 of 20,000 seeds |
 | The edge hands the ticket to the player, which always uses it | The ticket can arrive after a pause. It fails 884 of 20,000 seeds |
 | **The player uses the ticket only if it is still playing when it arrives** | None of 1,000,002 seeds fails at `c434de0`. It costs one more round trip to the player, on the first save over another viewing's |
 
-The seeds are simulated, with `build/ownership_test`. The second row is that test with `keep_tickets_`
+The seeds are simulated, with `build/ownership_test`. The second row was that test with `keep_tickets_`
 false and the judge told otherwise. The third drops the condition in `Saver::on_ticket`.
 
 The round trip had a use that we had not planned: the offer carries the other device's position, so
@@ -76,6 +76,23 @@ acknowledged had no bound on the saves before the calm, and overflowed. And one 
 ticket that is not the highest, was not found in 32 million states. By our reading it is harmless: what
 matters is that a quorum has the ticket and has shown its saves. The bug is now a ticket that is not written.
 
+## What spin covers
+
+`tests/model/run` gives a model of two devices, two edges and three replicas to the model checker
+`spin`, which tries every order of their steps. Any step can be delayed and a write can miss a
+replica. A *fault* is a restart of an edge, a request that times out and arrives later, or a lost
+disk. The script also plants bugs in the model, and fails unless each is found: seven, and an eighth
+with `--deep`. These searches are complete, and find no counterexample:
+
+| Checks | Presses of play | Saves | Faults | States | Run by |
+|---|---|---|---|---|---|
+| What may displace a save | 2 | 2 | 1 | 1.0 million | CI |
+| | 2 | 3 | 0 | 3.0 million | CI |
+| | 2 | 3 | 1 | 35.7 million | `--deep` |
+| | 3 | 2 | 2 | 47.1 million | `--deep` |
+| That a lone device is then acknowledged | 2 | 1 | 1 | 2.9 million | CI |
+| | 2 | 2 | 0 | 11.3 million | `--deep` |
+
 ## Would the seeds notice?
 
 Each row changes one line of the production code (simulated, 20,000 seeds).
@@ -85,6 +102,22 @@ Each row changes one line of the production code (simulated, 20,000 seeds).
 | Acknowledge although a replica holds a higher ticket | 3,106 |
 | Renew a ticket over a rival's save | 8,411 |
 | Under a new ticket, forget the viewing's later save | 4,544 |
+
+## Requiring the ticket
+
+0.3.0 still let a player leave `epoch` out, and the edge then guessed whether it played. That kept the race in the table's second row,
+and such a player also took the position back on any new connection that named no ticket.
+
+| Option | Verdict |
+|---|---|
+| Read a missing `epoch` as 0 | No race, but a simple player would be superseded by its own last sitting, and silently never save again |
+| **Refuse the save as malformed** | The player's author learns of it at once |
+
+That removed the guess, the parity that told a claim from a renewal, and the `epoch` in `play`. The model for `spin` never had them.
+
+The protocol also said that nothing is saved before a `ticket`. But the edge writes first and learns of a rival from the answer,
+so a "continue" can return such a save until the rival's lands. Reading first would double every save's cost and still race.
+The sentence now says that the save is not acknowledged, and a test shows the case.
 
 ## Upgrading from 0.2.0
 

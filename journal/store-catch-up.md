@@ -63,3 +63,19 @@ limit for three minutes, followers fall behind, and a replica that stops then mu
 though it has nearly all of it. So a catch-up costs what was missed plus what was not yet confirmed. The same
 goes for the 14.5 s, which came right after a refill had put 20 million entries into one log. We left that:
 only a bulk load or an overload causes it, and it is no worse than every restart was before.
+
+## Skipping what the replica took itself
+
+It did matter: the test of a short absence had been given 3 s of rest to pass. With its first 0.1 s, a replica
+looked up all 5,000 positions of a burst again to find 20.
+
+| Option | Verdict |
+|---|---|
+| Compare everything when the backlog is long | Not built. It costs 20 s in a large shard, and does nothing for a burst that is small beside it |
+| Have edges tell replicas which batches reached all three | Not built. That is untrue of an old disk, so it needs marks on every batch |
+| Send hashes of the log first, then what is lacking | Not built. It saves bytes, but adds a round trip to each page of a real absence |
+| **Read the replica's own log at the start, and skip the peers' entries that it has** | No new message or format. The backlog still crosses the network, but costs no look-up |
+
+A log entry is synced with its position, so this too is true of an old disk. With 6 million positions written at the shard's
+limit, then 30 s away under 18,000 saves a second, on four cores in all: 10.4 and 11.8 s before, and 5.0 and 4.7 s after.
+We did not rerun it with 20 million. It does not help when a peer's log is long because that peer was refilled.

@@ -63,3 +63,16 @@ The first design changed the random draws of every simulated test, and four then
 microsecond or one viewer of their limits, one expects an order of two devices that the rule does not promise,
 and in one (`Crash.OfAStreamServerIsMendedInASecondWithNoReconnect`, cut inwards) two lone viewers had no frame
 for 3.0 and 3.3 s. The second design does not disturb the draws, but that does not explain the last failure.
+
+## Noticing sooner
+
+The audit allows 7 s from the cut, and viewers were still told of no quorum after 7.8 s. Noticing took 3 to 4.6 s of that: up to 1.5 s
+until a shard counted as lost, up to 1 s until the next report, and 2 s in which the director waited out stale reports.
+
+| Option | Verdict |
+|---|---|
+| Let the edge drain itself on the witnesses' word, after 0.9 s | Not built. Only the director knows whether others have room, and witnesses know nothing of single shards |
+| **Report a change at once** | Edges then disagree only by the phase of their probes, so 1 s of waiting does. A shard is lost after 1 s |
+
+An edge now knows within 2.4 s (simulated). With `audit.py stranded just-stranded --scale 0.3 --seed 27 --web` on four cores, the two had 6 and
+12 violations before, and none after. Moving 900 viewers still takes about 3 s.

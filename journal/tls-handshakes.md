@@ -157,7 +157,31 @@ Steady service is unchanged within the spread. With 1,500 viewers, in viewers pe
 - A player could begin its handshake with the successor before the 700 ms of silence are over. That would gain up to 300 ms,
   at the price of a burst at each false alarm. Not built.
 - Threads with their own listening socket would also take accepting off the loop, an eighth of its work in a burst. Not built.
-- Sharing ticket keys between edges would skip the signature, but browsers offer a ticket only to the host that issued it.
+
+## Resuming at any edge
+
+Slow starts are spent in connecting, so we looked at ticket keys that all edges derive from the cluster secret. We did not build them,
+because no browser would use them. `experiments/resumed_sessions/browsers.py` serves WebSockets under one ticket key and one certificate:
+
+| The next WebSocket goes to | Chromium 156 | Firefox 153 |
+|---|---|---|
+| The same host and port | Resumed | Resumed |
+| Another port of that host | Full | Full |
+| Another host | Full | Full |
+
+A player names each edge by its own host or port. Behind a proxy there is one name, but then the proxy holds the sessions. Shared keys
+would help only after an edge's restart, and would let the cluster secret open any ticket.
+
+Nor is there much to gain. A resumed TLS 1.3 handshake takes the same round trip, and saves only the certificate.
+Microseconds for a handshake, in three runs of `cheap_handshakes [--resumed]` on one core of a busy AMD EPYC machine:
+
+| Certificate | Edge, full | Edge, resumed | Client, full | Client, resumed |
+|---|---|---|---|---|
+| P-256 | 293–369 | 204–284 | 503–635 | 186–261 |
+| RSA-2048 | 622–809 | 266–301 | 535–742 | 242–272 |
+
+The measured player never resumes, even at an edge that it has used before, where a browser would. So its figures err against
+Convoy, by under a millisecond a connection. What shortens a start is a connection that is not opened.
 
 ## The burst in 0.2.0
 
