@@ -45,6 +45,9 @@ constexpr Duration kLeastCostlyWorkTime = 1ms;
 constexpr Duration kMostCostlyWorkTime = 40ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
+// A lost packet and its lost repair cost two timeouts, which must fit into the rate budget's delay.
+// The kernel's 200 ms leaves room for one. This is still above a delayed acknowledgement's 40 ms.
+constexpr Duration kViewerResendWait = 60ms;
 
 constexpr rlim_t kMostFilesPrepared = 1 << 17;
 
@@ -278,6 +281,7 @@ Address EventLoop::listen_viewers(ViewerPort port, ViewerLinkHandler& handler) {
   // BBR spaces packets out, and every 10 s holds them back to measure the path. Reno sends a frame
   // at once, and needs no privilege.
   listener.use_congestion_control("reno", "frames may arrive unevenly");
+  listener.resend_after(kViewerResendWait);
   listener.give_way(state_->caught_up);
   return listener.address();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 
 #include "adapters/net/http_codec.h"
 #include "base/core/invariant.h"
@@ -56,6 +57,17 @@ void Listener::use_congestion_control(std::string_view name, std::string_view ot
     log_.warn(EventLoop::now(),
               fmt::format("{} cannot use {}, so {}: see net.ipv4.tcp_allowed_congestion_control",
                           address_, name, otherwise));
+  }
+}
+
+void Listener::resend_after(Duration least_wait) {
+  const auto micros = static_cast<int>(least_wait / 1us);
+  if (::setsockopt(acceptor_.native_handle(), IPPROTO_TCP, kLeastTimeoutOption, &micros,
+                   sizeof micros) != 0) {
+    spdlog::info(
+        "this kernel lacks TCP_RTO_MIN_US, so lost packets delay frames from {} longer, unless the "
+        "route to viewers has `rto_min {}ms`",
+        address_, least_wait / 1ms);
   }
 }
 

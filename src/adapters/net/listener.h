@@ -7,6 +7,9 @@
 
 namespace convoy::net {
 
+// TCP_RTO_MIN_US, which Debian 12's headers lack.
+inline constexpr int kLeastTimeoutOption = 45;
+
 // Accepts a few connections in each turn of the loop. In a burst the rest wait in the
 // kernel's queue, so handshakes cannot keep frames from the viewers who are already playing.
 class Listener final : public Actor {
@@ -23,6 +26,9 @@ class Listener final : public Actor {
   // For accepted sockets, in place of the machine's default. If the kernel refuses, the log says so
   // and gives `otherwise` as the cost.
   void use_congestion_control(std::string_view name, std::string_view otherwise);
+  // For accepted sockets: how long past a round trip TCP waits, at the least, before it sends a
+  // packet again. Linux has the option from 6.15 on. If it refuses, the log says so.
+  void resend_after(Duration least_wait);
 
   // After each few connections it waits until the loop has caught up with its other work, which
   // `caught_up` tells in each turn. So strangers get only the time that nobody else needs.
