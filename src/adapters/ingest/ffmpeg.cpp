@@ -12,6 +12,12 @@ namespace convoy::media {
 
 namespace fs = std::filesystem;
 
+Progress part_of(const Progress& whole, double from, double to) {
+  return [=](double done) {
+    if (whole) whole(from + done * (to - from));
+  };
+}
+
 void append(Arguments& arguments, const Arguments& more) {
   arguments.insert(arguments.end(), more.begin(), more.end());
 }
@@ -54,6 +60,19 @@ ProgramResult ffmpeg(Arguments arguments, const OnLine& on_line) {
         fmt::format("it could not be converted (FFmpeg: {})", complaint(result)));
   }
   return result;
+}
+
+ProgramResult ffmpeg(Arguments arguments, Frame frames, const Progress& progress) {
+  arguments.insert(arguments.begin(), {"-progress", "pipe:1"});
+  // The time is that of the output which is furthest, so a count of pictures is the honest one.
+  std::optional<double> pictures;
+  return ffmpeg(std::move(arguments), [&](std::string_view line) {
+    if (line.starts_with("frame=")) pictures = number_after(line, "=");
+    if (!progress || !line.starts_with("out_time_us=")) return;
+    const double made =
+        pictures.value_or(number_after(line, "=").value_or(0) / 1e6 * kFramesPerSecond);
+    progress(std::clamp(made / frames, 0.0, 1.0));
+  });
 }
 
 std::string complaint(const ProgramResult& result) {

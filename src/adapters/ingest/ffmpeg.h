@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "adapters/ingest/program.h"
+#include "base/core/types.h"
 
 // How FFmpeg's programs are called, and their messages read.
 
@@ -11,6 +12,11 @@ namespace convoy::media {
 
 using Arguments = std::vector<std::string>;
 using OnLine = std::function<void(std::string_view)>;
+// Takes the share of the work that is done, from 0 to 1. It may be empty.
+using Progress = std::function<void(double)>;
+
+// For a step that takes the whole from one share to another.
+Progress part_of(const Progress& whole, double from, double to);
 
 inline constexpr const char* kRecordingFormats =
     "mov,matroska,avi,mpegts,mpeg,flv,asf,mxf,dv,ogg,mp3,wav,aiff,flac,aac,h264,caf,amr,rm,w64,"
@@ -33,6 +39,8 @@ std::string output_name(const std::filesystem::path& file);
 ProgramResult ffprobe(const std::filesystem::path& file, Arguments arguments,
                       const OnLine& on_line);
 ProgramResult ffmpeg(Arguments arguments, const OnLine& on_line = {});
+// For a run that makes so many frames, and prints nothing.
+ProgramResult ffmpeg(Arguments arguments, Frame frames, const Progress& progress);
 
 // FFmpeg's first complaint, fit for a one-line error.
 std::string complaint(const ProgramResult& result);

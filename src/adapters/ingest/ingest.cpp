@@ -37,7 +37,7 @@ class Changes {
 
   void convert(const Progress& progress) {
     require_recording(request_.file);
-    Source source = survey(request_.file, request_.tracks, warnings_);
+    Source source = survey(request_.file, request_.tracks, draft_.path(), warnings_);
     source.threads = request_.threads;
     check_captions_against(source.frames);
     for (const Track& track : source.subtitles) extract(source, track);
@@ -124,6 +124,7 @@ Ingested ingest(const Storage& storage, const IngestRequest& request, const Prog
       .id = request.id, .title = title_for(request.file), .origin = source_digest(request.file)};
   changes.apply(lecture);
   lecture.id = storage.publish(changes.draft(), lecture);
+  if (progress) progress(1);
   return {std::move(lecture), std::move(changes.warnings())};
 }
 

@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 
 // Late enough to be past a fade from black.
 constexpr Frame kPosterFrame = 20 * kFramesPerSecond;
+// The rest of the work is to write the renditions' files.
+constexpr double kTranscodingShare = 0.96;
 
 // One of FFmpeg's outputs, read a frame at a time. With no file, its packets are empty.
 class Packets {
@@ -85,7 +87,8 @@ Recording make_recording(const Source& source, Frame key_interval, const fs::pat
                       .key_interval = source.picture ? key_interval : 1,
                       .sound = source.sound.has_value()};
   const auto ladder = source.picture ? choose_ladder(source, warnings) : std::vector<Rung>{};
-  const Transcoded files = transcode(source, ladder, key_interval, folder, progress, warnings);
+  const Transcoded files = transcode(source, ladder, key_interval, folder,
+                                     part_of(progress, 0, kTranscodingShare), warnings);
   const Packets sound(files.sound, recording.frames);
   if (ladder.empty()) {
     recording.renditions.push_back(write_rendition(recording, sound, {}, {}, folder));

@@ -5,9 +5,14 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
+#include <utility>
+
+#include "adapters/ingest/canvas.h"
 
 namespace convoy::media {
 namespace {
+
+namespace fs = std::filesystem;
 
 // Containers round their lengths, and count encoders' padding.
 constexpr double kLengthSlackSeconds = 1;
@@ -15,6 +20,8 @@ constexpr double kLengthSlackSeconds = 1;
 // stay in step. A longer one is a clock that jumped.
 constexpr double kLongestDropoutSeconds = 60;
 constexpr double kNoticedGapSeconds = 3;
+// The tracks of a take end a little apart.
+constexpr double kBelowSeam = 0.8;
 // Tags and indexes at the end of a file take less.
 constexpr double kNoticedTailShare = 0.05;
 constexpr double kNoticedTailBytes = 8192;
@@ -54,28 +61,94 @@ Scan scan_packets(Source& source) {
   return {std::move(result), std::max(timeline.overlap(0), timeline.overlap(1))};
 }
 
+// As the file has them, before FFmpeg mends their times.
+struct RawPackets {
+  double end_byte = 0;
+  std::vector<double> restarts;  // How far a track's clock goes back, each time that it does.
+};
+
+RawPackets read_raw_packets(const Source& source) {
+  RawPackets raw;
+  std::map<double, double> clocks;
+  ffprobe(
+      source.file, {"-of", "compact=p=0", "-show_entries", "packet=stream_index,dts_time,pos,size"},
+      [&](std::string_view line) {
+        if (const auto position = number_after(line, "pos=")) {
+          raw.end_byte =
+              std::max(raw.end_byte, *position + number_after(line, "size=").value_or(0));
+        }
+        const auto time = number_after(line, "dts_time=");
+        if (!time) return;
+        const double stream = number_after(line, "stream_index=").value_or(0);
+        double& clock = clocks.try_emplace(stream, *time).first->second;
+        if (const double back = std::exchange(clock, *time) - *time; back > kLengthSlackSeconds) {
+          raw.restarts.push_back(back);
+        }
+      });
+  return raw;
+}
+
 // The gap that FFmpeg must leave alone: it would close one track's dropout by moving both.
-double longest_dropout(const Source& source, const Spans& jumps) {
-  double longest = kLongestDropoutSeconds;
+double longest_dropout(const Source& source, const Spans& jumps, double at_least) {
+  double longest = at_least;
   for (const Spans* spans : {&source.picture_spans, &source.sound_spans}) {
-    for (const Span& gap : gaps_in(*spans, kLongestDropoutSeconds)) {
+    for (const Span& gap : gaps_in(*spans, at_least)) {
       const double own = total_length(missing_from({gap}, jumps, 0));
-      if (own > kLongestDropoutSeconds) longest = std::max(longest, own + 1);
+      if (own > at_least) longest = std::max(longest, own + 1);
     }
   }
   return longest;
 }
 
-void close_clock_jumps(Source& source, Warnings& warnings) {
-  const Spans jumps = gaps_in(anything_in(source), kLongestDropoutSeconds);
-  if (jumps.empty()) return;
-  const double before = end_of(anything_in(source));
-  source.longest_gap_seconds = longest_dropout(source, jumps);
-  scan_packets(source);
-  if (const double cut = before - end_of(anything_in(source)); cut > kLengthSlackSeconds) {
-    warnings.push_back(fmt::format("its clock jumps ahead at {}; {} with nothing in it is cut out",
-                                   clock_text(jumps.front().begin), clock_text(cut)));
+// When the clock starts again, FFmpeg moves all later packets ahead by as much. If the last packet
+// of the old take comes after the first of the new, it moves them twice, which leaves a gap.
+bool is_seam(const Span& gap, const RawPackets& raw) {
+  return std::ranges::any_of(raw.restarts, [&](double back) {
+    return std::abs(gap.length() - back) < std::min(back / 2, kNoticedGapSeconds);
+  });
+}
+
+void close_clock_jumps(Source& source, const RawPackets& raw, Warnings& warnings) {
+  const Spans gaps = gaps_in(anything_in(source), 0);
+  double longest_kept = kLongestDropoutSeconds;
+  for (const Span& gap : gaps) {
+    if (is_seam(gap, raw)) longest_kept = std::min(longest_kept, kBelowSeam * gap.length());
   }
+  Spans jumps = gaps_in(anything_in(source), longest_kept);
+  if (jumps.empty()) return;
+  source.longest_gap_seconds = longest_dropout(source, jumps, longest_kept);
+  scan_packets(source);
+  std::erase_if(jumps, [&](const Span& jump) {
+    return is_seam(jump, raw) || jump.length() < source.longest_gap_seconds;
+  });
+  if (jumps.empty()) return;
+  warnings.push_back(fmt::format("its clock jumps ahead at {}; {} with nothing in it is cut out",
+                                 clock_text(jumps.front().begin), clock_text(total_length(jumps))));
+}
+
+// A file of sound alone often has no clock, and FFmpeg makes one up from the first sample rate. A
+// copy in one format has the time of its samples. Nothing if the format never changes.
+std::optional<Source> survey_evened_sound(const Source& source, const Headers& headers,
+                                          const fs::path& scratch, Warnings& warnings) {
+  if (source.picture || !source.subtitles.empty()) return std::nullopt;
+  // A clock that shows gaps is a real one, except in Ogg, where it counts each take's samples.
+  if (headers.format != "ogg" && !gaps_in(source.sound_spans, kNoticedGapSeconds).empty()) {
+    return std::nullopt;
+  }
+  const int changes = changes_of_format(source.file, *source.sound);
+  if (changes <= 0) return std::nullopt;
+  const fs::path even = scratch / "even.flac";
+  Arguments arguments{"-v", "repeat+level+warning", "-max_error_rate", "1"};
+  append(arguments, source.input());
+  append(arguments, decoded_sound_options(*source.sound));
+  append(arguments, {"-f", "flac", output_name(even)});
+  const std::string messages = ffmpeg(arguments).messages;
+  std::vector<std::string> errors;
+  boost::find_all(errors, messages, "Error while decoding");
+  Source evened = survey(even, {}, scratch, warnings);
+  // The tags between two takes are no sound.
+  evened.damaged = source.damaged || std::ssize(errors) > changes;
+  return evened;
 }
 
 // Chapters and subtitles may end later than the recording, so a track's own length counts first.
@@ -113,15 +186,7 @@ bool reports_damage(const std::string& messages, const Headers& headers) {
 }
 
 // FFmpeg stops without a word where a header says that the recording ends.
-void warn_of_unread_bytes(const Source& source, const Headers& headers, Warnings& warnings) {
-  // Their tables come last, and for still slides may be as large as the rest.
-  if (headers.format.starts_with("mov,") || headers.format == "avi") return;
-  double end = 0;
-  ffprobe(source.file, {"-of", "compact=p=0", "-show_entries", "packet=pos,size"},
-          [&](std::string_view line) {
-            const auto position = number_after(line, "pos=");
-            if (position) end = std::max(end, *position + number_after(line, "size=").value_or(0));
-          });
+void warn_of_unread_bytes(const Source& source, double end, Warnings& warnings) {
   const auto size = static_cast<double>(std::filesystem::file_size(source.file));
   if (end == 0 || size - end < std::max(kNoticedTailShare * size, kNoticedTailBytes)) return;
   warnings.push_back(fmt::format(
@@ -156,7 +221,8 @@ Arguments Source::input() const {
   return arguments;
 }
 
-Source survey(const std::filesystem::path& file, TrackChoice choice, Warnings& warnings) {
+Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
+              Warnings& warnings) {
   const Headers headers = read_headers(file);
   if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
   Source source{.file = file,
@@ -180,7 +246,11 @@ Source survey(const std::filesystem::path& file, TrackChoice choice, Warnings& w
   }
   source.damaged = reports_damage(scan.result.messages, headers);
   check_length(source, headers, source.damaged, warnings);
-  if (headers.clock_may_jump) close_clock_jumps(source, warnings);
+  if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
+  // Their tables come last, and for still slides may be as large as the rest.
+  const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
+  const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(source);
+  if (headers.clock_may_jump) close_clock_jumps(source, raw, warnings);
   if (source.picture && source.picture_spans.empty()) {
     warnings.emplace_back("its picture track is empty");
     source.picture.reset();
@@ -196,7 +266,8 @@ Source survey(const std::filesystem::path& file, TrackChoice choice, Warnings& w
   if (source.frames == 0) throw std::runtime_error("it is empty");
   warn_of_gaps(source, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
-  warn_of_unread_bytes(source, headers, warnings);
+  warn_of_unread_bytes(source, raw.end_byte, warnings);
+  if (source.picture) source.picture->shown = choose_canvas(source);
   return source;
 }
 

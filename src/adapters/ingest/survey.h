@@ -36,7 +36,8 @@ struct TrackChoice {
 };
 
 // Reads the whole file, so that a truncated one is refused before any encoding. Throws with a
-// reason for the operator.
-Source survey(const std::filesystem::path& file, TrackChoice choice, Warnings& warnings);
+// reason for the operator. The result may name a file that it has made in `scratch`.
+Source survey(const std::filesystem::path& file, TrackChoice choice,
+              const std::filesystem::path& scratch, Warnings& warnings);
 
 }  // namespace convoy::media

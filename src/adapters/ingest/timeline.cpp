@@ -88,6 +88,7 @@ void Timeline::read_line(std::string_view line) {
   if (span.end <= 0 || (flags & kDiscarded) != 0) return;
   if (seconds(1) <= stream.latest) stream.overlap += seconds(3);
   stream.latest = seconds(1);
+  stream.content += seconds(3);
   if (!stream.spans.empty() && std::abs(span.begin - stream.spans.back().end) < kSeam) {
     stream.spans.back().end = std::max(stream.spans.back().end, span.end);
   } else {
@@ -101,6 +102,10 @@ Spans Timeline::spans(int stream) const {
 
 double Timeline::first_key(int stream) const {
   return streams_.contains(stream) ? streams_.at(stream).first_key.value_or(0) : 0;
+}
+
+double Timeline::content(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).content : 0;
 }
 
 double Timeline::overlap(int stream) const {

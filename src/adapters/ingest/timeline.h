@@ -38,6 +38,8 @@ class Timeline {
   Spans spans(int stream) const;
   // How much of the stream came with a time that an earlier packet had used.
   double overlap(int stream) const;
+  // The sum of its packets' lengths.
+  double content(int stream) const;
   // The time of its first packet that decodes alone, or 0.
   double first_key(int stream) const;
 
@@ -47,6 +49,7 @@ class Timeline {
     Spans spans;
     double latest = std::numeric_limits<double>::lowest();
     double overlap = 0;
+    double content = 0;
     std::optional<double> first_key;
   };
 

@@ -16,7 +16,6 @@ using nlohmann::json;
 
 // A track this much quieter than another holds an open input's hiss, and no voice.
 constexpr double kDrownedDecibels = 30;
-constexpr double kNothingDecibels = -91;
 
 Size shown_size(const json& stream) {
   const std::string shape = stream.value("sample_aspect_ratio", "1:1");
@@ -63,6 +62,32 @@ void warn_of_others(const std::vector<Track>& tracks, const Track& chosen, std::
         "{0} track {1} is left out, and track {2} is used; --{0}-track {1} would use it", kind,
         track.number, chosen.number));
   }
+}
+
+// One for each stretch of the track in one format, mixed to stereo.
+std::vector<Loudness> loudness_of_stretches(const fs::path& file, const Track& track) {
+  Arguments arguments{"-v", "level+info", "-max_error_rate", "1"};
+  append(arguments, input_arguments(file));
+  append(arguments, {"-map", fmt::format("0:{}", track.stream), "-af",
+                     "aformat=channel_layouts=stereo,volumedetect", "-f", "null", "-"});
+  const std::string messages = ffmpeg(arguments).messages;
+  std::vector<Loudness> stretches;
+  for (std::size_t at = 0; (at = messages.find("mean_volume: ", at)) != std::string::npos; ++at) {
+    const std::string_view report = std::string_view(messages).substr(at);
+    stretches.push_back({number_after(report, "mean_volume: ").value_or(0),
+                         number_after(report, "max_volume: ").value_or(0)});
+  }
+  return stretches;
+}
+
+Loudness loudness_of(const fs::path& file, const Track& track) {
+  Loudness loudest;
+  // A phone may add a spatial track that FFmpeg has no decoder for.
+  if (track.codec.empty()) return loudest;
+  for (const Loudness& stretch : loudness_of_stretches(file, track)) {
+    loudest = {std::max(loudest.mean, stretch.mean), std::max(loudest.peak, stretch.peak)};
+  }
+  return loudest;
 }
 
 }  // namespace
@@ -120,11 +145,7 @@ std::optional<Track> choose_sound(const fs::path& file, const Headers& headers, 
   if (headers.sounds.size() == 1) return headers.sounds.front();
   std::vector<Loudness> levels;
   levels.reserve(headers.sounds.size());
-  for (const Track& track : headers.sounds) {
-    // A phone may add a spatial track that FFmpeg has no decoder for.
-    levels.push_back(track.codec.empty() ? Loudness{kNothingDecibels, kNothingDecibels}
-                                         : measure_loudness(file, track.stream));
-  }
+  for (const Track& track : headers.sounds) levels.push_back(loudness_of(file, track));
   const double loudest = std::ranges::max(levels, {}, &Loudness::mean).mean;
   std::vector<Track> heard;
   std::vector<Track> clear;
@@ -138,21 +159,16 @@ std::optional<Track> choose_sound(const fs::path& file, const Headers& headers, 
   return chosen;
 }
 
-Loudness measure_loudness(const fs::path& file, int stream, const std::string& filter) {
-  Arguments arguments{"-v", "level+info", "-max_error_rate", "1"};
-  append(arguments, input_arguments(file));
-  append(arguments, {"-map", fmt::format("0:{}", stream), "-af",
-                     fmt::format("aformat=channel_layouts=stereo,{},volumedetect", filter)});
-  append(arguments, {"-f", "null", "-"});
-  const std::string messages = ffmpeg(arguments).messages;
-  // There is a report for each stretch in one format.
-  Loudness loudest{kNothingDecibels, kNothingDecibels};
-  for (std::size_t at = 0; (at = messages.find("mean_volume: ", at)) != std::string::npos; ++at) {
-    const std::string_view report = std::string_view(messages).substr(at);
-    loudest.mean = std::max(loudest.mean, number_after(report, "mean_volume: ").value_or(0));
-    loudest.peak = std::max(loudest.peak, number_after(report, "max_volume: ").value_or(0));
-  }
-  return loudest;
+int changes_of_format(const fs::path& file, const Track& sound) {
+  return static_cast<int>(loudness_of_stretches(file, sound).size()) - 1;
+}
+
+Arguments decoded_sound_options(const Track& sound) {
+  Arguments arguments{"-map", fmt::format("0:{}", sound.stream), "-ar", "48000", "-ac", "2"};
+  // A recorder's fourth input of six passes for the bass channel, which a mix would leave out.
+  append(arguments, {"-lfe_mix_level", "0.7", "-sample_fmt", "s16"});
+  append(arguments, {"-c:a", "flac", "-compression_level", "0", "-frame_size", "480"});
+  return arguments;
 }
 
 }  // namespace convoy::media

@@ -56,15 +56,19 @@ std::optional<Track> choose_sound(const std::filesystem::path& file, const Heade
 
 // In decibels below full scale.
 struct Loudness {
-  double mean = 0;
-  double peak = 0;
+  static constexpr double kNothing = -91;
+
+  double mean = kNothing;
+  double peak = kNothing;
 
   bool silent() const { return peak < -60; }
   bool faint() const { return peak < -40; }
 };
 
-// Of one stream, mixed to stereo and then through `filter`.
-Loudness measure_loudness(const std::filesystem::path& file, int stream,
-                          const std::string& filter = "anull");
+// How often its sample rate or its channels change on the way. Decodes it all.
+int changes_of_format(const std::filesystem::path& file, const Track& sound);
+
+// For an output of FFmpeg's: the track as FLAC, in stereo at 48 kHz.
+std::vector<std::string> decoded_sound_options(const Track& sound);
 
 }  // namespace convoy::media

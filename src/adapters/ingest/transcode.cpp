@@ -5,21 +5,19 @@
 #include <boost/algorithm/string.hpp>
 #include <fstream>
 
+#include "adapters/ingest/sound.h"
+
 namespace convoy::media {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr int kTallestStandardDefinition = 576;
-constexpr std::uint64_t kSamplesPerFrame = 48'000 / kFramesPerSecond;
-// The encoder delays the sound by this much. Cutting as much off its start keeps packet N on
-// exactly the 40 ms of picture N.
-constexpr int kOpusDelaySamples = 312;
-// Where the channels' difference is this much louder than their sum, one was wired backwards.
-constexpr double kOpposedDecibels = 6;
 // Decoders drop a little at either end, and round the times of the rest.
 constexpr double kNoticedLossSeconds = 0.3;
 constexpr double kNoticedLateSeconds = 0.5;
+// Takes overlap a little, and a recorder's two clocks drift apart.
+constexpr double kNoticedExcessShare = 0.02;
 
 struct Colours {
   std::string matrices;  // Options of the scale filter.
@@ -102,44 +100,32 @@ Arguments picture_outputs(const Source& source, const std::vector<Rung>& ladder,
   return arguments;
 }
 
-// Every packet keeps its time. FFmpeg starts its filters afresh when the sound changes format, so
-// those that count samples must wait for a second pass.
-Arguments decoded_sound_output(const Track& track, const fs::path& file) {
-  Arguments arguments{"-map", fmt::format("0:{}", track.stream), "-ar", "48000", "-ac", "2"};
-  // A recorder's fourth input of six passes for the bass channel, which a mix would leave out.
-  append(arguments, {"-lfe_mix_level", "0.7"});
-  append(arguments, {"-c:a", "flac", "-compression_level", "0", "-frame_size", "480"});
-  append(arguments, {"-sample_fmt", "s16", "-f", "matroska", output_name(file)});
-  return arguments;
-}
-
-void encode_sound(const fs::path& decoded, Frame frames, const fs::path& output,
-                  Warnings& warnings) {
-  const Loudness sum = measure_loudness(decoded, 0, "pan=mono|c0=0.5*c0+0.5*c1");
-  const Loudness difference = measure_loudness(decoded, 0, "pan=mono|c0=0.5*c0-0.5*c1");
-  if (sum.faint() && difference.faint()) {
-    warnings.push_back(fmt::format("its sound is {} throughout",
-                                   sum.silent() && difference.silent() ? "silent" : "very quiet"));
-  }
-  // A phone's one speaker plays the sum.
-  const bool opposed = difference.mean > sum.mean + kOpposedDecibels;
-  // Gaps and a late start become silence, so the sound never slides against the picture.
-  const std::string filters = fmt::format(
-      "{}aresample=48000:async=1:min_hard_comp=0.04:first_pts=0,apad,asetpts=N/SR/TB,"
-      "atrim=start_sample={}:end_sample={},asetpts=N/SR/TB",
-      opposed ? "pan=stereo|c0=c0|c1=-1*c1," : "", kOpusDelaySamples, frames * kSamplesPerFrame);
-  Arguments arguments{"-copyts"};
-  append(arguments, input_arguments(decoded));
-  append(arguments, {"-af", filters, "-c:a", "libopus", "-b:a", "64k", "-frame_duration", "40"});
-  append(arguments, {"-f", "mp4", output_name(output)});
-  ffmpeg(arguments);
-}
-
-Spans spans_in(const fs::path& listing) {
+Timeline timeline_in(const fs::path& listing) {
   Timeline timeline;
   std::ifstream lines(listing);
   for (std::string line; std::getline(lines, line);) timeline.read_line(line);
-  return timeline.spans(0);
+  return timeline;
+}
+
+// The sound is kept in step with its clock, also where that is wrong.
+void warn_of_crowded_sound(const Timeline& decoded, Warnings& warnings) {
+  const double room = total_length(decoded.spans(0));
+  const double excess = decoded.content(0) - room;
+  if (excess < std::max(kNoticedLateSeconds, kNoticedExcessShare * room)) return;
+  warnings.push_back(
+      fmt::format("it has more sound than its clock has time for, so {:.0f} s are dropped; check "
+                  "it by listening",
+                  excess));
+}
+
+// Of the time that transcode() takes, as measured: encoding sound takes about as long as pictures
+// of this many pixels do.
+double first_pass_share(const Source& source, const std::vector<Rung>& ladder) {
+  constexpr double kSoundPixels = 200'000;
+  constexpr double kDecodingSoundPixels = 30'000;
+  double pixels = kDecodingSoundPixels;
+  for (const Rung& rung : ladder) pixels += rung.size.width * rung.size.height;
+  return source.sound ? pixels / (pixels + kSoundPixels) : 1;
 }
 
 // A picture lasts until the next, so it is lost only where packets began and none was decoded.
@@ -177,7 +163,7 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
   const fs::path picture_times = folder / "picture.times";
   const fs::path sound_times = folder / "sound.times";
 
-  Arguments arguments{"-progress", "pipe:1", "-max_error_rate", "1"};
+  Arguments arguments{"-max_error_rate", "1"};
   // Starting the filters afresh at a new size would drop the picture that they hold, which in a
   // screen capture may stand for minutes. The deinterlacer cannot go on without it.
   if (source.picture && !source.picture->interlaced) append(arguments, {"-reinit_filter:v", "0"});
@@ -188,17 +174,15 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     append(arguments, {"-c:v", "wrapped_avframe", "-f", "framecrc", output_name(picture_times)});
   }
   if (source.sound) {
-    append(arguments, decoded_sound_output(*source.sound, decoded_sound));
+    // Every packet keeps its time. FFmpeg starts its filters afresh when the sound changes format,
+    // so those that count samples must wait for a second pass.
+    append(arguments, decoded_sound_options(*source.sound));
+    append(arguments, {"-f", "matroska", output_name(decoded_sound)});
     append(arguments, {"-map", fmt::format("0:{}", source.sound->stream), "-ac", "1", "-c:a",
                        "pcm_u8", "-f", "framecrc", output_name(sound_times)});
   }
-  // The sound is quicker to encode, so the picture's count is the honest one.
-  const std::string_view counter = source.picture ? "frame=" : "out_time_us=";
-  const double total = source.frames * (source.picture ? 1 : 1e6 / kFramesPerSecond);
-  const ProgramResult result = ffmpeg(arguments, [&](std::string_view line) {
-    if (!progress || !line.starts_with(counter)) return;
-    progress(std::clamp(number_after(line, counter).value_or(0) / total, 0.0, 1.0));
-  });
+  const double share = first_pass_share(source, ladder);
+  const ProgramResult result = ffmpeg(arguments, source.frames, part_of(progress, 0, share));
 
   bool damaged = source.damaged;
   bool explained = false;
@@ -206,13 +190,16 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     const int stream = source.picture->stream;
     damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
                boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
-    explained |= report_loss("picture", source.picture_spans,
-                             held_like(spans_in(picture_times), source.picture_spans), warnings);
+    explained |=
+        report_loss("picture", source.picture_spans,
+                    held_like(timeline_in(picture_times).spans(0), source.picture_spans), warnings);
   }
   if (source.sound) {
-    explained |= report_loss("sound", source.sound_spans, spans_in(sound_times), warnings);
+    const Timeline decoded = timeline_in(sound_times);
+    explained |= report_loss("sound", source.sound_spans, decoded.spans(0), warnings);
+    warn_of_crowded_sound(decoded, warnings);
     files.sound = folder / "sound.mp4";
-    encode_sound(decoded_sound, source.frames, files.sound, warnings);
+    encode_sound(decoded_sound, source.frames, files.sound, part_of(progress, share, 1), warnings);
     fs::remove(decoded_sound);
   }
   if (damaged && !explained) {

@@ -13,9 +13,6 @@ struct Transcoded {
   std::filesystem::path sound;                  // Opus, in MP4. Empty if there is none.
 };
 
-// Takes the share of the work that is done, from 0 to 1.
-using Progress = std::function<void(double)>;
-
 // Writes into `folder`, and compares what was decoded with what the survey found. It warns of what
 // is missing, and throws if that is most of a track.
 Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,

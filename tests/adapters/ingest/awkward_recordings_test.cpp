@@ -31,7 +31,7 @@ class AwkwardRecordingTest : public IngestTest {
   // What a student would see, and hear on one speaker.
   void convert(const fs::path& file, TrackChoice choice = {}) {
     warnings.clear();
-    const Source source = survey(file, choice, warnings);
+    const Source source = survey(file, choice, scratch, warnings);
     seconds = static_cast<double>(source.frames) / kFramesPerSecond;
     auto ladder = source.picture ? choose_ladder(source, warnings) : std::vector<Rung>{};
     ladder.resize(std::min<std::size_t>(ladder.size(), 1));
@@ -48,6 +48,12 @@ class AwkwardRecordingTest : public IngestTest {
       EXPECT_NEAR(samples.size() / 8000.0, seconds, 0.05);
       beeps = onsets(samples, 8000, 150);
     }
+  }
+
+  // Of the latest conversion, through an FFmpeg filter.
+  Times beeps_through(const std::string& filter) {
+    return onsets(read_file(make("side.u8", "-ar 8000 -f u8 -af " + filter, scratch / "sound.mp4")),
+                  8000, 140);
   }
 
   void expect_in_step(const Times& expected, double slack = 0.1) {
@@ -132,6 +138,20 @@ TEST_F(AwkwardRecordingTest, TakesWithTheirOwnClocksFollowEachOther) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+TEST_F(AwkwardRecordingTest, TakesWhosePacketsMingleAtTheSeamLeaveNoGap) {
+  const std::string options = "-c:v mpeg2video -c:a ac3";
+  const std::string take = read_file(talk("take.vob", 6, options));
+  convert(join("four.vob", take + read_file(talk("short.vob", 3, options)), take + take));
+  EXPECT_NEAR(seconds, 21, 0.3);
+  expect_in_step({2, 5, 8, 11, 14, 17, 20}, 0.3);
+  EXPECT_THAT(warnings, IsEmpty());
+  // A dropout that is longer than a take still keeps the sound in step.
+  convert(join("mute.vob", take,
+               read_file(talk("b.vob", 15, options + " -af aselect='not(between(t,3,12))'"))));
+  ASSERT_EQ(beeps.size(), 4);
+  EXPECT_NEAR(beeps.back(), flashes.back(), 0.06);
+}
+
 TEST_F(AwkwardRecordingTest, AClockThatJumpsAheadLeavesNoFrozenStretch) {
   const std::string options = "-c:v libx264 -mpegts_flags initial_discontinuity";
   convert(join("jump.ts", read_file(talk("a.ts", 6, options)),
@@ -188,6 +208,23 @@ TEST_F(AwkwardRecordingTest, SoundMayChangeItsRateAndChannels) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+TEST_F(AwkwardRecordingTest, SoundWithNoClockMayChangeItsRate) {
+  for (const std::string kind : {"aac", "mp3", "ogg"}) {
+    const std::string high = read_file(talk("high." + kind, 6, "-vn"));
+    const std::string low = read_file(talk("low." + kind, 6, "-vn -ar 16000"));
+    for (const auto& [first, second] : {std::pair(high, low), std::pair(low, high)}) {
+      convert(join("both." + kind, first, second));
+      EXPECT_THAT(beeps, Pointwise(DoubleNear(0.2), Times{2, 5, 8, 11})) << kind;
+      EXPECT_THAT(warnings, IsEmpty()) << kind;
+    }
+  }
+  // Once a wrong clock is written into a file with a picture, nothing tells what was meant.
+  const auto sound =
+      join("both.aac", read_file(scratch / "high.aac"), read_file(scratch / "low.aac"));
+  convert(make("wrong.ts", "-f lavfi -i color=s=64x64:d=8 -c:a copy", sound));
+  EXPECT_THAT(warnings, Contains(HasSubstr("more sound than its clock has time for")));
+}
+
 TEST_F(AwkwardRecordingTest, JoinedSoundFilesAndLongChaptersAreOrdinary) {
   const std::string part = read_file(talk("part.mp3", 3, "-vn"));
   convert(join("joined.mp3", part, part));
@@ -217,6 +254,29 @@ TEST_F(AwkwardRecordingTest, ChannelsThatCancelAreHeardOnOneSpeaker) {
   expect_in_step({2});
   convert(talk("mute.mp4", 3, "-af volume=0"));
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("silent")));
+}
+
+TEST_F(AwkwardRecordingTest, ADeadChannelGetsTheOthersVoice) {
+  const auto expect_in_both_ears = [&](const Times& times) {
+    for (const char* ear : {"pan=mono|c0=c0", "pan=mono|c0=c1"}) {
+      EXPECT_THAT(beeps_through(ear), Pointwise(DoubleNear(0.06), times)) << ear;
+    }
+  };
+  // Silent, humming, and stuck at one level.
+  for (const std::string channels :
+       {"val(0)|0", "0.003*sin(314*t)|val(0)", "val(0)|0.05", "val(0)|0|0|0|0|0"}) {
+    const std::string layout = channels.ends_with("0|0") ? "5.1" : "stereo";
+    convert(talk("dead.mka", 6, fmt::format("-vn -c:a flac -af aeval={}:c={}", channels, layout)));
+    expect_in_both_ears({2, 5});
+    EXPECT_THAT(warnings, IsEmpty()) << channels;
+  }
+  convert(talk("dies.wav", 12, "-vn -af aeval=val(0)|val(0)*lt(t\\,6):c=stereo"));
+  expect_in_both_ears({2, 5, 8, 11});
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("one channel alone from 0:06")));
+  // One sound from the left is meant so.
+  convert(talk("wide.wav", 30, "-vn -af aeval=val(0)|val(0)*not(between(t\\,4\\,6)):c=stereo"));
+  EXPECT_EQ(beeps_through("pan=mono|c0=c1").size(), 9);
+  EXPECT_THAT(warnings, IsEmpty());
 }
 
 TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsNamed) {

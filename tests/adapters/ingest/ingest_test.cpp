@@ -59,14 +59,43 @@ TEST_F(IngestTest, OddDimensionsBecomeEven) {
   EXPECT_EQ(sized("321x99"), "322x100");
 }
 
-TEST_F(IngestTest, APictureThatChangesSizeKeepsItsFirst) {
+TEST_F(IngestTest, APictureThatChangesSizeGetsTheLargest) {
   write_file(scratch / "window.h264",
              read_file(make("small.h264", "-f lavfi -i color=black:s=160x90:d=1 -bf 0")) +
                  read_file(make("large.h264", "-f lavfi -i color=white:s=320x180:d=1 -bf 0")));
   const Lecture lecture =
       add(make("window.mkv", "-c copy", make("w.mp4", "-c copy", scratch / "window.h264")));
-  EXPECT_EQ(lecture.recording.standard().width, 160);
+  EXPECT_EQ(lecture.recording.standard().width, 320);
   EXPECT_EQ(decode_pictures(lecture), std::string(25 * 4, '\0') + std::string(25 * 4, '\xFF'));
+}
+
+TEST_F(IngestTest, ASizeThatLastsAMomentDoesNotCount) {
+  const auto part = [&](const std::string& size) {
+    return read_file(make("part.h264", "-f lavfi -i testsrc2=s=" + size + " -bf 0"));
+  };
+  const std::string lecture = part("160x90:d=3");
+  for (const std::string& whole : {part("32x18:d=0.2") + lecture, part("180x320:d=0.2") + lecture,
+                                   lecture + part("640x360:d=0.2")}) {
+    write_file(scratch / "a.h264", whole);
+    const Recording recording = add(make("a.mp4", "-c copy", scratch / "a.h264")).recording;
+    EXPECT_EQ(recording.standard().width, 160);
+    EXPECT_EQ(recording.standard().height, 90);
+  }
+}
+
+TEST_F(IngestTest, ProgressCoversEveryStepAndEndsWhenTheLectureIsStored) {
+  std::vector<double> shares;
+  ingest(folder, {.file = make("talk.wav", "-f lavfi -i sine=d=5")}, [&](double done) {
+    shares.push_back(done);
+    EXPECT_EQ(done > 0.99, !folder.list().empty());
+    // Encoding takes longest.
+    if (done > 0.5 && done < 0.99) {
+      EXPECT_TRUE(
+          fs::exists(fs::directory_iterator(scratch / "media/drafts")->path() / "sound.mp4"));
+    }
+  });
+  EXPECT_TRUE(std::ranges::is_sorted(shares));
+  EXPECT_EQ(shares.back(), 1);
 }
 
 TEST_F(IngestTest, WidePixelsBecomeSquare) {
