@@ -1,8 +1,11 @@
 """A real S3 server (SeaweedFS) on loopback, and a local cluster that keeps its lectures there."""
 
 import asyncio
+import http.client
+import http.server
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -55,6 +58,20 @@ class Store:
         command = ["curl", "-sf", "-X", method, *signing, *headers, *options, url]
         return subprocess.run(command, capture_output=True, text=True)
 
+    def keys(self, prefix=""):
+        """Up to a thousand."""
+        listing = self.request("GET", f"lectures?list-type=2&prefix={prefix.replace('/', '%2F')}").stdout
+        return re.findall("<Key>(.*?)</Key>", listing)
+
+    def upload(self, folder):
+        for file in folder.rglob("*"):
+            if file.is_file():
+                self.request("PUT", f"lectures/{file.relative_to(folder)}", "-T", file).check_returncode()
+
+    def empty(self):
+        while keys := self.keys():
+            self.request("DELETE", "lectures/{" + ",".join(keys) + "}", "--parallel")
+
     def stop(self):
         self.process.kill()
         self.process.wait()
@@ -89,6 +106,52 @@ class Distance:
         writer.close()
 
 
+class Meddler(http.server.ThreadingHTTPServer):
+    """A way to the store that asks `fault(request)` what to do with each request.
+
+    It passes the request on if that gives None. A status is answered in the store's place, "drop"
+    closes the connection, and "lose" does so once the store has done the request.
+    """
+
+    request_queue_size = 128
+
+    def __init__(self, store_port, fault=lambda request: None):
+        super().__init__(("127.0.0.1", 0), Meddling)
+        self.store_port, self.port, self.fault, self.seen = store_port, self.server_port, fault, []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, request, client_address):
+        """A node that stops leaves its requests unfinished."""
+
+
+class Meddling(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def meddle(self):
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.line = f"{self.command} {self.path.removeprefix('/lectures/')}"
+        self.server.seen.append(self.line)
+        fault = self.server.fault(self)
+        status, tag, answer = fault, "", b""
+        if fault in (None, "lose"):
+            store = http.client.HTTPConnection("127.0.0.1", self.server.store_port)
+            store.request(self.command, self.path, self.body, {k: v for k, v in self.headers.items() if k != "Expect"})
+            response = store.getresponse()
+            status, tag, answer = response.status, response.getheader("ETag", ""), response.read()
+            store.close()
+        if fault in ("drop", "lose"):
+            self.close_connection = True
+            return
+        self.send_response_only(status)
+        self.send_header("ETag", tag)
+        self.send_header("Content-Length", str(len(answer)))
+        self.end_headers()
+        self.wfile.write(answer)
+
+    do_GET = do_PUT = do_POST = do_DELETE = meddle
+
+
 class Cluster:
     def __init__(self, convoy, folder, distance, stream_servers=3):
         self.program, self.folder, self.stream_servers, self.up = convoy, folder, stream_servers, None
@@ -102,15 +165,17 @@ class Cluster:
             f'bucket = "http://127.0.0.1:{distance.port}/lectures"\ncache_mib = 2000\n'
         )
 
-    def run(self, *arguments, check=True):
+    def run(self, *arguments, check=True, via=None):
         environment = {**os.environ, **self.near, "CONVOY_CONFIG": str(self.config)}
+        if via:
+            environment["CONVOY_LIBRARY_BUCKET"] = f"http://127.0.0.1:{via.port}/lectures"
         command = [self.program, *map(str, arguments)]
-        result = subprocess.run(command, capture_output=True, text=True, env=environment)
+        result = subprocess.run(command, capture_output=True, text=True, env=environment, timeout=150)
         assert result.returncode == 0 or not check, result.stdout + result.stderr
         return result
 
-    def json(self, *arguments):
-        return json.loads(self.run(*arguments, "--json").stdout)
+    def json(self, *arguments, via=None):
+        return json.loads(self.run(*arguments, "--json", via=via).stdout)
 
     def start(self):
         command = [self.program, "up", "--folder", self.folder, "--stream-servers", str(self.stream_servers)]
@@ -123,8 +188,8 @@ class Cluster:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
             return response.read().decode()
 
-    def play(self, rows, until, meanwhile=lambda: None):
-        """Replays (time, student, lecture, position) rows, and returns the report."""
+    def load(self, rows, until, meanwhile):
+        """Replays (time, student, lecture, position) rows."""
         trace = self.folder / "trace.csv"
         lines = [f"{at},{student},play,{lecture},{position}\n" for at, student, lecture, position in sorted(rows)]
         trace.write_text("time,student,action,lecture,value\n" + "".join(lines))
@@ -132,6 +197,10 @@ class Cluster:
         helper.start()
         result = self.run("load", "--trace", trace, "--until", until, "--json", check=False)
         helper.join()
+        return result
+
+    def play(self, rows, until, meanwhile=lambda: None):
+        result = self.load(rows, until, meanwhile)
         assert result.stdout, result.stderr
         return json.loads(result.stdout)
 

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -9,19 +10,37 @@ import sys
 import tempfile
 import time
 import unittest
+import zlib
 from pathlib import Path
 
-from store import Cluster, Distance, Store, wait_until
+from store import Cluster, Distance, Meddler, Store, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
+FORMAT_2 = FORMAT_1.with_name("format-2")
+
+
+def first(pattern, *faults):
+    """Meets the first requests that match with these faults. A function among them is called."""
+    left = list(faults)
+
+    def fault(request):
+        if left and re.search(pattern, request.line):
+            return left.pop(0)() if callable(left[0]) else left.pop(0)
+
+    return fault
 
 
 class BucketTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        folder = cls.enterClassContext(tempfile.TemporaryDirectory(prefix="convoy-store-"))
+        cls.store = Store(WEED, Path(folder))
+        cls.addClassCleanup(cls.store.stop)
+
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="convoy-bucket-")))
-        self.store = Store(WEED, self.folder / "store")
-        self.addCleanup(self.store.stop)
+        self.store.empty()
         self.distance = Distance(self.store.port)
         self.cluster = Cluster(CONVOY, self.folder / "cluster", self.distance)
         self.addCleanup(self.cluster.stop)
@@ -34,6 +53,18 @@ class BucketTest(unittest.TestCase):
 
     def ids(self):
         return [lecture["id"] for lecture in self.cluster.json("lectures")["lectures"]]
+
+    def meddler(self, *fault):
+        meddler = Meddler(self.store.port, *fault)
+        self.addCleanup(meddler.server_close)
+        self.addCleanup(meddler.shutdown)
+        return meddler
+
+    def files_of(self, lecture):
+        return len(self.store.keys(f"lectures/{lecture}/"))
+
+    def titles_at_the_edge(self):
+        return [lecture["title"] for lecture in json.loads(self.cluster.get("v1/lectures"))["lectures"]]
 
     def test_a_library_is_copied_added_to_and_edited(self):
         cluster = self.cluster
@@ -63,17 +94,157 @@ class BucketTest(unittest.TestCase):
         edited = cluster.json("lectures", "replace", 100000, self.recording("new", 3))
         self.assertEqual(edited["frames"], 75)
         self.assertCountEqual([track["language"] for track in edited["caption_tracks"]], ["es", *languages])
-        files = self.store.request("GET", "lectures?list-type=2&prefix=lectures%2F100000%2F").stdout
-        self.assertEqual(files.count("<Key>"), 2 + 1 + len(languages))
+        self.assertEqual(self.files_of(100000), 2 + 1 + len(languages))
 
         for lecture in (100000, 100007):
             cluster.run("lectures", "remove", lecture)
         cluster.run("lectures", "copy", old)
+        self.assertIn("100007\tremoved", cluster.run("ingest", "--list", self.folder / "list.csv").stdout)
         self.assertEqual(cluster.json("ingest", self.folder / "new.wav")["id"], 100008)
         self.assertEqual(self.ids(), [100005, 100006, 100008])
 
         (cluster.folder / "bucket.key").write_text("convoy-test wrong\n")
         self.assertIn("403 SignatureDoesNotMatch", cluster.run("lectures", check=False).stderr)
+
+    def test_a_slower_copy_undoes_nothing(self):
+        cluster = self.cluster
+
+        def overtake():
+            cluster.run("lectures", "copy", FORMAT_2)
+            cluster.run("lectures", "edit", 100000, "--release", "2999-01-01T00:00Z", "--remove-captions", "en")
+            cluster.run("lectures", "remove", 100001)
+
+        cluster.run("lectures", "copy", FORMAT_2, via=self.meddler(first("PUT .*frames", overtake)))
+        (lecture,) = cluster.json("lectures")["lectures"]
+        self.assertEqual(lecture["release"], "2999-01-01T00:00:00Z")
+        self.assertEqual((self.files_of(100000), self.files_of(100001)), (6, 0))
+
+    def test_a_removal_just_before_a_copys_write_stands(self):
+        def overtake():
+            self.cluster.run("lectures", "copy", FORMAT_1)
+            self.cluster.run("lectures", "remove", 100000)
+
+        self.cluster.run("lectures", "copy", FORMAT_1, via=self.meddler(first("PUT descriptions", overtake)))
+        self.assertEqual((self.ids(), self.files_of(100000)), ([], 0))
+
+    def test_no_passing_fault_fails_a_change_or_makes_it_twice(self):
+        cluster, file = self.cluster, self.recording("a", 1)
+        for number, fault in enumerate(("drop", "lose", 429, 503)):
+            seen = []
+
+            def each_once(request):
+                seen.append(request.line)
+                return fault if seen.count(request.line) % 2 else None
+
+            with self.subTest(fault):
+                flaky = self.meddler(each_once)
+                lecture = cluster.json("ingest", file, "--course", "A", via=flaky)["id"]
+                self.assertEqual(lecture, 100000 + number)
+                cluster.run("lectures", "replace", lecture, file, "--remove-course", "A", via=flaky)
+                self.assertEqual((self.ids(), self.files_of(lecture)), ([lecture], 2))
+                cluster.run("lectures", "remove", lecture, via=flaky)
+                self.assertEqual((self.ids(), self.files_of(lecture)), ([], 0))
+
+    def test_an_edit_whose_answer_is_lost_does_not_undo_the_next(self):
+        lecture = self.cluster.json("ingest", self.recording("a", 1))["id"]
+
+        def edit_again():
+            self.cluster.run("lectures", "edit", lecture, "--title", "Second")
+
+        way = self.meddler(first("PUT descriptions", "lose", edit_again))
+        self.cluster.run("lectures", "edit", lecture, "--title", "First", via=way)
+        self.assertEqual(self.cluster.json("lectures")["lectures"][0]["title"], "Second")
+
+    def test_after_a_lasting_fault_the_exit_code_tells_what_students_see(self):
+        cluster, file = self.cluster, self.recording("a", 1)
+        cluster.run("ingest", file, "--title", "old")
+        cluster.start()
+
+        def ingest(title):
+            def fault(request):
+                written = any(line.startswith("PUT descriptions") for line in request.server.seen)
+                return {
+                    "no log": 503 if request.line == "PUT changed" else None,
+                    "no log afterwards": 503 if request.line == "PUT changed" and written else None,
+                    "no answer": "lose" if request.line.startswith("PUT descriptions") else None,
+                    "refused": 503 if request.line.startswith("PUT descriptions") else None,
+                    "gone": "lose" if written else None,
+                }[title]
+
+            return cluster.run("ingest", file, "--title", title, via=self.meddler(fault), check=False)
+
+        titles = ["no log", "no log afterwards", "no answer", "refused", "gone"]
+        with concurrent.futures.ThreadPoolExecutor(len(titles)) as writers:
+            results = list(writers.map(ingest, titles))
+        self.assertEqual([result.returncode for result in results], [2, 0, 0, 2, 2])
+        self.assertIn("may or may not", results[-1].stderr)
+        self.assertCountEqual(self.titles_at_the_edge(), ["old", "no log afterwards", "no answer", "gone"])
+
+    def test_a_store_that_refuses_quoted_tags_works_and_one_that_refuses_all_is_named(self):
+        cluster, file = self.cluster, self.recording("a", 1)
+        lecture = cluster.json("ingest", file)["id"]
+        picky = self.meddler(lambda request: 412 if '"' in request.headers.get("If-Match", "") else None)
+        self.assertEqual(cluster.json("lectures", "edit", lecture, "--title", "B", via=picky)["title"], "B")
+        broken = self.meddler(lambda request: 412 if "If-Match" in request.headers else None)
+        result = cluster.run("lectures", "replace", lecture, file, via=broken, check=False)
+        self.assertIn("refuses a conditional write", result.stderr)
+        self.assertEqual(self.files_of(lecture), 2)
+
+    def test_a_large_file_goes_in_parts(self):
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        content = b"".join(number.to_bytes(8) * 1000 for number in range(5000))
+        (old / "lectures/100000/frames").write_bytes(content)
+        faults = first("partNumber=2", "drop", 503), first("POST .*uploadId", "lose")
+        way = self.meddler(lambda request: 400 if len(request.body) > 20e6 else faults[0](request) or faults[1](request))
+        self.cluster.run("lectures", "copy", old, via=way)
+        self.store.request("GET", "lectures/lectures/100000/frames", "-o", self.folder / "stored")
+        self.assertTrue((self.folder / "stored").read_bytes() == content)
+
+    def test_a_start_and_an_edit_cost_what_changed(self):
+        # A bucket as release 0.3.0 left it.
+        bucket = self.folder / "bucket"
+        shutil.copytree(FORMAT_2 / "lectures", bucket / "lectures")
+        (bucket / "descriptions").mkdir()
+        (bucket / "changed").write_text("00c0ffee00c0ffee")
+        file = json.loads((bucket / "lectures/100000/lecture.json").rename(bucket / "descriptions/100000").read_text())
+        for lecture in range(100200, 100300):
+            file["lecture"]["title"] = str(lecture)
+            file["checksum"] = zlib.crc32(json.dumps(file["lecture"], sort_keys=True, separators=(",", ":")).encode())
+            (bucket / f"descriptions/{lecture}").write_text(json.dumps(file))
+        self.store.upload(bucket)
+        self.assertEqual(len(self.ids()), 101)
+
+        way = self.meddler()
+        self.cluster = cluster = Cluster(CONVOY, self.folder / "counted", way, stream_servers=1)
+        self.addCleanup(cluster.stop)
+        cluster.run("lectures", "edit", 100299, "--title", "Before")
+        cluster.start()
+        self.assertEqual(self.titles_at_the_edge()[:2], ["Before", "100298"])
+        self.assertEqual({line for line in way.seen if "descriptions/" in line}, {"GET descriptions/100299"})
+        way.seen.clear()
+        cluster.run("lectures", "edit", 100298, "--title", "After")
+        cluster.run("lectures", "remove", 100299)
+        wait_until("the edge knows", lambda: self.titles_at_the_edge()[0] == "After")
+        self.assertEqual(set(way.seen), {"GET changed", "GET descriptions/100298", "GET descriptions/100299"})
+        self.assertGreater(cluster.play([(0, "ana", 100000, 0)], until=3)["frames_checked"], 29)
+
+    def test_a_cached_lecture_stops_when_it_is_removed(self):
+        cluster = self.cluster
+        lecture = cluster.json("ingest", self.recording("a", 30))["id"]
+        cluster.start()
+        troubles = []
+
+        def wait_for_streams(count):
+            wait_until(f"{count} streams", lambda: cluster.json("status")["totals"]["streams"] == count, seconds=10)
+
+        def remove():
+            wait_for_streams(1)
+            cluster.run("lectures", "remove", lecture)
+            wait_for_streams(0)
+            troubles.append(cluster.json("status")["troubles"])
+
+        cluster.load([(0, "ana", lecture, 0)], until=15, meanwhile=remove)
+        self.assertEqual(troubles, [[]])
 
     def test_a_slow_frozen_or_absent_store_refuses_cold_starts_and_spares_cached_streams(self):
         cluster = self.cluster
@@ -95,11 +266,13 @@ class BucketTest(unittest.TestCase):
             self.distance.cut = on
 
         for fault, lecture in zip((slow, frozen, absent), cold):
+            troubles = []
 
             def outage():
                 time.sleep(2)
                 fault(True)
                 time.sleep(10)
+                troubles.extend(cluster.json("status")["troubles"])
                 fault(False)
 
             with self.subTest(fault.__name__):
@@ -107,9 +280,12 @@ class BucketTest(unittest.TestCase):
                 report = cluster.play(rows, until=11, meanwhile=outage)
                 self.assertEqual(sum(report["violations"].values()), 0, report)
                 self.assertGreater(report["refused"], 0)
+                self.assertIn("cannot read the lectures", " ".join(troubles))
+                self.assertNotIn("no_slot", json.dumps(report))
                 self.assertAlmostEqual(report["playing_viewers"] * 11, 11 + 6, delta=0.8)
                 wait_until("a start", lambda: cluster.play([(0, "after", lecture, 0)], until=1)["frames_checked"] > 0)
         self.assertEqual({name.split("-")[0] for name in cluster.caches_with(warm)}, {"stream"})
+        self.assertFalse([log for log in cluster.folder.rglob("*.log") if b"cannot play lecture" in log.read_bytes()])
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "adapters/auth/launch.h"
 
+#include <boost/regex.hpp>
+
 #include "adapters/auth/claims.h"
 #include "adapters/crypto/crypto.h"
 
@@ -14,6 +16,16 @@ std::string lti(const json& claims, const char* name, const char* field = nullpt
   if (claim == claims.end()) return {};
   if (field == nullptr) return name_in(*claim);
   return claim->contains(field) ? name_in(claim->at(field)) : "";
+}
+
+// Only roles in the course count: a student here may be an instructor of the institution.
+bool teaches(const json& claims) {
+  static const boost::regex staff(
+      R"((http://purl\.imsglobal\.org/vocab/lis/v2/membership[#/])?(Instructor|ContentDeveloper)(#\w+)?)");
+  const json roles = claims.value("https://purl.imsglobal.org/spec/lti/claim/roles", json());
+  return roles.is_array() && std::any_of(roles.begin(), roles.end(), [](const json& role) {
+           return role.is_string() && boost::regex_match(role.get<std::string>(), staff);
+         });
 }
 
 }  // namespace
@@ -39,8 +51,12 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
     require(
         expected.deployments.empty() || std::ranges::count(expected.deployments, deployment) > 0,
         fault::kWrongAudience);
-    return Launch{subject_of(claims), lti(claims, "context", "id"), lti(claims, "context", "label"),
-                  lti(claims, "custom", "lecture"), lti(claims, "target_link_uri")};
+    return Launch{subject_of(claims),
+                  lti(claims, "context", "id"),
+                  lti(claims, "context", "label"),
+                  lti(claims, "custom", "lecture"),
+                  lti(claims, "target_link_uri"),
+                  teaches(claims)};
   });
 }
 

@@ -11,6 +11,7 @@ struct Launch {
   std::string course_label;  // Empty if the platform withholds it.
   std::string lecture;       // The custom parameter `lecture`, as text.
   std::string target;        // The link's address.
+  bool teaches = false;      // In this course.
 };
 
 struct ExpectedLaunch {

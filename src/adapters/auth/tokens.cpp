@@ -66,6 +66,7 @@ Grant read_grant(const json& claims) {
   for (const json& course : courses) {
     require(is_valid_name(grant.courses.emplace_back(name_in(course))), fault::kNoPermission);
   }
+  grant.preview = claims.contains("preview") && claims["preview"] == true;
   if (lectures == "all") return grant;
   grant.lectures.emplace();
   for (const json& lecture : lectures) {
@@ -104,6 +105,7 @@ TokenKeys TokenKeys::generate() {
 std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry) const {
   json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
+  if (grant.preview) claims["preview"] = true;
   return sign(keys_, Audience::kViewer, grant.student, expiry, std::move(claims));
 }
 

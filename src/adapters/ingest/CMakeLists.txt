@@ -1,3 +1,5 @@
+find_package(absl REQUIRED)
 find_package(ICU REQUIRED COMPONENTS uc)
-convoy_library(ingest convoy_core convoy_csv convoy_media ICU::uc nlohmann_json::nlohmann_json)
+convoy_library(ingest convoy_core convoy_csv convoy_media absl::time ICU::uc
+               nlohmann_json::nlohmann_json)
 target_compile_definitions(convoy_ingest PRIVATE XXH_INLINE_ALL)

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <random>
+#include <utility>
 
 #include "adapters/ingest/captions.h"
 #include "adapters/ingest/recording.h"
@@ -18,10 +19,22 @@ namespace fs = std::filesystem;
 // Reading whole files, a second run of a university's list would take a day to find nothing to do.
 constexpr std::uint64_t kDigestSamples = 32;
 constexpr std::uint64_t kDigestSampleBytes = 64 << 10;
+// The rest of the work is to store the result.
+constexpr double kConvertingShare = 0.97;
 
 void require_recording(const fs::path& file) {
   if (!fs::exists(file)) throw std::runtime_error("there is no such file");
   if (!fs::is_regular_file(file)) throw std::runtime_error("it is not an ordinary file");
+}
+
+std::vector<std::string> checked_courses(std::vector<std::string> courses) {
+  for (std::string& course : courses) course = checked_course(course);
+  std::erase(courses, "");
+  return courses;
+}
+
+void add_once(std::vector<std::string>& all, const std::string& one) {
+  if (std::ranges::count(all, one) == 0) all.push_back(one);
 }
 
 // A request, checked and converted, with its files in a draft. The quick checks come first.
@@ -30,7 +43,9 @@ class Changes {
   Changes(const Storage& storage, const IngestRequest& request)
       : request_(request), draft_(storage) {
     if (request.title) request_.title = checked_title(*request.title);
-    if (request.course) request_.course = checked_course(*request.course);
+    if (request.courses) request_.courses = checked_courses(*request.courses);
+    request_.added_courses = checked_courses(request.added_courses);
+    request_.removed_courses = checked_courses(request.removed_courses);
     for (std::string& language : request_.removed_languages) language = checked_language(language);
     for (const CaptionFile& captions : request.captions) read(captions);
   }
@@ -41,7 +56,9 @@ class Changes {
     source.threads = request_.threads;
     check_captions_against(source.frames);
     for (const Track& track : source.subtitles) extract(source, track);
-    recording_ = make_recording(source, request_.key_interval, draft_.path(), progress, warnings_);
+    recording_ = make_recording(source, request_.key_interval, draft_.path(),
+                                part_of(progress, 0, kConvertingShare), warnings_);
+    digest_ = source_digest(request_.file);
   }
 
   void check_captions_against(Frame frames) {
@@ -50,9 +67,12 @@ class Changes {
 
   void apply(Lecture& lecture) const {
     if (request_.title) lecture.title = *request_.title;
-    if (request_.course) lecture.course = *request_.course;
+    apply_courses(lecture);
     if (request_.release) lecture.release = *request_.release;
-    if (recording_) lecture.recording = *recording_;
+    if (recording_) {
+      lecture.recording = *recording_;
+      add_once(lecture.sources, digest_);
+    }
     for (const std::string& language : request_.removed_languages) {
       if (std::erase_if(lecture.captions, [&](auto& old) { return old.language == language; }) ==
           0) {
@@ -79,6 +99,19 @@ class Changes {
   Warnings& warnings() { return warnings_; }
 
  private:
+  void apply_courses(Lecture& lecture) const {
+    const std::vector<std::string> before = std::exchange(lecture.courses, {});
+    for (const auto& course : request_.courses.value_or(before)) add_once(lecture.courses, course);
+    for (const std::string& course : request_.added_courses) add_once(lecture.courses, course);
+    for (const std::string& course : request_.removed_courses) {
+      if (std::erase(lecture.courses, course) == 0) {
+        throw std::runtime_error(fmt::format("it is not in the course {:?}", course));
+      }
+    }
+    for (const std::string& course : before) add_once(lecture.former_courses, course);
+    std::erase_if(lecture.former_courses, [&](auto& course) { return lecture.in_course(course); });
+  }
+
   void read(const CaptionFile& captions) {
     const std::string language = checked_language(captions.language);
     if (has_language(language)) {
@@ -111,6 +144,7 @@ class Changes {
   Storage::Draft draft_;
   std::vector<std::pair<std::string, Cues>> cues_;  // By language, in the order given.
   std::optional<Recording> recording_;
+  std::string digest_;
   Warnings warnings_;
 };
 
@@ -120,8 +154,7 @@ Ingested ingest(const Storage& storage, const IngestRequest& request, const Prog
   require_recording(request.file);
   Changes changes(storage, request);
   changes.convert(progress);
-  Lecture lecture{
-      .id = request.id, .title = title_for(request.file), .origin = source_digest(request.file)};
+  Lecture lecture{.id = request.id, .title = title_for(request.file)};
   changes.apply(lecture);
   lecture.id = storage.publish(changes.draft(), lecture);
   if (progress) progress(1);
@@ -139,6 +172,7 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   }
   Lecture lecture =
       storage.change(id, changes.draft(), [&](Lecture& latest) { changes.apply(latest); });
+  if (progress && !request.file.empty()) progress(1);
   for (const CaptionTrack& track : lecture.captions) {
     if (lecture.recording.frames == old.recording.frames || changes.has_language(track.language)) {
       continue;

@@ -17,7 +17,9 @@ struct CaptionFile {
 struct IngestRequest {
   std::filesystem::path file;  // The recording.
   std::optional<std::string> title;
-  std::optional<std::string> course;
+  std::optional<std::vector<std::string>> courses;
+  std::vector<std::string> added_courses;
+  std::vector<std::string> removed_courses;
   std::optional<std::int64_t> release;
   std::vector<CaptionFile> captions;  // Each takes the place of any in its language.
   std::vector<std::string> removed_languages;

@@ -8,7 +8,6 @@
 #include <sstream>
 
 #include "adapters/ingest/text.h"
-#include "adapters/media/description.h"
 #include "base/csv/csv_reader.h"
 
 namespace convoy::media {
@@ -31,10 +30,23 @@ std::string on_one_line(const std::string& text) {
   return boost::regex_replace(text, boost::regex(" *[\n\t][\n\t ]*"), " ");
 }
 
+std::string plain_name(const std::string& column) {
+  return boost::to_lower_copy(on_one_line(trimmed(column)));
+}
+
+std::string read_list_text(const fs::path& file, const std::string& encoding) {
+  try {
+    return read_text(file, kMaxListBytes, encoding);
+  } catch (const NotUtf8& error) {
+    throw std::runtime_error(
+        fmt::format("{}, or state its encoding, such as --encoding windows-1252", error.what()));
+  }
+}
+
 class ListBuilder {
  public:
-  ListBuilder(fs::path folder, const IngestRequest& defaults, Warnings& warnings)
-      : folder_(std::move(folder)), defaults_(defaults), warnings_(warnings) {}
+  ListBuilder(fs::path folder, const IngestRequest& defaults, const ListForm& form)
+      : folder_(std::move(folder)), defaults_(defaults), form_(form) {}
 
   void add(std::size_t line, std::span<const std::string> fields) {
     std::vector<std::string> cells;
@@ -45,13 +57,19 @@ class ListBuilder {
       return read_header(cells);
     }
     if (cells.empty() || cells == header_) return;
+    if (ignored("")) cells.resize(columns_.size());
     if (cells.size() > columns_.size()) {
       throw std::runtime_error(
           "it has more fields than the header; put a title's commas in quotes");
     }
     std::map<std::string, std::string> named;
     for (std::size_t at = 0; at < cells.size(); ++at) {
-      if (!cells[at].empty()) named[columns_[at]] = cells[at];
+      if (cells[at].empty() || ignored(columns_[at])) continue;
+      if (columns_[at].empty()) {
+        throw std::runtime_error(fmt::format(
+            "{:?} is in a column with no name; name it, or pass --ignore-column \"\"", cells[at]));
+      }
+      named[columns_[at]] = cells[at];
     }
     rows.push_back({line, read_row(named)});
   }
@@ -59,22 +77,26 @@ class ListBuilder {
   std::vector<ListRow> rows;
 
  private:
+  bool ignored(const std::string& name) const {
+    return std::ranges::any_of(form_.ignored_columns, [&](const std::string& column) {
+      return plain_name(column) == name;
+    });
+  }
+
+  // A column of any other name may hold release times, and its lectures would open at once.
   void read_header(const std::vector<std::string>& cells) {
     for (const std::string& cell : cells) {
-      const std::string name = boost::to_lower_copy(cell);
-      if (kColumns.contains(name) || name.starts_with(kCaptionsIn)) {
+      const std::string name = plain_name(cell);
+      if (!name.empty() && !ignored(name)) {
+        if (!kColumns.contains(name) && !name.starts_with(kCaptionsIn)) {
+          throw std::runtime_error(fmt::format(
+              "the column {0:?} is none of file, title, course, release, captions, language and "
+              "captions:LANGUAGE; rename it, or pass --ignore-column {0:?}",
+              on_one_line(cell)));
+        }
         if (std::ranges::count(columns_, name) != 0) {
           throw std::runtime_error(fmt::format("there are two columns named {:?}", cell));
         }
-      } else if (!name.empty()) {
-        // Guessing would publish, say, a "release date" column's lectures at once.
-        if (boost::regex_search(name, boost::regex("titl|course|releas|caption|lang"))) {
-          throw std::runtime_error(fmt::format(
-              "the column {:?} is none of file, title, course, release, captions, language and "
-              "captions:LANGUAGE; rename it",
-              cell));
-        }
-        warnings_.push_back(fmt::format("the column {:?} is not used", cell));
       }
       columns_.push_back(name);
     }
@@ -97,8 +119,8 @@ class ListBuilder {
       const std::string& text = cells.at(name);
       if (name == "file") request.file = existing(text);
       if (name == "title") request.title = checked_title(on_one_line(text));
-      if (name == "course") request.course = checked_course(text);
-      if (name == "release") request.release = parse_release(text);
+      if (name == "course") request.courses = {{checked_course(text)}};
+      if (name == "release") request.release = parse_release(text, form_.times);
       if (name == "captions")
         request.captions.push_back({existing(text), checked_language(language)});
       if (name.starts_with(kCaptionsIn)) {
@@ -111,7 +133,7 @@ class ListBuilder {
 
   fs::path folder_;
   const IngestRequest& defaults_;
-  Warnings& warnings_;
+  const ListForm& form_;
   std::vector<std::string> header_;
   std::vector<std::string> columns_;
 };
@@ -119,8 +141,8 @@ class ListBuilder {
 }  // namespace
 
 std::vector<ListRow> read_lecture_list(const fs::path& file, const IngestRequest& defaults,
-                                       Warnings& warnings) {
-  const std::string text = read_text(file, kMaxListBytes);
+                                       const ListForm& form) {
+  const std::string text = read_list_text(file, form.encoding);
   // The header is the first line with a field named "file". What is beside that is the delimiter.
   static const boost::regex header(
       "^(?:[^\n]*?([,;\t|]))?(?:[ \"]|\xC2\xA0)*file(?:[ \"]|\xC2\xA0)*(?:([,;\t|])|$)",
@@ -130,7 +152,7 @@ std::vector<ListRow> read_lecture_list(const fs::path& file, const IngestRequest
     throw std::runtime_error("it has no header with a column named `file`");
   }
   const char delimiter = (found[1].str() + found[2].str() + ",").front();
-  ListBuilder builder(file.parent_path(), defaults, warnings);
+  ListBuilder builder(file.parent_path(), defaults, form);
   std::istringstream rows(std::string(found[0].first, text.end()));
   read_csv("", rows, delimiter, 1 + std::count(text.begin(), found[0].first, '\n'),
            [&](std::size_t line, auto fields) {

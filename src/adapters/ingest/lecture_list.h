@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/ingest/ingest.h"
+#include "adapters/ingest/release_time.h"
 
 // Adding many lectures from a CSV file (docs/lectures.md).
 
@@ -11,9 +12,16 @@ struct ListRow {
   IngestRequest request;
 };
 
+// What a list cannot say of itself, and Convoy does not guess.
+struct ListForm {
+  std::string encoding = "UTF-8";
+  TimeForm times;
+  std::vector<std::string> ignored_columns;
+};
+
 // Each row starts from `defaults`. Throws at the first faulty line, so that a mistake in the list
 // is found before anything is converted.
 std::vector<ListRow> read_lecture_list(const std::filesystem::path& file,
-                                       const IngestRequest& defaults, Warnings& warnings);
+                                       const IngestRequest& defaults, const ListForm& form);
 
 }  // namespace convoy::media

@@ -36,7 +36,7 @@ std::string checked_line(std::string text, std::string_view name, std::size_t ma
 
 bool is_utf8(std::string_view text) { return valid_part(text).size() == text.size(); }
 
-std::string read_text(const fs::path& file, std::size_t max_bytes) {
+std::string read_text(const fs::path& file, std::size_t max_bytes, const std::string& encoding) {
   if (!fs::is_regular_file(file)) throw std::runtime_error("it is not a file");
   if (fs::file_size(file) > max_bytes) {
     throw std::runtime_error(fmt::format("it is over {} MiB", max_bytes >> 20));
@@ -45,10 +45,12 @@ std::string read_text(const fs::path& file, std::size_t max_bytes) {
   UErrorCode status = U_ZERO_ERROR;
   std::int32_t mark = 0;
   const auto size = static_cast<std::int32_t>(text.size());
-  const char* encoding = ucnv_detectUnicodeSignature(text.data(), size, &mark, &status);
+  const char* marked = ucnv_detectUnicodeSignature(text.data(), size, &mark, &status);
   text.erase(0, mark);
-  if (encoding != nullptr && std::string_view(encoding) != "UTF-8") {
-    const icu::UnicodeString decoded(text.data(), size - mark, encoding);
+  const char* name = marked != nullptr ? marked : encoding.c_str();
+  if (ucnv_compareNames(name, "UTF-8") != 0) {
+    const icu::UnicodeString decoded(text.data(), size - mark, name);
+    if (decoded.isBogus()) throw std::runtime_error(fmt::format("there is no encoding {:?}", name));
     text.clear();
     decoded.toUTF8String(text);
   }
@@ -57,7 +59,7 @@ std::string read_text(const fs::path& file, std::size_t max_bytes) {
   boost::split(lines, text, boost::is_any_of("\n"));
   for (std::size_t line = 0; line < lines.size(); ++line) {
     if (is_utf8(lines[line]) && lines[line].find('\0') == std::string::npos) continue;
-    throw std::runtime_error(fmt::format("line {} is not UTF-8; save the file as UTF-8", line + 1));
+    throw NotUtf8(fmt::format("line {} is not UTF-8; save the file as UTF-8", line + 1));
   }
   return text;
 }

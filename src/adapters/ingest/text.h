@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -8,9 +9,14 @@ namespace convoy::media {
 
 bool is_utf8(std::string_view text);
 
-// A file's text as UTF-8, with every line ended by \n. It is in UTF-8 unless it begins with another
-// byte order mark. Throws if it is too long, or at the first line that is not in that encoding.
-std::string read_text(const std::filesystem::path& file, std::size_t max_bytes);
+class NotUtf8 : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A file's text as UTF-8, with every line ended by \n. It is in `encoding` unless it begins with
+// a byte order mark. Throws if it is too long, or at the first line that is not in that encoding.
+std::string read_text(const std::filesystem::path& file, std::size_t max_bytes,
+                      const std::string& encoding = "UTF-8");
 
 // Each returns the text as it is stored, or throws with the rule that it breaks.
 std::string checked_title(std::string title);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/media/frame_file.h"
+#include "adapters/s3/client.h"
 
 namespace convoy::media {
 namespace {
@@ -18,7 +19,7 @@ struct NotCached {};
 }  // namespace
 
 std::string CachedSource::Chunk::name() const {
-  return fmt::format("{}.{}.{}", lecture, file, number);
+  return fmt::format("{}.{}.{}", lecture->id, file, number);
 }
 
 CachedSource::CachedSource(const Storage& storage, ChunkCache& cache, Failures& failures)
@@ -70,7 +71,7 @@ bool CachedSource::read_cached(const Place& place, std::vector<Chunk>& used,
     std::string bytes;
     while (bytes.size() < size) {
       const std::uint64_t at = offset + bytes.size();
-      used.push_back({place.lecture->id, file, file_bytes, at / kChunkBytes});
+      used.push_back({place.lecture, file, file_bytes, at / kChunkBytes});
       const auto part = cache_.read(used.back().name(), at % kChunkBytes,
                                     std::min(size - bytes.size(), kChunkBytes - at % kChunkBytes));
       if (!part) throw NotCached{};
@@ -131,14 +132,18 @@ void CachedSource::run_fetch(const Chunk& chunk) {
   try {
     if (!cache_.holds(name)) {
       const std::uint64_t offset = chunk.number * kChunkBytes;
-      const std::string bytes = storage_.read(chunk.lecture, chunk.file, offset,
+      const std::string bytes = storage_.read(chunk.lecture->id, chunk.file, offset,
                                               std::min(kChunkBytes, chunk.file_bytes - offset));
       fetched_bytes_ += bytes.size();
       cache_.write(name, bytes);
     }
+  } catch (const s3::Unavailable& error) {
+    fetched = false;
+    failures_.report_outage(
+        fmt::format("cannot read the lectures in {}: {}", storage_.name(), error.what()));
   } catch (const std::exception& error) {
     fetched = false;
-    failures_.report(chunk.lecture, error.what());
+    failures_.report_if_current(storage_, *chunk.lecture, error.what());
   }
   std::unique_lock lock(mutex_);
   const std::vector<Waiter> waiters = std::move(fetches_.extract(name).mapped().waiters);

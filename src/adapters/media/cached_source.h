@@ -22,7 +22,7 @@ class CachedSource : public BlockSource {
 
  private:
   struct Chunk {
-    LectureId lecture = 0;
+    std::shared_ptr<const Lecture> lecture;
     std::string file;
     std::uint64_t file_bytes = 0;
     std::uint64_t number = 0;

@@ -2,49 +2,45 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-#include <mutex>
-#include <thread>
-
+#include "adapters/media/in_parallel.h"
 #include "adapters/s3/client.h"
 
 namespace convoy::media {
 namespace {
 
-// Finds what changed without moving the mark, such as a file that was put back by hand.
+// A listing finds what changed without moving the mark, such as a file that was put back by hand.
+// It is each minute in a folder, and each hour in a bucket, where it costs 400 bytes a lecture.
 constexpr int kScansPerListing = 120;
+constexpr int kScansPerRemoteListing = 1800;
 constexpr int kScansPerRetry = 10;
-// A description is one round trip to a file server or an object store.
-constexpr std::size_t kReadersAtOnce = 16;
 
 struct Reading {
   LectureId id = 0;
   std::shared_ptr<const Lecture> lecture;
-  std::string problem;
+  std::optional<std::string> problem;  // With neither, there is no such lecture.
 };
 
-void read_all(const Storage& storage, std::vector<Reading>& readings) {
-  std::atomic<std::size_t> next = 0;
-  std::once_flag gave_up;
-  std::exception_ptr unavailable;
-  std::vector<std::jthread> readers(std::min(kReadersAtOnce, readings.size()));
-  for (std::jthread& reader : readers) {
-    reader = std::jthread([&] {
-      for (std::size_t at = next++; at < readings.size(); at = next++) {
-        Reading& reading = readings[at];
-        try {
-          reading.lecture = std::make_shared<const Lecture>(storage.describe(reading.id));
-        } catch (const s3::Unavailable&) {
-          std::call_once(gave_up, [&] { unavailable = std::current_exception(); });
-          next = readings.size();
-        } catch (const std::exception& error) {
-          reading.problem = error.what();
-        }
-      }
-    });
+void read_one(const Storage& storage, Reading& reading) {
+  try {
+    reading.lecture = std::make_shared<const Lecture>(storage.describe(reading.id));
+  } catch (const NoSuchLecture&) {
+    reading.lecture = nullptr;
+  } catch (const s3::Unavailable&) {
+    throw;
+  } catch (const std::exception& error) {
+    reading.problem = error.what();
   }
-  readers.clear();
-  if (unavailable) std::rethrow_exception(unavailable);
+}
+
+std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, LectureId id,
+                                            const std::string& stamp) {
+  const auto copy = summary.find(id);
+  if (copy == summary.end() || copy->second.stamp != stamp) return nullptr;
+  try {
+    return std::make_shared<const Lecture>(decode_lecture(id, copy->second.description));
+  } catch (const std::exception&) {
+    return nullptr;  // Reading the description itself will tell why.
+  }
 }
 
 }  // namespace
@@ -67,18 +63,13 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
     if (mark.empty()) {
       if (mark_ != mark) spdlog::warn("{} is empty: nothing is ingested yet", storage_.name());
       latest_ = std::make_shared<const Catalogue>();
-    } else if (mark_ != mark || --scans_until_listing_ <= 0) {
+    } else {
       const bool had_trouble = latest_->trouble.has_value();
-      latest_ = list();
+      follow(mark);
       if (had_trouble) spdlog::info("{} can be read again", storage_.name());
-      // A second change within one tick of a file system's clock leaves the mark as it is.
-      scans_until_listing_ = mark_ != mark                 ? 1
-                             : latest_->unreadable.empty() ? kScansPerListing
-                                                           : kScansPerRetry;
     }
     mark_ = mark;
   } catch (const std::exception& error) {
-    mark_.reset();
     if (!latest_->trouble) {
       Catalogue known = *latest_;
       known.trouble =
@@ -90,29 +81,60 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
   return latest_;
 }
 
-std::shared_ptr<const Catalogue> CatalogueScanner::list() {
+void CatalogueScanner::follow(const std::string& mark) {
+  auto changed = mark_ ? storage_.changed_between(*mark_, mark) : std::nullopt;
+  if (!changed || --scans_until_listing_ <= 0) {
+    list();
+    // A second change within one tick of a file system's clock leaves the mark as it is.
+    scans_until_listing_ = storage_.remote() ? kScansPerRemoteListing
+                           : changed         ? kScansPerListing
+                                             : 1;
+    return;
+  }
+  if (scans_until_listing_ % kScansPerRetry == 0) {
+    changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
+  }
+  if (!changed->empty() || latest_->trouble) read(*changed, *latest_);
+  for (const LectureId id : *changed) stamps_.erase(id);
+}
+
+void CatalogueScanner::list() {
+  const Storage::Summary summary = latest_->listed ? Storage::Summary() : storage_.summary();
   Storage::Stamps stamps = storage_.stamps();
   Catalogue catalogue{.listed = true};
-  std::vector<Reading> readings;
+  std::set<LectureId> changed;
   for (const auto& [id, stamp] : stamps) {
-    auto known = latest_->find(id);
-    if (!known || stamps_[id] != stamp || latest_->unreadable.contains(id))
-      readings.push_back({id});
+    auto known = from_summary(summary, id, stamp);
+    if (!known) {
+      known = latest_->find(id);
+      if (!known || stamps_[id] != stamp || latest_->unreadable.contains(id)) changed.insert(id);
+    }
     if (known) catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, std::move(known));
   }
-  read_all(storage_, readings);
+  read(changed, std::move(catalogue));
+  stamps_ = std::move(stamps);
+}
+
+void CatalogueScanner::read(const std::set<LectureId>& ids, Catalogue catalogue) {
+  std::vector<Reading> readings;
+  readings.reserve(ids.size());
+  for (const LectureId id : ids) readings.push_back({id});
+  in_parallel(readings.size(), [&](std::size_t at) { read_one(storage_, readings[at]); });
+  reads_ += readings.size();
   for (Reading& reading : readings) {
+    catalogue.unreadable.erase(reading.id);
     if (reading.lecture) {
       catalogue.lectures[reading.id] = std::move(reading.lecture);
-      continue;
-    }
-    catalogue.unreadable.insert(reading.id);
-    if (!latest_->unreadable.contains(reading.id)) {
-      spdlog::error("cannot read the description of lecture {}: {}", reading.id, reading.problem);
+    } else if (!reading.problem) {
+      catalogue.lectures.erase(reading.id);
+    } else {
+      catalogue.unreadable.insert(reading.id);
+      if (latest_->unreadable.contains(reading.id)) continue;
+      spdlog::error("cannot read the description of lecture {}: {}", reading.id, *reading.problem);
     }
   }
-  stamps_ = std::move(stamps);
-  return std::make_shared<const Catalogue>(std::move(catalogue));
+  catalogue.trouble.reset();
+  latest_ = std::make_shared<const Catalogue>(std::move(catalogue));
 }
 
 }  // namespace convoy::media

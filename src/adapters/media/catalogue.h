@@ -28,14 +28,20 @@ class CatalogueScanner {
   // Blocks. Logs what it cannot read, and never throws.
   std::shared_ptr<const Catalogue> scan();
 
+  // How many descriptions it has read one by one.
+  std::size_t reads() const { return reads_; }
+
  private:
-  std::shared_ptr<const Catalogue> list();
+  void follow(const std::string& mark);
+  void list();
+  void read(const std::set<LectureId>& ids, Catalogue catalogue);
 
   const Storage& storage_;
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   Storage::Stamps stamps_;
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
+  std::size_t reads_ = 0;
 };
 
 }  // namespace convoy::media

@@ -1,9 +1,6 @@
 #include "adapters/media/description.h"
 
 #include <absl/time/time.h>
-#include <fmt/format.h>
-
-#include <boost/algorithm/string.hpp>
 
 namespace convoy::media {
 namespace {
@@ -42,7 +39,8 @@ json describe(const Lecture& lecture) {
     tracks.push_back({{"language", track.language}});
   return {{"id", lecture.id},
           {"title", lecture.title},
-          {"course", lecture.course.empty() ? json() : json(lecture.course)},
+          {"course", lecture.courses.empty() ? json() : json(lecture.courses.front())},
+          {"courses", lecture.courses},
           {"release", lecture.release == 0 ? json() : json(time_text(lecture.release))},
           {"recording", synthetic ? 0 : recording.standard().salt},
           {"frames", recording.frames},
@@ -58,22 +56,6 @@ json describe(const Lecture& lecture) {
 std::string time_text(std::int64_t unix_seconds) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(unix_seconds),
                           absl::UTCTimeZone());
-}
-
-std::int64_t parse_release(std::string text) {
-  boost::trim(text);
-  if (boost::iequals(text, "now")) return 0;
-  for (const char* format : {"%E4Y-%m-%d%ET%H:%M:%E*S %Ez", "%E4Y-%m-%d%ET%H:%M %Ez",
-                             "%E4Y-%m-%d %H:%M:%E*S %Ez", "%E4Y-%m-%d %H:%M %Ez"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, text, &time, nullptr) && time > absl::UnixEpoch() &&
-        time < absl::InfiniteFuture()) {
-      return absl::ToUnixSeconds(time);
-    }
-  }
-  throw std::runtime_error(fmt::format(
-      "a release is `now`, or a time with its zone such as 2027-02-01T18:00+01:00, not {:?}",
-      text));
 }
 
 }  // namespace convoy::media

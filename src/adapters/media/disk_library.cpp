@@ -21,7 +21,7 @@ std::shared_ptr<const Storage> open_storage(const Config::Library& settings) {
       s3::Settings{settings.bucket, settings.bucket_region, settings.bucket_key}, settings.folder);
 }
 
-class DiskLibrary::State {
+class DiskLibrary::State : public BlockSource {
  public:
   State(std::shared_ptr<const Storage> kept_in, Duration rescan, const CacheSettings& settings)
       : storage(std::move(kept_in)), rescan_(rescan) {
@@ -41,6 +41,16 @@ class DiskLibrary::State {
     catalogue = std::make_shared<const Catalogue>(
         Catalogue{.trouble = "reading the lectures in " + storage->name()});
     scanning_.run({}, [this] { scan(); });
+  }
+
+  // A cache would go on giving the frames of a lecture that is removed or replaced.
+  void read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) override {
+    source->read(place, delay, std::move(wanter),
+                 [this, lecture = place.lecture, done = std::move(done)](auto payloads) {
+                   const auto latest = catalogue.load()->find(lecture->id);
+                   if (!latest || !latest->recording.same_as(lecture->recording)) payloads.clear();
+                   done(std::move(payloads));
+                 });
   }
 
   const std::shared_ptr<const Storage> storage;
@@ -96,7 +106,7 @@ std::unique_ptr<FrameReader> DiskLibrary::open(LectureId lecture, Frame first,
   if (!found || rendition >= found->recording.renditions.size() || state_->source == nullptr) {
     return std::make_unique<NoFrames>();
   }
-  return read_ahead(*state_->source, {std::move(found), rendition, first});
+  return read_ahead(*state_, {std::move(found), rendition, first});
 }
 
 std::shared_ptr<const Catalogue> DiskLibrary::catalogue() const { return state_->catalogue; }
@@ -109,8 +119,13 @@ std::optional<std::string> DiskLibrary::obstacle() const {
   return known->trouble && known->listed && storage().remote() ? std::nullopt : known->trouble;
 }
 
+std::optional<std::string> DiskLibrary::trouble() const {
+  const auto known = catalogue();
+  return known->trouble ? known->trouble : state_->failures.outage();
+}
+
 DiskLibrary::Counts DiskLibrary::counts() const {
-  return {.reachable = !catalogue()->trouble,
+  return {.reachable = !trouble(),
           .cached_bytes = state_->cache ? state_->cache->bytes() : 0,
           .fetched_bytes = state_->cached ? state_->cached->fetched_bytes() : 0};
 }

@@ -18,7 +18,8 @@ std::shared_ptr<const Storage> open_storage(const Config::Library& settings);
 // disk on the caller's thread. Any thread may call it; each reader belongs to one.
 //
 // A reader holds under three seconds of frames. At a damaged frame it stops delivering, logs
-// an error and tries again every second, so it goes on once the file is restored.
+// an error and tries again every second, so it goes on once the file is restored. It also
+// stops once its lecture is removed or replaced.
 class DiskLibrary : public Library {
  public:
   static constexpr Duration kFolderRescan = 500ms;
@@ -60,6 +61,8 @@ class DiskLibrary : public Library {
   const Storage& storage() const;
   // What keeps a node with this library from being ready, or nothing.
   std::optional<std::string> obstacle() const;
+  // Why the storage cannot be read, or nothing. A node with a cache stays ready meanwhile.
+  std::optional<std::string> trouble() const;
   // Reads that met a damaged file or a failing disk, since the start.
   std::uint64_t failed_reads() const;
   Counts counts() const;

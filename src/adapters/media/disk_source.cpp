@@ -27,6 +27,32 @@ void Failures::report(LectureId lecture, std::string_view problem) {
   spdlog::error("cannot play lecture {}: {} ({} reads have failed)", lecture, problem, count);
 }
 
+void Failures::report_if_current(const Storage& storage, const Lecture& lecture,
+                                 std::string_view problem) {
+  try {
+    if (!storage.describe(lecture.id).recording.same_as(lecture.recording)) return;
+  } catch (const NoSuchLecture&) {
+    return;
+  } catch (const std::exception& error) {
+    return report(lecture.id, fmt::format("{} ({})", problem, error.what()));
+  }
+  report(lecture.id, problem);
+}
+
+void Failures::report_outage(const std::string& problem) {
+  const auto now = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (now >= outage_until_) spdlog::error("{}", problem);
+  outage_ = problem;
+  outage_until_ = now + kReportEvery;
+}
+
+std::optional<std::string> Failures::outage() const {
+  const std::scoped_lock lock(mutex_);
+  if (std::chrono::steady_clock::now() >= outage_until_) return std::nullopt;
+  return outage_;
+}
+
 DiskSource::DiskSource(const Storage& storage, Failures& failures)
     : storage_(storage), failures_(failures), threads_(kDiskThreads) {}
 
@@ -41,7 +67,8 @@ void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, D
           read_block([&](const auto&... range) { return storage_.read(lecture.id, range...); },
                      lecture.recording, place.rendition, place.frame);
     } catch (const std::exception& error) {
-      failures_.report(lecture.id, fmt::format("{}; restore its folder", error.what()));
+      failures_.report_if_current(storage_, lecture,
+                                  fmt::format("{}; restore its folder", error.what()));
     }
     end_turn(lecture.id);
     done(std::move(payloads));

@@ -37,12 +37,21 @@ class Threads {
 class Failures {
  public:
   void report(LectureId lecture, std::string_view problem);
+  // Asks the storage first: the files of a lecture that was just removed or replaced are no damage.
+  void report_if_current(const Storage& storage, const Lecture& lecture, std::string_view problem);
   std::uint64_t count() const { return count_; }
+
+  // A store that gives no frames says nothing of any lecture.
+  void report_outage(const std::string& problem);
+  // The latest, if it is recent.
+  std::optional<std::string> outage() const;
 
  private:
   std::atomic<std::uint64_t> count_ = 0;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<LectureId, std::chrono::steady_clock::time_point> reported_;
+  std::string outage_;
+  std::chrono::steady_clock::time_point outage_until_;
 };
 
 // Reads a storage that is a disk.

@@ -14,8 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredRendition, prefix, salt, bytes, peak_bi
                                    picture_codec, width, height)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, frames, key_interval, sound, renditions, poster_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionTrack, language, file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, course, release, recording,
-                                                captions, origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
+                                                captions, sources, former_courses, edits)
 
 namespace {
 
@@ -26,6 +26,20 @@ std::uint32_t checksum(const json& fields) {
   boost::crc_32_type crc;
   crc.process_bytes(text.data(), text.size());
   return crc.checksum();
+}
+
+// Format 2 began with one course and one source, and still has the first of each under those names.
+struct ListField {
+  const char* first;
+  const char* all;
+};
+constexpr std::array<ListField, 2> kListFields{{{"course", "courses"}, {"origin", "sources"}}};
+
+Lecture from_format_2(json fields) {
+  for (const auto [first, all] : kListFields) {
+    if (!fields.value(first, "").empty()) fields.emplace(all, json::array({fields.at(first)}));
+  }
+  return fields.get<Lecture>();
 }
 
 // Format 1 has one rendition, at most one language, and files with fixed names.
@@ -52,6 +66,10 @@ bool is_plain_name(const std::string& name) {
 
 bool Lecture::released() const { return std::time(nullptr) >= release; }
 
+bool Lecture::in_course(const std::string& course) const {
+  return std::ranges::find(courses, course) != courses.end();
+}
+
 LectureInfo Lecture::info(Rendition rendition) const {
   const double share = std::ceil(recording.renditions.at(rendition).peak_bits_per_second * 1000.0 /
                                  kSlotBitsPerSecond);
@@ -61,8 +79,7 @@ LectureInfo Lecture::info(Rendition rendition) const {
           .renditions = static_cast<Rendition>(recording.renditions.size()),
           .released = released(),
           .recording = recording.standard().salt,
-          .course = course,
-          .courses = course.empty() ? std::vector<std::string>() : std::vector{course}};
+          .courses = courses};
 }
 
 std::set<std::string> Lecture::files() const {
@@ -76,7 +93,10 @@ std::set<std::string> Lecture::files() const {
 }
 
 std::string encode(const Lecture& lecture) {
-  const json fields = lecture;
+  json fields = lecture;
+  for (const auto [first, all] : kListFields) {
+    fields[first] = fields.at(all).empty() ? json("") : fields.at(all).front();
+  }
   const json file{{"format", kFormatVersion}, {"lecture", fields}, {"checksum", checksum(fields)}};
   return file.dump(2) + '\n';
 }
@@ -92,13 +112,14 @@ Lecture decode_lecture(LectureId id, std::string_view text) {
   if (file.at("checksum") != checksum(fields)) {
     throw std::runtime_error("its description does not match its checksum");
   }
-  Lecture lecture = format == 1 ? from_format_1(fields) : fields.get<Lecture>();
+  Lecture lecture = format == 1 ? from_format_1(fields) : from_format_2(fields);
   const Recording& recording = lecture.recording;
   if (recording.frames == 0 || recording.key_interval == 0 || recording.renditions.empty()) {
     throw std::runtime_error("it is empty");
   }
   if (recording.renditions.size() > kMaxRenditions ||
-      !std::ranges::all_of(lecture.files(), is_plain_name)) {
+      !std::ranges::all_of(lecture.files(), is_plain_name) ||
+      !std::ranges::all_of(lecture.sources, is_plain_name)) {
     throw std::runtime_error("its description names files that cannot be its own");
   }
   lecture.id = id;

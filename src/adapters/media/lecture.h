@@ -38,6 +38,7 @@ struct Recording {
   std::string poster_file;                  // Empty if there is no picture.
 
   const StoredRendition& standard() const { return renditions.at(kStandardRendition); }
+  bool same_as(const Recording& other) const { return standard().salt == other.standard().salt; }
 };
 
 struct CaptionTrack {
@@ -49,15 +50,20 @@ struct CaptionTrack {
 struct Lecture {
   LectureId id = 0;  // 0 until it is published.
   std::string title;
-  std::string course;        // Empty for none.
+  std::vector<std::string> courses;
   std::int64_t release = 0;  // In seconds since 1970. Before then students cannot watch it.
   Recording recording;
   std::vector<CaptionTrack> captions;
-  // A digest of the file that it was first made from, so that no list adds that again.
-  std::string origin;
+  // So that no list undoes a change: the digest of each file that it has been made from, and the
+  // courses that it was taken out of.
+  std::vector<std::string> sources;
+  std::vector<std::string> former_courses;
+  // Random numbers by which the writers of the latest edits can tell that theirs was stored.
+  std::vector<std::uint32_t> edits;
 
   // Reads the wall clock.
   bool released() const;
+  bool in_course(const std::string& course) const;
   LectureInfo info(Rendition rendition = kStandardRendition) const;
   std::set<std::string> files() const;
 };

@@ -51,20 +51,29 @@ std::string MediaFolder::change_mark() const {
   return fs::exists(lectures) ? stamp_of(lectures) : "";
 }
 
+std::optional<std::set<LectureId>> MediaFolder::changed_between(const std::string& earlier,
+                                                                const std::string& later) const {
+  if (earlier != later) return std::nullopt;
+  return std::set<LectureId>();
+}
+
 Storage::Stamps MediaFolder::stamps() const {
   Stamps stamps;
   for (const LectureId id : list()) stamps[id] = stamp_of(path_of(id) / kDescriptionFile);
   return stamps;
 }
 
-void MediaFolder::require(LectureId id) const {
-  if (!fs::exists(path_of(id))) {
-    throw std::runtime_error(fmt::format("there is no lecture {} in {}", id, name()));
+Storage::Removed MediaFolder::removed() const {
+  Removed removed;
+  if (!fs::exists(local_folder() / "removed")) return removed;
+  for (const auto& note : fs::directory_iterator(local_folder() / "removed")) {
+    read_removal_note(note.path().filename(), removed);
   }
+  return removed;
 }
 
 Lecture MediaFolder::describe(LectureId id) const {
-  require(id);
+  if (!fs::exists(path_of(id))) throw NoSuchLecture(id, name());
   return decode_lecture(id, read(id, kDescriptionFile));
 }
 
@@ -135,8 +144,15 @@ Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) 
 }
 
 void MediaFolder::remove(LectureId id) const {
-  require(id);
+  const File editors(local_folder() / "edits.lock", O_RDWR | O_CREAT);
+  editors.lock(LOCK_EX);
+  const std::vector<std::string> notes = removal_notes(id);
   const Draft bin(*this);
+  const fs::path removed = local_folder() / "removed";
+  fs::create_directories(removed);
+  for (const std::string& note : notes) write_file(removed / note, "");
+  sync_to_disk(removed);
+  sync_to_disk(local_folder());
   fs::create_directories(local_folder() / "ids" / std::to_string(id));
   fs::rename(path_of(id), bin.path() / "removed");
   sync_to_disk(local_folder() / "lectures");

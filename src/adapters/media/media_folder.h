@@ -22,7 +22,10 @@ class MediaFolder : public Storage {
   std::string name() const override { return local_folder(); }
   // Throws if the folder is missing.
   std::string change_mark() const override;
+  std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
+                                                     const std::string& later) const override;
   Stamps stamps() const override;
+  Removed removed() const override;
   Lecture describe(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
@@ -31,9 +34,6 @@ class MediaFolder : public Storage {
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   void remove(LectureId id) const override;
-
- private:
-  void require(LectureId id) const;
 };
 
 }  // namespace convoy::media

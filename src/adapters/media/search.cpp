@@ -33,26 +33,41 @@ std::string search_form(std::string_view text) {
     const std::scoped_lock lock(one_at_a_time);
     rules->transliterate(form);
   }
-  std::string result;
-  return form.foldCase().toUTF8String(result);
+  std::string result = " ";
+  form.foldCase().toUTF8String(result) += ' ';
+  const auto doubled =
+      std::ranges::unique(result, [](char a, char b) { return a == ' ' && b == ' '; });
+  result.erase(doubled.begin(), doubled.end());
+  return result;
 }
 
-Query::Query(std::string_view text) {
-  boost::split(words_, search_form(text), boost::is_any_of(" "), boost::token_compress_on);
+Query::Query(std::string_view text) : phrase_(search_form(text)) {
+  boost::split(words_, phrase_, boost::is_any_of(" "));
   std::erase(words_, "");
 }
 
-bool Query::matches(std::string_view text) const {
-  return std::ranges::all_of(
-      words_, [&](const std::string& word) { return text.find(word) != std::string_view::npos; });
+Query::Match Query::match(const Text& text) const {
+  const auto holds = [&](const std::string& part) {
+    return text.with_courses.find(part) != std::string::npos;
+  };
+  if (!std::ranges::all_of(words_, holds)) return Match::kNone;
+  if (text.title == phrase_) return Match::kTitle;
+  if (text.title.starts_with(phrase_)) return Match::kTitleStart;
+  if (holds(phrase_)) return Match::kPhrase;
+  const auto whole = [&](const std::string& word) { return holds(' ' + word + ' '); };
+  return std::ranges::all_of(words_, whole) ? Match::kWords : Match::kParts;
 }
 
-const std::string& SearchForms::of(const Lecture& lecture) {
+Query::Match SearchForms::match(const Query& query, const Lecture& lecture) {
+  if (query.empty()) return Query::Match::kTitle;
   Entry& entry = entries_[lecture.id];
-  if (entry.title != lecture.title || entry.course != lecture.course) {
-    entry = {lecture.title, lecture.course, search_form(lecture.title + ' ' + lecture.course)};
+  if (entry.title != lecture.title || entry.courses != lecture.courses) {
+    const std::string title = search_form(lecture.title);
+    entry = {lecture.title,
+             lecture.courses,
+             {title, title + search_form(boost::join(lecture.courses, " ")).substr(1)}};
   }
-  return entry.form;
+  return query.match(entry.text);
 }
 
 }  // namespace convoy::media

@@ -9,32 +9,42 @@
 
 namespace convoy::media {
 
-// Text without what a search ignores: case, accents, Unicode form and punctuation. Its words are
-// set apart by spaces.
+// Text without what a search ignores: case, accents, Unicode form and punctuation. One space stands
+// before and after each word.
 std::string search_form(std::string_view text);
 
-// Matches a text that holds each of the query's words, in any order, also inside a longer word.
+// Matches a lecture whose title and courses hold each of the query's words, in any order, also
+// inside a longer word.
 class Query {
  public:
+  // The best first.
+  enum class Match : std::uint8_t { kTitle, kTitleStart, kPhrase, kWords, kParts, kNone };
+  // In search form.
+  struct Text {
+    std::string title;
+    std::string with_courses;
+  };
+
   explicit Query(std::string_view text);
   bool empty() const { return words_.empty(); }
-  // Takes a text in its search form.
-  bool matches(std::string_view text) const;
+  Match match(const Text& text) const;
 
  private:
+  std::string phrase_;
   std::vector<std::string> words_;
 };
 
-// Remembers the search form of each lecture's title and course. For one thread.
+// Remembers the search form of each lecture's title and courses. For one thread.
 class SearchForms {
  public:
-  const std::string& of(const Lecture& lecture);
+  // All match an empty query equally.
+  Query::Match match(const Query& query, const Lecture& lecture);
 
  private:
   struct Entry {
     std::string title;
-    std::string course;
-    std::string form;
+    std::vector<std::string> courses;
+    Query::Text text;
   };
 
   std::unordered_map<LectureId, Entry> entries_;

@@ -7,6 +7,8 @@
 #include <charconv>
 #include <random>
 
+#include "adapters/s3/client.h"
+
 namespace convoy::media {
 namespace {
 
@@ -18,6 +20,9 @@ fs::path drafts_lock(const fs::path& root) {
 }
 
 }  // namespace
+
+NoSuchLecture::NoSuchLecture(LectureId id, const std::string& storage)
+    : std::runtime_error(fmt::format("there is no lecture {} in {}", id, storage)) {}
 
 Storage::Draft::Draft(const Storage& storage)
     : writers_lock_(drafts_lock(storage.local_folder()), O_RDWR | O_CREAT) {
@@ -36,6 +41,30 @@ Storage::Draft::Draft(const Storage& storage)
 Storage::Draft::~Draft() {
   std::error_code left_for_the_next_writer;
   fs::remove_all(path_, left_for_the_next_writer);
+}
+
+std::vector<std::string> Storage::removal_notes(LectureId id) const {
+  std::vector<std::string> notes;
+  try {
+    for (const std::string& source : describe(id).sources)
+      notes.push_back(removal_note(id, source));
+  } catch (const NoSuchLecture&) {
+    throw;
+  } catch (const s3::Unavailable&) {
+    throw;
+  } catch (const std::exception&) {
+    return {};  // A damaged lecture must be removable all the same.
+  }
+  return notes;
+}
+
+std::string Storage::removal_note(LectureId id, const std::string& source) {
+  return fmt::format("{}.{}", id, source);
+}
+
+void Storage::read_removal_note(const std::string& name, Removed& removed) {
+  const std::size_t dot = name.find('.');
+  if (const auto id = parse_lecture_id(name.substr(0, dot))) removed[name.substr(dot + 1)] = *id;
 }
 
 std::optional<LectureId> parse_lecture_id(std::string_view name) {

@@ -9,6 +9,11 @@
 
 namespace convoy::media {
 
+class NoSuchLecture : public std::runtime_error {
+ public:
+  NoSuchLecture(LectureId id, const std::string& storage);
+};
+
 // Where the ingested lectures are kept. Any number of threads and processes may use it at once: a
 // lecture appears, changes and disappears in one step. Every method blocks, and throws on failure.
 class Storage {
@@ -29,6 +34,13 @@ class Storage {
   // Each lecture's stamp changes when its description does.
   using Stamps = std::map<LectureId, std::string>;
   using Edit = std::function<void(Lecture&)>;
+  struct Copy {
+    std::string stamp;
+    std::string description;
+  };
+  using Summary = std::map<LectureId, Copy>;
+  // By the digests of their sources.
+  using Removed = std::map<std::string, LectureId>;
 
   virtual ~Storage() = default;
 
@@ -38,7 +50,17 @@ class Storage {
   virtual bool remote() const { return false; }
   // Changes when stamps() does, and is much cheaper. Empty if nothing was ever stored.
   virtual std::string change_mark() const = 0;
+  // The lectures that may have changed from one mark to a later one, or be changing. Nothing if
+  // only stamps() can tell.
+  virtual std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
+                                                             const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
+  // Copies of descriptions, where reading them one by one is slow. Any may be old or missing.
+  virtual Summary summary() const { return {}; }
+  // Brings the summary up to date, if it is far behind and may be written. Never throws.
+  virtual void summarise() const {}
+  virtual Removed removed() const = 0;
+  // Throws NoSuchLecture if there is none.
   virtual Lecture describe(LectureId id) const = 0;
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
@@ -59,6 +81,11 @@ class Storage {
 
  protected:
   explicit Storage(std::filesystem::path local_folder) : local_folder_(std::move(local_folder)) {}
+
+  // The names of the empty files that tell of a lecture once it is removed, and their meaning.
+  std::vector<std::string> removal_notes(LectureId id) const;
+  static std::string removal_note(LectureId id, const std::string& source);
+  static void read_removal_note(const std::string& name, Removed& removed);
 
  private:
   std::filesystem::path local_folder_;

@@ -1,11 +1,12 @@
 #include "adapters/s3/client.h"
 
 #include <curl/curl.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string.hpp>
 #include <boost/property_tree/xml_parser.hpp>
-#include <fstream>
 #include <mutex>
 #include <sstream>
 #include <thread>
@@ -24,9 +25,9 @@ constexpr long kSilentReadSeconds = 3;
 // A store answers a write only when it is durable.
 constexpr long kSilentWriteSeconds = 60;
 constexpr long kSlowestBytesPerSecond = 1024;
-// Stores shed load with 500 and 503, and expect to be asked again.
-constexpr int kAttempts = 3;
-constexpr std::chrono::milliseconds kBackOff(50);
+constexpr std::chrono::milliseconds kFirstBackOff(50);
+// One request may carry 5 GB, and one upload 10,000 parts. A failure costs only its own part.
+constexpr std::uint64_t kPartBytes = 16 << 20;
 constexpr std::size_t kMaxResponseBytes = 16 << 20;
 
 std::pair<std::string, std::string> read_key(const std::filesystem::path& file) {
@@ -82,19 +83,31 @@ struct Client::Request {
   const char* method = "GET";
   std::string target;  // libcurl signs a query as it is, so its names must be in order.
   std::string header;
-  std::istream* body = nullptr;
-  std::uint64_t size = 0;
+  std::optional<std::string_view> body;
 };
 
 struct Client::Response {
-  long status = 0;
+  long status = 0;  // 0 if there was no answer.
   Object object;
+  std::string silence;  // Why not.
 
+  // 409 is for a write that raced with another. The answer that completes an upload begins before
+  // its outcome is known, and so may be an error under status 200.
+  bool worth_repeating(const Request& request) const {
+    return status == 0 || status == 408 || status == 409 || status == 429 ||
+           (status >= 500 && status != 501) ||
+           (status == 400 && error_code() == "RequestTimeout") ||
+           (status == 200 && request.method == std::string_view("POST") && !error_code().empty());
+  }
+  std::string problem() const {
+    if (status == 0) return "the store does not answer: " + silence;
+    return boost::trim_copy(fmt::format("the store answers {} {}", status, error_code()));
+  }
   std::string error_code() const { return parse_xml(object.bytes).get("Error.Code", ""); }
   bool no_such_key() const { return status == 404 && error_code() == "NoSuchKey"; }
   Response& expect_success() {
     if (status / 100 == 2) return *this;
-    throw Unavailable(fmt::format("the store answers {} {}", status, error_code()));
+    throw Unavailable(problem());
   }
 };
 
@@ -120,8 +133,8 @@ class Client::Handles {
   std::vector<Handle> idle_;
 };
 
-Client::Client(Settings settings)
-    : settings_(std::move(settings)), handles_(std::make_unique<Handles>()) {
+Client::Client(Settings settings, std::chrono::milliseconds patience)
+    : settings_(std::move(settings)), patience_(patience), handles_(std::make_unique<Handles>()) {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   if (started != CURLE_OK) throw std::runtime_error(curl_easy_strerror(started));
   std::string& url = settings_.bucket_url;
@@ -136,13 +149,16 @@ Client::Client(Settings settings)
 Client::~Client() = default;
 
 Client::Response Client::send(const Request& request) const {
-  for (int attempt = 1;; ++attempt) {
-    Response response = send_once(request);
-    // A conditional write that failed may have been done all the same.
-    const bool repeatable = !request.header.starts_with("If-");
-    if (response.status < 500 || !repeatable || attempt == kAttempts) return response;
-    std::this_thread::sleep_for(kBackOff * attempt);
+  using Clock = std::chrono::steady_clock;
+  Response response = send_once(request);
+  const Clock::time_point give_up = Clock::now() + patience_;
+  for (auto wait = kFirstBackOff; response.worth_repeating(request); wait *= 2) {
+    if (Clock::now() + wait > give_up) throw Unavailable(response.problem());
+    if (wait > std::chrono::seconds(1)) spdlog::warn("{}; trying again", response.problem());
+    std::this_thread::sleep_for(wait);
+    response = send_once(request);
   }
+  return response;
 }
 
 Client::Response Client::send_once(const Request& request) const {
@@ -167,20 +183,21 @@ Client::Response Client::send_once(const Request& request) const {
   set(CURLOPT_HTTPHEADER, headers.get());
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
   set(CURLOPT_LOW_SPEED_LIMIT, kSlowestBytesPerSecond);
-  set(CURLOPT_LOW_SPEED_TIME, request.body == nullptr ? kSilentReadSeconds : kSilentWriteSeconds);
+  set(CURLOPT_LOW_SPEED_TIME, request.body ? kSilentWriteSeconds : kSilentReadSeconds);
   set(CURLOPT_WRITEFUNCTION, take_bytes);
   set(CURLOPT_WRITEDATA, &response.object.bytes);
-  if (request.body != nullptr) {
-    seek_bytes(request.body, 0, 0);
+  std::istringstream text{std::string(request.body.value_or(""))};
+  std::istream* body = &text;
+  if (request.body) {
     set(CURLOPT_UPLOAD, 1L);
-    set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.size));
+    set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body->size()));
     set(CURLOPT_READFUNCTION, give_bytes);
-    set(CURLOPT_READDATA, request.body);
+    set(CURLOPT_READDATA, body);
     set(CURLOPT_SEEKFUNCTION, seek_bytes);
-    set(CURLOPT_SEEKDATA, request.body);
+    set(CURLOPT_SEEKDATA, body);
   }
   if (const CURLcode result = curl_easy_perform(handle.get()); result != CURLE_OK) {
-    throw Unavailable(fmt::format("the store does not answer: {}", curl_easy_strerror(result)));
+    return {.silence = curl_easy_strerror(result)};
   }
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
   curl_header* tag = nullptr;
@@ -223,33 +240,87 @@ std::map<std::string, std::string> Client::list(const std::string& prefix) const
 }
 
 void Client::put(const std::string& key, std::string_view bytes) const {
-  std::istringstream body{std::string(bytes)};
-  send({.method = "PUT", .target = key, .body = &body, .size = bytes.size()}).expect_success();
+  send({.method = "PUT", .target = key, .body = bytes}).expect_success();
 }
 
 void Client::upload(const std::string& key, const std::filesystem::path& file) const {
-  std::ifstream body(file, std::ios::binary);
-  if (!body) throw std::runtime_error("cannot open " + file.string());
-  send({.method = "PUT", .target = key, .body = &body, .size = file_size(file)}).expect_success();
+  if (file_size(file) <= kPartBytes) return put(key, read_file(file));
+  Response begun = send({.method = "POST", .target = key + "?uploads=", .body = ""});
+  const std::string upload =
+      "uploadId=" + escaped(parse_xml(begun.expect_success().object.bytes)
+                                .get<std::string>("InitiateMultipartUploadResult.UploadId"));
+  try {
+    upload_parts(key, upload, file);
+  } catch (const std::exception&) {
+    send_once({.method = "DELETE", .target = key + '?' + upload});
+    throw;
+  }
+}
+
+void Client::upload_parts(const std::string& key, const std::string& upload,
+                          const std::filesystem::path& file) const {
+  const File bytes(file, O_RDONLY);
+  const std::uint64_t size = file_size(file);
+  ptree parts;
+  for (std::uint64_t offset = 0; offset < size; offset += kPartBytes) {
+    const std::uint64_t number = offset / kPartBytes + 1;
+    Response stored = send({.method = "PUT",
+                            .target = fmt::format("{}?partNumber={}&{}", key, number, upload),
+                            .body = bytes.read(offset, std::min(kPartBytes, size - offset))});
+    ptree& part = parts.add("CompleteMultipartUpload.Part", "");
+    part.put("PartNumber", number);
+    part.put("ETag", stored.expect_success().object.tag);
+  }
+  std::ostringstream list;
+  boost::property_tree::write_xml(list, parts);
+  Response completed = send({.method = "POST", .target = key + '?' + upload, .body = list.str()});
+  // A store forgets an upload that it has completed, also if that answer was lost.
+  if (completed.status == 404 && get(key, size - 1, 2).value_or("").size() == 1) return;
+  completed.expect_success();
+}
+
+std::optional<Object> Client::get_after_write(const std::string& key) const {
+  try {
+    return get(key);
+  } catch (const Unavailable& error) {
+    throw Undecided(error.what());
+  }
 }
 
 bool Client::put_if(const std::string& key, std::string_view bytes,
                     const std::optional<std::string>& tag) const {
-  std::istringstream body{std::string(bytes)};
-  Response response = send({.method = "PUT",
-                            .target = key,
-                            .header = tag ? "If-Match: " + *tag : "If-None-Match: *",
-                            .body = &body,
-                            .size = bytes.size()});
-  // 409 is for a write that raced with another.
-  if (response.status == 412 || response.status == 409 || response.no_such_key()) return false;
-  response.expect_success();
-  return true;
+  // Some releases of Ceph know a tag only without the quotes that HTTP requires.
+  for (const std::string& form :
+       {tag.value_or(""), boost::erase_all_copy(tag.value_or(""), "\"")}) {
+    std::exception_ptr failure;
+    try {
+      Response response = send({.method = "PUT",
+                                .target = key,
+                                .header = tag ? "If-Match: " + form : "If-None-Match: *",
+                                .body = bytes});
+      if (response.status != 412 && !response.no_such_key()) {
+        response.expect_success();
+        return true;
+      }
+    } catch (const Unavailable&) {
+      failure = std::current_exception();
+    }
+    // An attempt whose answer was lost may have done it.
+    const std::optional<Object> present = get_after_write(key);
+    if (present && present->bytes == bytes) return true;
+    if (!tag ? present.has_value() : !present || present->tag != *tag) return false;
+    if (failure) std::rethrow_exception(failure);
+  }
+  throw std::runtime_error("the store refuses a conditional write whose condition holds");
 }
 
 void Client::remove(const std::string& key) const {
-  Response response = send({.method = "DELETE", .target = key});
-  if (!response.no_such_key()) response.expect_success();
+  try {
+    Response response = send({.method = "DELETE", .target = key});
+    if (!response.no_such_key()) response.expect_success();
+  } catch (const Unavailable&) {
+    if (get_after_write(key)) throw;
+  }
 }
 
 }  // namespace convoy::s3

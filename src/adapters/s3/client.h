@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -20,18 +21,23 @@ class Unavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The store fell silent after a write, which may have been done.
+class Undecided : public Unavailable {
+  using Unavailable::Unavailable;
+};
+
 struct Object {
   std::string bytes;
   std::string tag;  // Its ETag.
 };
 
-// One bucket of an S3-compatible store. Any thread may call it. Every method blocks, gives up on a
-// store that is silent for some seconds, and throws Unavailable. Keys need no escaping.
+// One bucket of an S3-compatible store. Any thread may call it. Every method blocks, and throws
+// Unavailable. Keys need no escaping.
 class Client {
  public:
   // Throws if the settings are unusable. The key file is read for each request, so it may be
-  // renewed.
-  explicit Client(Settings settings);
+  // renewed. A request that gets no answer, or finds the store busy, is repeated for `patience`.
+  Client(Settings settings, std::chrono::milliseconds patience);
   ~Client();
 
   const std::string& url() const { return settings_.bucket_url; }
@@ -45,7 +51,8 @@ class Client {
 
   void put(const std::string& key, std::string_view bytes) const;
   void upload(const std::string& key, const std::filesystem::path& file) const;
-  // Only over an object with that tag, or with no tag only where there is none. False otherwise.
+  // Only over an object with that tag, or with no tag only where there is none. False if another
+  // object is there now, or none: if an answer was lost, that may have followed this write.
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const;
   void remove(const std::string& key) const;
@@ -57,8 +64,12 @@ class Client {
 
   Response send(const Request& request) const;
   Response send_once(const Request& request) const;
+  std::optional<Object> get_after_write(const std::string& key) const;
+  void upload_parts(const std::string& key, const std::string& upload,
+                    const std::filesystem::path& file) const;
 
   Settings settings_;
+  std::chrono::milliseconds patience_;
   std::unique_ptr<Handles> handles_;
 };
 

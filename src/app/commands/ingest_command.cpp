@@ -12,16 +12,17 @@ namespace {
 
 using Kind = RowOutcome::Kind;
 
+constexpr std::array kStatus{"added", "shared", "present", "removed", "failed"};
+
 struct Options {
   std::string list;
-  std::size_t jobs = usable_cores();
+  ListForm form;
+  ListOptions run{.jobs = usable_cores()};
   bool json = false;
 };
 
 void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
-  const char* status = outcome.kind == Kind::kAdded     ? "added"
-                       : outcome.kind == Kind::kPresent ? "present"
-                                                        : "failed";
+  const char* status = kStatus.at(static_cast<std::size_t>(outcome.kind));
   const std::string file = row.request.file;
   for (const std::string& warning : outcome.result.warnings) {
     std::cerr << fmt::format("warning: line {}, {:?}: {}\n", row.line, file, warning);
@@ -29,8 +30,10 @@ void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
   const bool failed = outcome.kind == Kind::kFailed;
   if (failed) std::cerr << fmt::format("error: line {}, {:?}: {}\n", row.line, file, outcome.error);
   if (json) {
-    nlohmann::json line =
-        failed ? nlohmann::json{{"error", outcome.error}} : to_json(outcome.result);
+    nlohmann::json line = failed ? nlohmann::json{{"error", outcome.error}}
+                          : outcome.kind == Kind::kRemoved
+                              ? nlohmann::json{{"id", outcome.result.lecture.id}}
+                              : to_json(outcome.result);
     line.update({{"line", row.line}, {"file", file}, {"status", status}});
     print_json(line);
   } else if (!failed) {
@@ -40,27 +43,28 @@ void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
 }
 
 int add_list(const Storage& storage, const IngestRequest& defaults, const Options& options) {
-  Warnings warnings;
   std::vector<ListRow> rows;
   try {
-    rows = read_lecture_list(options.list, defaults, warnings);
+    rows = read_lecture_list(options.list, defaults, options.form);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("the list {:?}: {}", options.list, error.what()));
   }
-  for (const std::string& warning : warnings) std::cerr << "warning: " << warning << '\n';
-  std::cerr << fmt::format("Ingesting {} rows, up to {} at a time.\n", rows.size(), options.jobs);
+  std::cerr << fmt::format("Ingesting {} rows, up to {} at a time.\n", rows.size(),
+                           options.run.jobs);
   // FFmpeg would size each of them, and its memory, for the whole machine.
   for (ListRow& row : rows) {
     row.request.threads =
-        std::max<std::size_t>(usable_cores() / std::min(options.jobs, rows.size()), 1);
+        std::max<std::size_t>(usable_cores() / std::min(options.run.jobs, rows.size()), 1);
   }
   std::map<Kind, int> counts;
-  ingest_list(storage, rows, options.jobs, [&](const ListRow& row, const RowOutcome& outcome) {
+  ingest_list(storage, rows, options.run, [&](const ListRow& row, const RowOutcome& outcome) {
     ++counts[outcome.kind];
     print_row(row, outcome, options.json);
   });
-  std::cerr << fmt::format("{} added, {} there already, {} failed.\n", counts[Kind::kAdded],
-                           counts[Kind::kPresent], counts[Kind::kFailed]);
+  std::cerr << fmt::format(
+      "{} added, {} shared with another course, {} there already, {} removed earlier, {} failed.\n",
+      counts[Kind::kAdded], counts[Kind::kShared], counts[Kind::kPresent], counts[Kind::kRemoved],
+      counts[Kind::kFailed]);
   return counts[Kind::kFailed] == 0 ? 0 : 2;
 }
 
@@ -68,19 +72,31 @@ Command::Action define_ingest(CLI::App& app) {
   auto request = std::make_shared<IngestRequest>();
   auto options = std::make_shared<Options>();
   auto* file = add_recording_options(app, request);
-  add_description_options(app, request);
+  const auto times = add_description_options(app, request);
   auto* list = app.add_option("--list", options->list,
                               "A CSV file with the columns file, title, course, release, captions "
                               "and language. Running it again adds only what is missing")
                    ->excludes(file, "--title", "--captions");
-  app.add_option("--jobs", options->jobs, "Rows of the list at a time. Default: one for each core")
+  app.add_option("--jobs", options->run.jobs,
+                 "Rows of the list at a time. Default: one for each core")
       ->check(CLI::Range(1, 1024))
       ->needs(list);
+  app.add_option("--encoding", options->form.encoding, "Of the list, such as windows-1252")
+      ->capture_default_str()
+      ->needs(list);
+  app.add_option("--ignore-column", options->form.ignored_columns,
+                 "A column of the list that is not for Convoy. Repeat it for more")
+      ->allow_extra_args(false)
+      ->needs(list);
+  app.add_flag("--same-titles", options->run.same_titles,
+               "Add new recordings even if lectures have their title, course and release")
+      ->needs(list);
   app.add_flag("--json", options->json, "Print each description and its warnings, not just the id");
-  return [request, options, open_storage = add_storage_options(app)] {
-    if (!options->list.empty()) return add_list(*open_storage(), *request, *options);
+  return [request, options, times, open_storage = add_storage_options(app)] {
+    options->form.times = *times;
+    if (!options->list.empty()) return add_list(*open_storage(Access::kWrite), *request, *options);
     if (request->file.empty()) throw std::runtime_error("name a recording, or a --list of them");
-    const auto storage = open_storage();
+    const auto storage = open_storage(Access::kWrite);
     // As in a script whose variable is unset.
     if (request->title == "") request->title.reset();
     run_and_report([&](const Progress& progress) { return ingest(*storage, *request, progress); },

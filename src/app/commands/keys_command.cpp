@@ -26,6 +26,7 @@ Command::Action define_token(CLI::App& app) {
     std::string name;
     std::vector<LectureId> lectures;
     std::vector<std::string> courses;
+    bool preview = false;
     bool admin = false;
     bool monitor = false;
     double hours = 12;
@@ -40,9 +41,12 @@ Command::Action define_token(CLI::App& app) {
       app.add_option("--course", options->courses, "A permitted course. Repeat for more");
   courses->allow_extra_args(false);
   auto* admin = app.add_flag("--admin", options->admin, "To read and change the cluster");
-  admin->excludes(lectures, courses);
+  auto* preview =
+      app.add_flag("--preview", options->preview,
+                   "For a teacher: to watch the permitted lectures before their release");
+  admin->excludes(lectures, courses, preview);
   app.add_flag("--monitor", options->monitor, "Only to read metrics, status and the dashboard")
-      ->excludes(lectures, courses, admin);
+      ->excludes(lectures, courses, preview, admin);
   app.add_option("--hours", options->hours, "How long it is valid")
       ->check(CLI::Range(0.001, 24.0 * 366))
       ->capture_default_str();
@@ -54,7 +58,7 @@ Command::Action define_token(CLI::App& app) {
     }
     const TokenKeys keys = TokenKeys::load(folder().token_keys());
     const WallTime expiry = std::chrono::system_clock::now() + from_seconds(options->hours * 3600);
-    Grant grant{options->name, options->lectures, options->courses};
+    Grant grant{options->name, options->lectures, options->courses, options->preview};
     if (options->lectures.empty() && options->courses.empty()) grant.lectures.reset();
     const Scope scope = options->admin ? Scope::kOperate : Scope::kMonitor;
     std::cout << (options->admin || options->monitor

@@ -42,29 +42,37 @@ class ProgressLine {
 
 }  // namespace
 
-std::function<std::shared_ptr<const Storage>()> add_storage_options(CLI::App& app) {
+OpenStorage add_storage_options(CLI::App& app) {
   auto folder = std::make_shared<std::string>();
   app.add_option("--media", *folder, "The media folder. Default: the library in the settings");
-  return [folder, config = add_config_option(app)]() -> std::shared_ptr<const Storage> {
+  return [folder, config = add_config_option(app)](Access access) {
     const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
     if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
-    act_as_owner_of(library.folder);
+    if (access == Access::kWrite) act_as_owner_of(library.folder);
     return open_storage(library);
   };
 }
 
-void add_description_options(CLI::App& app, const std::shared_ptr<IngestRequest>& request) {
+std::shared_ptr<const TimeForm> add_description_options(
+    CLI::App& app, const std::shared_ptr<IngestRequest>& request) {
   using Texts = std::vector<std::string>;
   app.add_option_function<std::string>(
       "--title", [request](const std::string& text) { request->title = text; },
       "In a new lecture, by default the file's name");
-  app.add_option_function<std::string>(
-      "--course", [request](const std::string& text) { request->course = text; },
-      "The course's code, as tokens name it. Empty for none");
-  app.add_option_function<std::string>(
-      "--release", [request](const std::string& text) { request->release = parse_release(text); },
-      "When students may begin to watch, such as 2027-02-01T18:00+01:00, or `now`");
+  app.add_option_function<Texts>(
+         "--course", [request](const Texts& codes) { request->courses = codes; },
+         "The course's code, as tokens name it. Repeat it for several. Empty for none")
+      ->allow_extra_args(false);
   // CLI11 calls these in the order in which they are added.
+  auto times = std::make_shared<TimeForm>();
+  app.add_option("--time-zone", times->zone,
+                 "Of release times that name none, such as Europe/Madrid");
+  app.add_option("--date-order", times->date_order, "Of dates such as 07.01.2027")
+      ->transform(CLI::IsMember({"dmy", "mdy"}, CLI::ignore_case));
+  app.add_option_function<std::string>(
+      "--release",
+      [request, times](const std::string& text) { request->release = parse_release(text, *times); },
+      "When students may begin to watch, such as 2027-02-01T18:00+01:00, or `now`");
   auto* captions = app.add_option_function<Texts>(
       "--captions",
       [request](const Texts& files) {
@@ -82,6 +90,7 @@ void add_description_options(CLI::App& app, const std::shared_ptr<IngestRequest>
       "Of the captions, such as en or pt-BR");
   captions->allow_extra_args(false);
   language->allow_extra_args(false);
+  return times;
 }
 
 CLI::Option* add_recording_options(CLI::App& app, const std::shared_ptr<IngestRequest>& request) {
@@ -118,7 +127,7 @@ std::string table_row(const Lecture& lecture) {
       length_text(lecture.recording.frames), picture, lecture.recording.sound ? "yes" : "no",
       languages.empty() ? "no" : fmt::format("{}", fmt::join(languages, ",")), bytes / 1e6,
       lecture.info().millislots / 1000.0, lecture.title,
-      lecture.course.empty() ? "" : fmt::format("  [{}]", lecture.course),
+      lecture.courses.empty() ? "" : fmt::format("  [{}]", fmt::join(lecture.courses, ", ")),
       lecture.released() ? "" : fmt::format("  (opens {})", time_text(lecture.release)));
 }
 

@@ -6,17 +6,22 @@
 #include <nlohmann/json.hpp>
 
 #include "adapters/ingest/ingest.h"
+#include "adapters/ingest/release_time.h"
 
 // What the commands that add and change lectures share. Call each returned function from the
 // command's action.
 
 namespace convoy::media {
 
-// --media and --config.
-std::function<std::shared_ptr<const Storage>()> add_storage_options(CLI::App& app);
+enum class Access : std::uint8_t { kRead, kWrite };
+using OpenStorage = std::function<std::shared_ptr<const Storage>(Access)>;
 
-// --title, --course, --release, --captions and --language.
-void add_description_options(CLI::App& app, const std::shared_ptr<IngestRequest>& request);
+// --media and --config.
+OpenStorage add_storage_options(CLI::App& app);
+
+// --title, --course, --release, --captions and --language. Returns how times are to be read.
+std::shared_ptr<const TimeForm> add_description_options(
+    CLI::App& app, const std::shared_ptr<IngestRequest>& request);
 // The recording's file, and how to convert it. Returns the file's option.
 CLI::Option* add_recording_options(CLI::App& app, const std::shared_ptr<IngestRequest>& request);
 

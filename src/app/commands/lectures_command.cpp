@@ -2,10 +2,12 @@
 
 #include <iostream>
 
+#include "adapters/ingest/export.h"
 #include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
 #include "adapters/media/search.h"
+#include "adapters/media/summary.h"
 #include "app/cli/command.h"
 #include "app/commands/lecture_options.h"
 
@@ -18,18 +20,25 @@ struct Options {
   std::string search;
   std::string course;
   std::string from;
+  std::string to;
 };
 
 int list_lectures(const Storage& storage, const Options& options) {
-  const auto catalogue = CatalogueScanner(storage).scan();
+  CatalogueScanner scanner(storage);
+  const auto catalogue = scanner.scan();
   if (catalogue->trouble) return 2;  // The scanner has said why.
+  if (scanner.reads() >= kSummarySlack) storage.summarise();
   const Query query(options.search);
   SearchForms forms;
+  std::multimap<Query::Match, const Lecture*> found;
+  for (const auto& [id, lecture] : catalogue->lectures) {
+    if (!options.course.empty() && !lecture->in_course(options.course)) continue;
+    found.emplace(forms.match(query, *lecture), lecture.get());
+  }
+  found.erase(Query::Match::kNone);
   auto list = nlohmann::json::array();
   if (!options.json) std::cout << table_header();
-  for (const auto& [id, lecture] : catalogue->lectures) {
-    if (!options.course.empty() && lecture->course != options.course) continue;
-    if (!query.empty() && !query.matches(forms.of(*lecture))) continue;
+  for (const auto& [match, lecture] : found) {
     if (options.json) {
       list.push_back(describe(*lecture));
     } else {
@@ -62,19 +71,25 @@ Command::Action define_lectures(CLI::App& app) {
     command->add_option("id", options->id)->required();
     return command;
   };
-  CLI::App* edit = add("edit", "Change a lecture's title, course, release or captions");
+  CLI::App* edit = add("edit", "Change a lecture's title, courses, release or captions");
   CLI::App* replace = add("replace", "Put another recording under a lecture's id");
   CLI::App* remove = add("remove", "Delete a lecture. Its id is never used again");
+  CLI::App* save = add("export", "Write a lecture as an MP4 file, with its captions");
+  save->add_option("file", options->to, "A new file")->required();
   CLI::App* copy = app.add_subcommand("copy", "Copy a media folder's lectures to the bucket");
   copy->add_option("folder", options->from)->required()->check(CLI::ExistingDirectory);
   add_recording_options(*replace, request)->required();
   for (CLI::App* command : {edit, replace}) {
     add_description_options(*command, request);
+    command->add_option("--add-course", request->added_courses, "Beside those that it is in")
+        ->allow_extra_args(false);
+    command->add_option("--remove-course", request->removed_courses, "It stays in the others")
+        ->allow_extra_args(false);
     command->add_option("--remove-captions", request->removed_languages, "Those in this language")
         ->allow_extra_args(false);
   }
   return [=, open_storage = add_storage_options(app)] {
-    const auto storage = open_storage();
+    const auto storage = open_storage(save->parsed() ? Access::kRead : Access::kWrite);
     if (remove->parsed()) {
       storage->remove(options->id);
       std::cerr << fmt::format("Removed lecture {}.\n", options->id);
@@ -86,6 +101,9 @@ Command::Action define_lectures(CLI::App& app) {
             return amend(*storage, options->id, *request, progress);
           },
           fmt::format("cannot change lecture {}", options->id), options->json);
+    } else if (save->parsed()) {
+      export_mp4(*storage, options->id, options->to);
+      std::cerr << fmt::format("Wrote lecture {} to {}.\n", options->id, options->to);
     } else if (copy->parsed()) {
       copy_lectures(*storage, *options);
     } else {
@@ -95,7 +113,7 @@ Command::Action define_lectures(CLI::App& app) {
   };
 }
 
-const Command kLectures("lectures", "List, edit, replace or remove ingested lectures",
+const Command kLectures("lectures", "List, edit, replace, export or remove ingested lectures",
                         define_lectures);
 
 }  // namespace

@@ -163,7 +163,7 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
                  node::quoted(launch.course_id), node::quoted(launch.course_label));
   }
   // Whoever edits a course writes its links, so the lecture in one permits nothing.
-  const Grant grant{launch.student, std::vector<LectureId>(), {course}};
+  const Grant grant{launch.student, std::vector<LectureId>(), {course}, launch.teaches};
   const std::string token =
       tokens_.keys(net::EventLoop::now())
           .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h);

@@ -27,6 +27,10 @@ class StreamService final : public Service {
     return library_.obstacle();
   }
 
+  void describe(Condition& condition) override {
+    condition.trouble = library_.trouble().value_or("");
+  }
+
   std::uint64_t load() override { return server_.stats().streams; }
 
   bool begin_drain() override {

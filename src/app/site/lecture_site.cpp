@@ -76,32 +76,52 @@ HttpResponse unreadable() {
   return net::text_response(503, "This edge cannot read the lectures: try another");
 }
 
+bool is_open(const Lecture& lecture, const Grant& grant) {
+  return grant.preview || lecture.released();
+}
+
+// `course` is the one by which the viewer has it.
+json describe_to(const Grant& grant, const Lecture& lecture) {
+  json description = describe(lecture);
+  const auto own = std::ranges::find_first_of(lecture.courses, grant.courses);
+  if (own != lecture.courses.end()) description["course"] = *own;
+  return description;
+}
+
 HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms,
                            const Grant& grant, net::HttpFields query) {
   const auto catalogue = library.catalogue();
   if (catalogue->trouble && !catalogue->listed) return unreadable();
-  const auto& lectures = catalogue->lectures;
-  auto end = lectures.end();
+  const media::Query words(query["title"]);
+  // The best match first, and the newest among equals.
+  using Place = std::pair<media::Query::Match, std::int64_t>;
+  const auto place_of = [&](const Lecture& lecture) {
+    return Place(forms.match(words, lecture), -std::int64_t{lecture.id});
+  };
+  std::optional<Place> after;
   if (query.contains("before")) {
     std::string_view text = query["before"];
     const auto before = take_id(text);
     if (!before || !text.empty()) return net::text_response(400, "`before` must be a lecture's id");
-    end = lectures.lower_bound(*before);
+    const auto last = catalogue->find(*before);
+    after = last ? place_of(*last) : Place({}, -std::int64_t{*before});
   }
-  json page{{"lectures", json::array()}, {"more", false}};
-  const media::Query words(query["title"]);
   const std::string& course = query["course"];
-  for (auto entry = std::make_reverse_iterator(end); entry != lectures.rend(); ++entry) {
+  std::map<Place, const Lecture*> found;
+  for (auto entry = catalogue->lectures.rbegin(); entry != catalogue->lectures.rend(); ++entry) {
     const Lecture& lecture = *entry->second;
-    if (!grant.allows(lecture.id, lecture.course) || !lecture.released()) continue;
-    if (!course.empty() && lecture.course != course) continue;
-    if (!words.empty() && !words.matches(forms.of(lecture))) continue;
-    if (page["lectures"].size() == kPageLectures) {
-      page["more"] = true;
-      break;
-    }
-    page["lectures"].push_back(describe(lecture));
+    if (!grant.allows(lecture.id, lecture.courses) || !is_open(lecture, grant)) continue;
+    if (!course.empty() && !lecture.in_course(course)) continue;
+    const Place place = place_of(lecture);
+    if (place.first == media::Query::Match::kNone || place <= after) continue;
+    found.emplace(place, &lecture);
+    if (found.size() > kPageLectures + 1) found.erase(std::prev(found.end()));
+    if (words.empty() && found.size() > kPageLectures) break;
   }
+  json page{{"lectures", json::array()}, {"more", found.size() > kPageLectures}};
+  if (found.size() > kPageLectures) found.erase(std::prev(found.end()));
+  for (const auto& [place, lecture] : found)
+    page["lectures"].push_back(describe_to(grant, *lecture));
   return {.body = page.dump()};
 }
 
@@ -202,14 +222,15 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
   } else if (const auto lecture = find_lecture(library_, target->lecture);
              !lecture && library_.unsure_of(target->lecture)) {
     send(unreadable());
-  } else if (!grant->allows(target->lecture, lecture ? lecture->course : "")) {
+  } else if (!grant->allows(target->lecture,
+                            lecture ? lecture->courses : std::vector<std::string>())) {
     send(net::text_response(403, "The token does not allow this lecture"));
   } else if (!lecture) {
     send(net::text_response(404, "There is no such lecture"));
-  } else if (!lecture->released()) {
+  } else if (!is_open(*lecture, *grant)) {
     send(net::text_response(403, "This lecture opens at " + media::time_text(lecture->release)));
   } else if (target->part == Part::kDescription) {
-    send({.body = describe(*lecture).dump()});
+    send({.body = describe_to(*grant, *lecture).dump()});
   } else {
     reader_->answer(std::move(send), [this, lecture = *lecture, part = target->part, request] {
       return read_part(files_, lecture, part, request);

@@ -22,12 +22,6 @@ struct Grant {
     return !lectures || std::ranges::find(*lectures, lecture) != lectures->end() ||
            std::ranges::find_first_of(courses, its_courses) != courses.end();
   }
-
-  // `course` is the lecture's own, or empty if it is in none.
-  bool allows(LectureId lecture, std::string_view course) const {
-    return !lectures || std::ranges::find(*lectures, lecture) != lectures->end() ||
-           (!course.empty() && std::ranges::find(courses, course) != courses.end());
-  }
 };
 
 // Why a token is refused. `code` is for programs and metrics, and `message` for its bearer.

@@ -23,7 +23,6 @@ struct LectureInfo {
   bool fetched = false;
   // Changes when the recording is replaced. Frames of two recordings must never meet in a stream.
   std::uint32_t recording = 0;
-  std::string course;  // The first of `courses`.
   std::vector<std::string> courses;
 };
 

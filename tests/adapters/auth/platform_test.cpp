@@ -11,6 +11,7 @@
 namespace convoy::auth {
 namespace {
 
+using Courses = std::vector<std::string>;
 using nlohmann::json;
 
 constexpr WallTime kNow{1'800'000'000s};
@@ -101,10 +102,29 @@ TEST_F(Platform, SignsTokensWithEitherAlgorithmForANumberedStudentAndACourse) {
   for (const Signer& signer : {rsa, curve}) {
     const Grant grant = std::get<Grant>(verify(signer));
     EXPECT_EQ(grant.student, "48213");
-    EXPECT_TRUE(grant.allows(100'000, "17"));
-    EXPECT_FALSE(grant.allows(100'000, "18"));
-    EXPECT_FALSE(grant.allows(100'000, ""));
+    EXPECT_TRUE(grant.allows(100'000, Courses{"17"}));
+    EXPECT_FALSE(grant.allows(100'000, Courses{"18"}));
+    EXPECT_FALSE(grant.allows(100'000, Courses()));
   }
+}
+
+TEST_F(Platform, GivesAPreviewOnlyToThoseWhoTeachTheCourse) {
+  const std::string lis = "http://purl.imsglobal.org/vocab/lis/v2/";
+  for (const auto& [role, teaches] :
+       std::map<std::string, bool>{{lis + "membership#Instructor", true},
+                                   {lis + "membership/Instructor#TeachingAssistant", true},
+                                   {lis + "membership#ContentDeveloper", true},
+                                   {"Instructor", true},
+                                   {lis + "membership#Mentor", false},
+                                   {lis + "membership/Learner#Instructor", false},
+                                   {lis + "institution/person#Instructor", false}}) {
+    const json roles = json::array({lis + "membership#Learner", role});
+    EXPECT_EQ(std::get<Launch>(launch({{lti("roles"), roles}})).teaches, teaches) << role;
+  }
+  EXPECT_FALSE(std::get<Launch>(launch(json::object())).teaches);
+  EXPECT_FALSE(std::get<Grant>(verify(rsa)).preview);
+  EXPECT_FALSE(std::get<Grant>(verify(rsa, {{"preview", "false"}})).preview);
+  EXPECT_TRUE(std::get<Grant>(verify(rsa, {{"preview", true}})).preview);
 }
 
 TEST_F(Platform, IsNotImpersonated) {

@@ -14,6 +14,7 @@
 namespace convoy::auth {
 namespace {
 
+using Courses = std::vector<std::string>;
 using nlohmann::json;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
@@ -54,13 +55,13 @@ TEST_F(Tokens, CarryTheGrantUntilTheyExpire) {
   const std::string token = keys.issue_viewer({"zoë", {{7, 12}}, {"Álgebra"}}, kLater);
   const auto grant = std::get<Grant>(keys.verify_viewer(token, kLater - 1s));
   EXPECT_EQ(grant.student, "zoë");
-  EXPECT_TRUE(grant.allows(12, ""));
-  EXPECT_TRUE(grant.allows(8, "Álgebra"));
-  EXPECT_FALSE(grant.allows(8, ""));
-  EXPECT_FALSE(grant.allows(8, "Algebra"));
+  EXPECT_TRUE(grant.allows(12, Courses()));
+  EXPECT_TRUE(grant.allows(8, Courses{"Álgebra"}));
+  EXPECT_FALSE(grant.allows(8, Courses()));
+  EXPECT_FALSE(grant.allows(8, Courses{"Algebra"}));
   EXPECT_EQ(outcome(keys.verify_viewer(token, kLater)), "expired");
-  EXPECT_TRUE(
-      std::get<Grant>(keys.verify_viewer(keys.issue_viewer({"ada"}, kLater), kNow)).allows(8, ""));
+  EXPECT_TRUE(std::get<Grant>(keys.verify_viewer(keys.issue_viewer({"ada"}, kLater), kNow))
+                  .allows(8, Courses()));
 }
 
 TEST_F(Tokens, KeepViewersAndOperatorsApart) {
@@ -112,13 +113,13 @@ TEST_F(Tokens, AcceptWhatOtherIssuersWrite) {
                             R"({"nbf":1800000030,"iss":"lms"})", R"({"exp":1834000000})"}) {
     EXPECT_EQ(outcome(verify_patched(patch)), "accepted") << patch;
   }
-  EXPECT_FALSE(std::get<Grant>(verify_patched(R"({"lectures":[]})")).allows(0, ""));
+  EXPECT_FALSE(std::get<Grant>(verify_patched(R"({"lectures":[]})")).allows(0, Courses()));
   EXPECT_EQ(std::get<Grant>(verify_patched(R"({"sub":9007199254740993})")).student,
             "9007199254740993");
   const auto by_course = std::get<Grant>(verify_patched(R"({"lectures":null,"courses":[42,"B"]})"));
-  EXPECT_TRUE(by_course.allows(1, "42"));
-  EXPECT_FALSE(by_course.allows(1, "C"));
-  EXPECT_FALSE(by_course.allows(1, ""));
+  EXPECT_TRUE(by_course.allows(1, Courses{"42"}));
+  EXPECT_FALSE(by_course.allows(1, Courses{"C"}));
+  EXPECT_FALSE(by_course.allows(1, Courses()));
 }
 
 TEST_F(Tokens, RefuseBadClaimsEvenIfSignedAndSayWhy) {

@@ -98,6 +98,18 @@ TEST_F(IngestTest, ProgressCoversEveryStepAndEndsWhenTheLectureIsStored) {
   EXPECT_EQ(shares.back(), 1);
 }
 
+TEST_F(IngestTest, ALectureJoinsAndLeavesCourses) {
+  using ::testing::ElementsAre;
+  const fs::path file = make("a.wav", "-f lavfi -i sine=d=1");
+  const LectureId id = ingest(folder, {.file = file, .courses = {{"21", " 22", "21"}}}).lecture.id;
+  EXPECT_THAT(folder.describe(id).courses, ElementsAre("21", "22"));
+  amend(folder, id, {.added_courses = {"23"}, .removed_courses = {"21"}});
+  EXPECT_THROW(amend(folder, id, {.removed_courses = {"21"}}), std::runtime_error);
+  EXPECT_THAT(folder.describe(id).courses, ElementsAre("22", "23"));
+  amend(folder, id, {.courses = std::vector<std::string>{""}});
+  EXPECT_THAT(folder.describe(id).courses, ElementsAre());
+}
+
 TEST_F(IngestTest, WidePixelsBecomeSquare) {
   const Lecture lecture = add(make("dv.mp4", "-f lavfi -i testsrc=d=1:s=160x120 -vf setsar=2"));
   EXPECT_EQ(lecture.recording.standard().width, 320);

@@ -8,29 +8,41 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::ThrowsMessage;
 using Kind = RowOutcome::Kind;
+using Kinds = std::vector<Kind>;
 
 class LectureListTest : public IngestTest {
  protected:
   std::vector<ListRow> read(const std::string& text) {
     write_file(scratch / "list.csv", text);
-    return read_lecture_list(scratch / "list.csv", {}, warnings);
+    return read_lecture_list(scratch / "list.csv", {}, form);
   }
 
-  std::map<std::size_t, Kind> run(const std::string& text) {
-    std::map<std::size_t, Kind> kinds;
-    ingest_list(folder, read(text), 4, [&](const ListRow& row, const RowOutcome& outcome) {
-      kinds[row.line] = outcome.kind;
+  Kinds run(const std::string& text, bool same_titles = false) {
+    Kinds kinds;
+    warnings.clear();
+    const auto rows = read(text);
+    kinds.resize(rows.size());
+    ingest_list(folder, rows, {4, same_titles}, [&](const ListRow& row, const RowOutcome& outcome) {
+      kinds.at(&row - rows.data()) = outcome.kind;
+      if (outcome.kind == Kind::kFailed) error = outcome.error;
       warnings.insert(warnings.end(), outcome.result.warnings.begin(),
                       outcome.result.warnings.end());
     });
     return kinds;
   }
 
+  void record(const std::string& name, int pitch) {
+    make(name, fmt::format("-f lavfi -i sine={}:d=1", pitch));
+  }
+
+  ListForm form;
   Warnings warnings;
+  std::string error;
 };
 
 TEST_F(LectureListTest, ListsAsSpreadsheetsSaveThemReadAlike) {
   for (const char* name : {"a b.mp4", "es.srt"}) write_file(scratch / name, "");
+  form.ignored_columns = {"room"};
   for (const char* text :
        {"file,title,release,captions,language\na b.mp4,\"Álgebra,\n1\",2027-02-01T17:00Z,es.srt,es",
         "\xEF\xBB\xBFsep=;\r\nSpring term;;\r\n\r\nTitle;File;Release;Captions:ES;\r\n;;;\r\n"
@@ -45,7 +57,6 @@ TEST_F(LectureListTest, ListsAsSpreadsheetsSaveThemReadAlike) {
     EXPECT_EQ(time_text(request.release.value()), "2027-02-01T17:00:00Z");
     EXPECT_EQ(request.captions.at(0).language, "es");
   }
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("\"Room\" is not used")));
 }
 
 TEST_F(LectureListTest, AFaultIsGivenItsLineBeforeAnythingIsConverted) {
@@ -59,11 +70,104 @@ TEST_F(LectureListTest, AFaultIsGivenItsLineBeforeAnythingIsConverted) {
            {"file,release\na.mp4,2027-02-01 18:00", "line 2: a release is"},
            {"file,release\na.mp4,01/02/2027", "line 2: a release is"},
            {"file,Release date\na.mp4,now", "line 1: the column \"Release date\""},
+           {"file;Freigabe\na.mp4;2099-01-01T10:00Z", "line 1: the column \"Freigabe\""},
+           {"Available from,file\n,a.mp4", "--ignore-column \"Available from\""},
+           {"file,,title\na.mp4,2099-01-01T10:00Z,A",
+            "line 2: \"2099-01-01T10:00Z\" is in a column"},
            {"file,title\na.mp4,Caf\xE9", "line 2 is not UTF-8"},
            {"file,title\na.mp4,\"Open", "never closed"}}) {
     const std::string& given = text;
     EXPECT_THAT([&] { read(given); }, ThrowsMessage<std::exception>(HasSubstr(message))) << text;
   }
+}
+
+TEST_F(LectureListTest, AListIsReadInTheFormThatIsStated) {
+  write_file(scratch / "Größe.mp4", "");
+  form = {.encoding = "windows-1252", .times = {"Europe/Berlin", "dmy"}};
+  const auto rows = read(
+      "file;title;release\r\nGr\xF6\xDF"
+      "e.mp4;5 \x80;07.01.2027 18:00\r\n");
+  EXPECT_EQ(rows.at(0).request.title, "5 €");
+  EXPECT_EQ(time_text(rows.at(0).request.release.value()), "2027-01-07T17:00:00Z");
+  form.encoding = "excel";
+  EXPECT_THAT([&] { read("file\n"); }, ThrowsMessage<std::exception>(HasSubstr("no encoding")));
+}
+
+TEST(ReleaseTime, IsReadAsStatedAndNeverGuessed) {
+  const TimeForm madrid{"Europe/Madrid", "dmy"};
+  const TimeForm boston{"America/New_York", "mdy"};
+  for (const auto& [text, form, outcome] :
+       std::vector<std::tuple<std::string, TimeForm, std::string>>{
+           {"07/01/2027 18:00", madrid, "2027-01-07T17:00:00Z"},
+           {"7.7.27 8:05:30", madrid, "2027-07-07T06:05:30Z"},
+           {"07/01/2027 6:00\u00A0p. m.", madrid, "2027-01-07T17:00:00Z"},
+           {"07.01.2027", madrid, "2027-01-06T23:00:00Z"},
+           {"2027-07-01 18:00", madrid, "2027-07-01T16:00:00Z"},
+           {"2027-07-01T18:00:00.5-05", madrid, "2027-07-01T23:00:00Z"},
+           {"7/1/2027 12:30 AM", boston, "2027-07-01T04:30:00Z"},
+           {"7/1/2027 12:30 PM", boston, "2027-07-01T16:30:00Z"},
+           {"2027/07/01 18:00", {"+05:30"}, "2027-07-01T12:30:00Z"},
+           {"07.01.2027 18:00", {"UTC"}, "--date-order"},
+           {"07.01.2027 18:00", {"", "dmy"}, "--time-zone"},
+           {"07.01.2027 18:00", {"Madrid", "dmy"}, "no time zone"},
+           {"13/1/2027 18:00", boston, "that exist"},
+           {"29/2/2027 18:00", madrid, "that exist"},
+           {"1/2/2027 18:60", madrid, "that exist"},
+           {"28/3/2027 2:30", madrid, "clocks change"},
+           {"31/10/2027 2:30", madrid, "clocks change"},
+           {"46394.75", madrid, "a time such as"}}) {
+    std::string result;
+    try {
+      result = time_text(parse_release(text, form));
+    } catch (const std::runtime_error& refusal) {
+      result = refusal.what();
+    }
+    EXPECT_THAT(result, HasSubstr(outcome)) << text;
+  }
+}
+
+TEST_F(LectureListTest, NoRunBringsBackWhatWasRemovedOrReplaced) {
+  record("one.wav", 300);
+  record("two.wav", 400);
+  const std::string list = "file,title,course\none.wav,One,17\ntwo.wav,Two,17\n";
+  run(list);
+  record("one.wav", 500);
+  EXPECT_EQ(run(list), (Kinds{Kind::kFailed, Kind::kPresent}));
+  EXPECT_THAT(error, HasSubstr("convoy lectures replace 100000"));
+  amend(folder, 100'000, {.file = scratch / "one.wav"});
+  folder.remove(100'001);
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kRemoved}));
+  EXPECT_THAT(folder.list(), ElementsAre(100'000));
+  record("one.wav", 600);
+  EXPECT_EQ(run(list, true), (Kinds{Kind::kAdded, Kind::kRemoved}));
+  folder.remove(100'000);
+  for (const int pitch : {300, 500}) {
+    record("one.wav", pitch);
+    EXPECT_EQ(run(list), (Kinds{Kind::kRemoved, Kind::kRemoved}));
+  }
+}
+
+TEST_F(LectureListTest, ARecordingJoinsEachRowsCourseButOpensInNoneTooSoon) {
+  record("a.wav", 300);
+  const std::string list = "file,course,release\na.wav,21,\na.wav,22,\na.wav,23,2999-01-01T00:00Z";
+  EXPECT_EQ(run(list), (Kinds{Kind::kAdded, Kind::kShared, Kind::kFailed}));
+  EXPECT_THAT(error, HasSubstr("would open before 2999-01-01"));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("21", "22"));
+  amend(folder, 100'000, {.removed_courses = {"21"}});
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kPresent, Kind::kFailed}));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("taken out of the course \"21\"")));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("22"));
+}
+
+TEST_F(LectureListTest, LecturesOfOlderReleasesAreNotAddedAgain) {
+  const fs::path old = OLD_LECTURES;
+  fs::copy(old / "format-2", scratch / "media", fs::copy_options::recursive);
+  EXPECT_EQ(run("file\nmedia/later.wav"), Kinds{Kind::kPresent});
+  // Format 1 has no digest.
+  fs::remove_all(scratch / "media");
+  fs::copy(old / "format-1", scratch / "media", fs::copy_options::recursive);
+  record("a.wav", 300);
+  EXPECT_EQ(run("file,title\na.wav,Álgebra 1"), Kinds{Kind::kFailed});
 }
 
 TEST_F(LectureListTest, ASecondRunAddsOnlyWhatIsMissing) {
@@ -73,17 +177,13 @@ TEST_F(LectureListTest, ASecondRunAddsOnlyWhatIsMissing) {
   write_file(scratch / "broken.wav", "not yet");
   const std::string list =
       "file,title\nlong.wav,One\nshort.wav,Two\nbroken.wav,Three\ncopy.wav,One\n";
-  using Kinds = std::map<std::size_t, Kind>;
-  EXPECT_EQ(run(list),
-            (Kinds{{2, Kind::kAdded}, {3, Kind::kAdded}, {4, Kind::kFailed}, {5, Kind::kPresent}}));
+  EXPECT_EQ(run(list), (Kinds{Kind::kAdded, Kind::kAdded, Kind::kFailed, Kind::kPresent}));
   EXPECT_THAT(folder.list(), ElementsAre(100'000, 100'001));
   EXPECT_EQ(folder.describe(100'000).title, "One");
 
   amend(folder, 100'001, {.file = make("other.wav", "-f lavfi -i sine=d=2"), .title = "Edited"});
   make("broken.wav", "-f lavfi -i sine=d=3");
-  EXPECT_EQ(
-      run(list),
-      (Kinds{{2, Kind::kPresent}, {3, Kind::kPresent}, {4, Kind::kAdded}, {5, Kind::kPresent}}));
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kPresent, Kind::kAdded, Kind::kPresent}));
   EXPECT_EQ(folder.list().size(), 3);
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("convoy lectures edit 100001")));
 }

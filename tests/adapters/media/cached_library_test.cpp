@@ -4,6 +4,7 @@
 #include "adapters/media/cached_source.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/media/scratch.h"
+#include "adapters/s3/client.h"
 
 namespace convoy::media {
 namespace {
@@ -27,7 +28,7 @@ class FarFolder : public MediaFolder {
                    std::size_t size) const override {
     ++requests;
     hung.wait(true);
-    if (absent) throw std::runtime_error("no answer");
+    if (absent) throw s3::Unavailable("no answer");
     return MediaFolder::read(id, file, offset, size);
   }
 
@@ -134,8 +135,34 @@ TEST_F(CachedLibraryTest, ARunningStreamHasHalfAMinuteInHandWhenTheStoreGoes) {
   EXPECT_FALSE(library->obstacle());
   const auto cold = library->open(id, 1900);
   EXPECT_TRUE(eventually([&] { return cold->failing(); }));
+  EXPECT_TRUE(library->trouble());
+  EXPECT_EQ(library->failed_reads(), 0) << "an outage is no damage";
   store->absent = false;
   EXPECT_TRUE(eventually([&] { return cold->next().has_value(); }));
+}
+
+TEST_F(CachedLibraryTest, ACachedLectureStopsWhenItIsRemovedOrReplacedButNotWhenEdited) {
+  const std::array ids{add(500), add(500), add(500)};
+  start();
+  std::vector<std::unique_ptr<FrameReader>> readers;
+  for (const LectureId id : ids) {
+    expect_frames(id, 0, 500);
+    readers.push_back(library->open(id, 0));
+  }
+  const Storage::Draft draft(folder);
+  folder.change(ids[0], draft, [](Lecture& lecture) { lecture.title = "Edited"; });
+  folder.change(ids[1], draft, [&](Lecture& lecture) { lecture.recording = make_up(draft, 9); });
+  folder.remove(ids[2]);
+  ASSERT_TRUE(
+      eventually([&] { return !library->find(ids[2]) && library->find(ids[1])->frames == 9; }));
+  std::vector<int> frames;
+  for (const auto& reader : readers) {
+    int& count = frames.emplace_back(0);
+    ASSERT_TRUE(eventually([&] { return reader->next() ? ++count == 500 : reader->failing(); }));
+  }
+  EXPECT_EQ(frames[0], 500);
+  EXPECT_LE(std::max(frames[1], frames[2]), 3 * kFramesPerSecond);
+  EXPECT_EQ(library->failed_reads(), 0);
 }
 
 TEST_F(CachedLibraryTest, ADamagedChunkIsFetchedAgain) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "adapters/media/description.h"
 #include "adapters/media/scratch.h"
 
 namespace convoy::media {
@@ -50,6 +51,15 @@ TEST_F(DiskLibraryTest, NoticesARemovalAndSurvivesOpeningAfterIt) {
   folder.remove(id);
   ASSERT_TRUE(eventually([&] { return !library.find(id); }));
   EXPECT_FALSE(library.open(id, 0)->next());
+}
+
+TEST_F(DiskLibraryTest, TheFilesOfARemovedLectureAreNoDamage) {
+  const LectureId id = publish(500);
+  DiskLibrary unaware(scratch / "media", SyntheticLibrary(), 1h);
+  folder.remove(id);
+  const auto reader = unaware.open(id, 0);
+  ASSERT_TRUE(eventually([&] { return reader->failing(); }));
+  EXPECT_EQ(unaware.failed_reads(), 0);
 }
 
 TEST_F(DiskLibraryTest, ADamagedDescriptionHidesOnlyItsLecture) {
@@ -111,12 +121,12 @@ TEST_F(DiskLibraryTest, FollowsEditsAndReplacements) {
   const fs::path old_frames = frames_path(id);
   const Storage::Draft draft(folder);
   folder.change(id, draft, [&](Lecture& lecture) {
-    lecture.course = "CS 101";
+    lecture.courses = {"CS 101"};
     lecture.release = std::time(nullptr) + 3600;
     lecture.recording = make_up(draft, 60);
   });
   ASSERT_TRUE(eventually([&] { return library.find(id)->frames == 60; }));
-  EXPECT_EQ(library.find(id)->course, "CS 101");
+  EXPECT_EQ(library.find(id)->courses, std::vector<std::string>{"CS 101"});
   EXPECT_TRUE(before.released);
   EXPECT_FALSE(library.find(id)->released);
   EXPECT_NE(library.find(id)->recording, before.recording);
@@ -162,14 +172,45 @@ TEST_F(DiskLibraryTest, PlaysAndEditsALectureOfFormat1) {
   const std::string frames = all_frames();
   EXPECT_EQ(frames.size() + 60 * 8, fs::file_size(folder.path_of(id) / "frames"));
 
-  folder.change(id, Storage::Draft(folder), [](Lecture& lecture) { lecture.course = "New"; });
-  ASSERT_TRUE(eventually([&] { return library.find(id)->course == "New"; }));
+  folder.change(id, Storage::Draft(folder), [](Lecture& lecture) { lecture.courses = {"New"}; });
+  ASSERT_TRUE(eventually([&] { return !library.find(id)->courses.empty(); }));
   EXPECT_EQ(all_frames(), frames);
   const Lecture lecture = folder.describe(id);
   EXPECT_EQ(lecture.title, "Álgebra 1");
   EXPECT_EQ(lecture.captions.at(0).language, "es");
   EXPECT_TRUE(folder.read(id, lecture.captions[0].file).starts_with("WEBVTT"));
   EXPECT_TRUE(folder.read(id, lecture.recording.poster_file).starts_with("\xFF\xD8"));
+}
+
+// So was this one by release 0.3.0. 100000.json is how that described the first lecture.
+TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
+  fs::copy(FORMAT_2_FOLDER, scratch / "media", fs::copy_options::recursive);
+  ASSERT_TRUE(eventually([&] { return library.catalogue()->lectures.size() == 2; }));
+  auto expected = nlohmann::json::parse(read_file(scratch / "media" / "100000.json"));
+  expected["courses"] = {"PHY-2"};
+  for (const bool edited : {false, true}) {
+    if (edited) folder.change(100'000, Storage::Draft(folder), [](Lecture&) {});
+    EXPECT_EQ(describe(folder.describe(100'000)), expected);
+    EXPECT_EQ(folder.describe(100'000).sources.size(), 1);
+  }
+  EXPECT_FALSE(library.find(100'001)->released);
+  const auto catalogue = library.catalogue();
+  for (const auto& [id, lecture] : catalogue->lectures) {
+    for (Rendition rendition = 0; const StoredRendition& stored : lecture->recording.renditions) {
+      const auto reader = library.open(id, 0, rendition++);
+      std::uint64_t bytes = 0;
+      for (Frame frame = 0; frame < lecture->recording.frames; ++frame) {
+        std::optional<std::string> payload;
+        ASSERT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
+        bytes += 8 + payload.value_or("").size();
+      }
+      EXPECT_EQ(bytes, fs::file_size(folder.path_of(id) / stored.frames_file()));
+    }
+  }
+  const Lecture first = folder.describe(100'000);
+  EXPECT_TRUE(folder.read(first.id, first.captions.at(0).file).ends_with("Hola\n"));
+  EXPECT_TRUE(folder.read(first.id, first.captions.at(1).file).ends_with("Hello\n"));
+  EXPECT_TRUE(folder.read(first.id, first.recording.poster_file).starts_with("\xFF\xD8"));
 }
 
 }  // namespace

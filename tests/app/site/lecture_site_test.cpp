@@ -60,7 +60,7 @@ class LectureSiteTest : public media::ScratchTest {
 TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
   const media::Storage::Draft draft(folder);
   media::Lecture lecture{.title = "<b>\"Óptica\"</b>",
-                         .course = "PHY 2",
+                         .courses = {"PHY 2", "PHY 3"},
                          .release = 86'400,
                          .recording = make_up(draft, 25, 2),
                          .captions = {{"pt", "a.vtt"}, {"en-GB", "b.vtt"}}};
@@ -75,7 +75,7 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
   start();
   EXPECT_EQ(json::parse(get("/v1/lectures/100000").body), R"({
     "id": 100000, "title": "<b>\"Óptica\"</b>", "frames": 25, "key_interval": 25,
-    "course": "PHY 2", "release": "1970-01-02T00:00:00Z", "recording": 7,
+    "course": "PHY 2", "courses": ["PHY 2", "PHY 3"], "release": "1970-01-02T00:00:00Z", "recording": 7,
     "synthetic": false, "picture": {"codec": "avc1.64001f", "width": 64, "height": 36},
     "renditions": [
       {"id": 1, "codec": "avc1.64001f", "width": 32, "height": 36, "mean_kbit_s": 256, "peak_kbit_s": 288},
@@ -144,7 +144,7 @@ TEST_F(LectureSiteTest, SearchIgnoresCaseAccentsFormOrderAndBlanks) {
       {"線形代数 ＡＢＣ", {"代数 abc"}},
       {"مُقَدِّمَة", {"مقدمة"}}};
   for (const auto& [title, queries] : cases) publish(1, {.title = title});
-  const LectureId in_course = publish(1, {.title = "Week 1", .course = "MAT-204"});
+  const LectureId in_course = publish(1, {.title = "Week 1", .courses = {"17", "MAT-204"}});
   start();
   for (LectureId id = 100'000; const auto& [title, queries] : cases) {
     for (const auto& query : queries)
@@ -165,6 +165,42 @@ TEST_F(LectureSiteTest, ALectureIsClosedUntilItsRelease) {
     EXPECT_EQ(response.status, 403) << path;
     EXPECT_THAT(response.body, ::testing::HasSubstr("3000-01-01T00:00:00Z"));
   }
+}
+
+TEST_F(LectureSiteTest, EachOfItsCoursesHasALectureAndTheirTeachersHaveItEarly) {
+  publish(1, {.courses = {"21", "22"}});
+  publish(1, {.courses = {"22"}, .release = 32'503'680'000});
+  start();
+  for (const std::string course : {"21", "22"}) {
+    sign_in({"ana", std::vector<LectureId>(), {course}});
+    EXPECT_THAT(listed(), ElementsAre(100'000));
+    EXPECT_EQ(json::parse(get("/v1/lectures/100000").body).at("course"), course);
+  }
+  sign_in({"tom", std::vector<LectureId>(), {"22"}, true});
+  EXPECT_THAT(listed(), ElementsAre(100'001, 100'000));
+  EXPECT_EQ(get("/v1/lectures/100001").status, 200);
+  sign_in({"tom", std::vector<LectureId>(), {"21"}, true});
+  EXPECT_THAT(listed(), ElementsAre(100'000));
+  EXPECT_EQ(get("/v1/lectures/100001").status, 403);
+}
+
+TEST_F(LectureSiteTest, TheBestMatchComesFirstAndPagesKeepThatOrder) {
+  for (const char* title :
+       {"Networks 1", "Networks 1: links", "Neural networks 1", "1 word on networks"}) {
+    publish(1, {.title = title});
+  }
+  for (int week = 100; week < 150; ++week)
+    publish(1, {.title = "Networks " + std::to_string(week)});
+  start();
+  std::vector<LectureId> all = listed({{"title", "networks 1"}});
+  for (const LectureId id :
+       listed({{"title", "networks 1"}, {"before", std::to_string(all.back())}})) {
+    all.push_back(id);
+  }
+  std::vector<LectureId> expected{100'000, 100'001, 100'002, 100'003};
+  for (LectureId id = 100'053; id > 100'003; --id) expected.push_back(id);
+  EXPECT_EQ(all, expected);
+  EXPECT_FALSE(more);
 }
 
 TEST_F(LectureSiteTest, WithoutItsFolderAnEdgeDoesNotSayThatALectureIsAbsent) {

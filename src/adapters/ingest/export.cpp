@@ -1,0 +1,153 @@
+#include "adapters/ingest/export.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unicode/locid.h>
+
+#include <boost/crc.hpp>
+#include <random>
+
+#include "adapters/ingest/sound.h"
+#include "adapters/media/frame_file.h"
+#include "base/core/little_endian.h"
+
+namespace convoy::media {
+namespace {
+
+namespace fs = std::filesystem;
+using little_endian::put;
+
+// Opus in Ogg (RFC 3533 and 7845), a packet to a page: the simplest form in which FFmpeg reads it.
+class OpusFile {
+ public:
+  explicit OpusFile(const fs::path& path) : file_(path, O_WRONLY | O_CREAT) {
+    std::string head = "OpusHead\1\2";  // The version, and the channels.
+    put(head, std::uint16_t{0});        // No samples to skip.
+    put(head, std::uint32_t{kSampleRate});
+    write_page(head.append(3, '\0'));
+    write_page(std::string("OpusTags").append(8, '\0'));
+  }
+
+  void append(std::string_view packet) {
+    samples_ += kSamplesPerFrame;
+    write_page(packet);
+  }
+
+ private:
+  void write_page(std::string_view packet) {
+    constexpr std::size_t kSegment = 255;
+    std::string page{'O', 'g', 'g', 'S', 0, static_cast<char>(pages_ == 0 ? 2 : 0)};
+    put(page, samples_);
+    put(page, std::uint32_t{1});  // The stream's number.
+    put(page, pages_++);
+    std::string rest(1, static_cast<char>(packet.size() / kSegment + 1));
+    rest.append(packet.size() / kSegment, '\xFF')
+        .push_back(static_cast<char>(packet.size() % kSegment));
+    rest += packet;
+    const std::string unchecked = page + std::string(4, '\0') + rest;
+    boost::crc_optimal<32, 0x04C11DB7> crc;
+    crc.process_bytes(unchecked.data(), unchecked.size());
+    put(page, static_cast<std::uint32_t>(crc.checksum()));
+    file_.append(page + rest);
+  }
+
+  File file_;
+  std::uint64_t samples_ = 0;
+  std::uint32_t pages_ = 0;
+};
+
+// A request to a store for each second would take minutes.
+class LargeReads {
+ public:
+  LargeReads(const Storage& storage, LectureId id, std::string file, std::uint64_t bytes)
+      : storage_(storage), id_(id), file_(std::move(file)), bytes_(bytes) {}
+
+  std::string read(std::uint64_t offset, std::size_t size) {
+    constexpr std::uint64_t kAtOnce = 8 * kMaxBlockBytes;
+    if (offset > bytes_) throw std::runtime_error("the index is damaged");
+    if (offset < begin_ || offset + size > begin_ + held_.size()) {
+      begin_ = offset;
+      held_ = storage_.read(id_, file_, offset, std::min(kAtOnce, bytes_ - offset));
+    }
+    return held_.substr(offset - begin_, size);
+  }
+
+ private:
+  const Storage& storage_;
+  const LectureId id_;
+  const std::string file_;
+  const std::uint64_t bytes_;
+  std::uint64_t begin_ = 0;
+  std::string held_;
+};
+
+void unpack(const Storage& storage, const Lecture& lecture, const fs::path& picture_file,
+            const fs::path& sound_file) {
+  const Recording& recording = lecture.recording;
+  const auto largest = std::ranges::max_element(recording.renditions, {}, &StoredRendition::width);
+  const auto rendition = static_cast<Rendition>(largest - recording.renditions.begin());
+  LargeReads frames(storage, lecture.id, largest->frames_file(), largest->bytes);
+  LargeReads index(storage, lecture.id, largest->index_file(), index_bytes(recording.frames));
+  const auto read = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
+    return (file == largest->frames_file() ? frames : index).read(offset, size);
+  };
+  File picture(picture_file, O_WRONLY | O_CREAT);
+  OpusFile sound(sound_file);
+  for (Frame first = 0; first < recording.frames; first += kBlockFrames) {
+    for (std::string_view payload : read_block(read, recording, rendition, first)) {
+      const auto sound_bytes = little_endian::take<std::uint16_t>(payload);
+      if (recording.sound) sound.append(payload.substr(0, sound_bytes));
+      picture.append(payload.substr(sound_bytes));
+    }
+  }
+}
+
+void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& output) {
+  const fs::path folder = output.parent_path();
+  unpack(storage, lecture, folder / "picture.h264", folder / "sound.opus");
+  Arguments arguments;
+  Arguments outputs{"-metadata", "title=" + lecture.title};
+  int inputs = 0;
+  const auto add = [&](const char* format, const fs::path& file) {
+    append(arguments, {"-f", format, "-i", output_name(file)});
+    append(outputs, {"-map", std::to_string(inputs++)});
+  };
+  if (!lecture.recording.standard().picture_codec.empty()) {
+    append(arguments, {"-framerate", std::to_string(kFramesPerSecond)});
+    add("h264", folder / "picture.h264");
+  }
+  if (lecture.recording.sound) add("ogg", folder / "sound.opus");
+  for (int number = 0; const CaptionTrack& track : lecture.captions) {
+    write_file(folder / track.file, storage.read(lecture.id, track.file));
+    add("webvtt", folder / track.file);
+    // MP4 knows only languages of three letters, so the track's name keeps the whole tag.
+    const std::string of_track = fmt::format("-metadata:s:s:{}", number++);
+    const std::string language = icu::Locale(track.language.c_str()).getISO3Language();
+    append(outputs, {of_track, "language=" + (language.empty() ? track.language : language),
+                     of_track, "handler_name=" + track.language});
+  }
+  append(arguments, outputs);
+  // Many players and editors do not take Opus in MP4.
+  append(arguments, {"-c:v", "copy", "-c:a", "aac", "-b:a", "128k", "-c:s", "mov_text"});
+  append(arguments, {"-movflags", "+faststart", "-f", "mp4", output_name(output)});
+  ffmpeg(arguments);
+}
+
+}  // namespace
+
+void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
+  if (fs::exists(file)) throw std::runtime_error(fmt::format("{:?} exists already", file.string()));
+  const Lecture lecture = storage.describe(id);
+  const fs::path folder = fmt::format("{}.{:08x}.part", file.string(), std::random_device()());
+  fs::create_directory(folder);
+  try {
+    write_mp4(storage, lecture, folder / "whole.mp4");
+    fs::rename(folder / "whole.mp4", file);
+  } catch (const std::exception& error) {
+    fs::remove_all(folder);
+    throw std::runtime_error(fmt::format("cannot export lecture {}: {}", id, error.what()));
+  }
+  fs::remove_all(folder);
+}
+
+}  // namespace convoy::media

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "adapters/media/storage.h"
+
+namespace convoy::media {
+
+// Writes the lecture's largest picture as it is stored, its sound as AAC, and a subtitle track for
+// each language. Throws if the file exists or a frame is damaged, and then leaves nothing.
+void export_mp4(const Storage& storage, LectureId id, const std::filesystem::path& file);
+
+}  // namespace convoy::media

@@ -1,0 +1,50 @@
+#include "adapters/media/change_log.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace convoy::media {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Write, token, id, begun_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog, epoch, count, latest, unfinished)
+
+ChangeLog ChangeLog::parse(const std::string& text) {
+  try {
+    return nlohmann::json::parse(text).get<ChangeLog>();
+  } catch (const nlohmann::json::exception&) {
+    return {};
+  }
+}
+
+std::string ChangeLog::text() const { return nlohmann::json(*this).dump(); }
+
+void ChangeLog::begin(std::uint32_t token, LectureId id) {
+  if (epoch == 0) epoch = token | 1;
+  if (std::ranges::count(unfinished, token, &Write::token) == 0) {
+    unfinished.push_back({token, id, count});
+  }
+}
+
+void ChangeLog::finish(std::uint32_t token, LectureId id) {
+  begin(token, id);
+  ++count;
+  latest.push_back(id);
+  if (latest.size() > kKept) latest.erase(latest.begin());
+  // By then every node has read what an abandoned write left.
+  std::erase_if(unfinished, [&](const Write& write) {
+    return write.token == token || count - write.begun_at > kKept;
+  });
+}
+
+std::optional<std::set<LectureId>> ChangeLog::since(const ChangeLog& earlier) const {
+  if (epoch == 0 || epoch != earlier.epoch || count < earlier.count ||
+      count - earlier.count > latest.size()) {
+    return std::nullopt;
+  }
+  std::set<LectureId> ids(latest.end() - static_cast<std::ptrdiff_t>(count - earlier.count),
+                          latest.end());
+  for (const Write& write : unfinished) ids.insert(write.id);
+  return ids;
+}
+
+}  // namespace convoy::media

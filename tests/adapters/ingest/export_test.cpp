@@ -1,0 +1,67 @@
+#include "adapters/ingest/export.h"
+
+#include "adapters/ingest/fixture.h"
+
+namespace convoy::media {
+namespace {
+
+using ::testing::ElementsAre;
+
+class ExportTest : public IngestTest {
+ protected:
+  std::vector<std::string> tracks(const std::string& entries) {
+    std::vector<std::string> lines;
+    ffprobe(file, {"-of", "csv=p=0", "-show_entries", entries},
+            [&](std::string_view line) { lines.emplace_back(line); });
+    return lines;
+  }
+
+  const fs::path file = scratch / "-out: 1.mp4";
+};
+
+TEST_F(ExportTest, HasEveryPictureTheSoundInStepAndTheCaptions) {
+  write_file(scratch / "a.srt", "1\n00:00:01,000 --> 00:00:02,500\nif x < 3 & ñ\n");
+  const fs::path source = make(
+      "a.mkv", std::string(kPicture) + "-f lavfi -i sine=d=3,volume=0:enable='lt(t,2)' -c:a flac");
+  const Lecture lecture =
+      ingest(folder, {.file = source,
+                      .captions = {{scratch / "a.srt", "pt-BR"}, {scratch / "a.srt", "de"}}})
+          .lecture;
+  export_mp4(folder, lecture.id, file);
+  EXPECT_THAT(tracks("stream=codec_name:stream_tags=language"),
+              ElementsAre("h264,und", "aac,und", "mov_text,por", "mov_text,deu"));
+  EXPECT_EQ(read_file(make("out.gray", "-vf scale=2:2:flags=area -pix_fmt gray -f rawvideo", file)),
+            decode_pictures(lecture));
+  const std::string samples = read_file(make("out.u8", "-ac 1 -ar 8000 -f u8", file));
+  const auto tone = std::ranges::find_if(samples, [](unsigned char level) { return level > 134; });
+  EXPECT_NEAR((tone - samples.begin()) / 8000.0, 2, 0.04);
+  EXPECT_NEAR(samples.size() / 8000.0, 3, 0.04);
+  EXPECT_THAT(read_file(make("out.srt", "-map 0:s:1", file)),
+              HasSubstr("00:00:01,000 --> 00:00:02,500\nif x < 3 & ñ"));
+}
+
+TEST_F(ExportTest, TakesTheLargestPictureAndOlderLectures) {
+  const fs::path old = OLD_LECTURES;
+  export_mp4(MediaFolder(old / "format-1"), 100'000, file);
+  EXPECT_THAT(tracks("stream=codec_name"), ElementsAre("h264", "aac", "mov_text"));
+  fs::remove(file);
+  export_mp4(MediaFolder(old / "format-2"), 100'001, file);
+  EXPECT_THAT(tracks("stream=codec_name"), ElementsAre("aac"));
+  fs::remove(file);
+  const Lecture sharp =
+      add(make("a.mp4", "-f lavfi -i color=white:s=1920x64:d=0.2,drawgrid=w=40:t=1"));
+  export_mp4(folder, sharp.id, file);
+  EXPECT_THAT(tracks("stream=width"), ElementsAre("1920"));
+}
+
+TEST_F(ExportTest, NeitherOverwritesNorLeavesAPartOfADamagedLecture) {
+  const LectureId id = add(make("a.wav", "-f lavfi -i sine=d=1")).id;
+  EXPECT_THROW(export_mp4(folder, id, scratch / "a.wav"), std::runtime_error);
+  write_file(frames_path(id), std::string(fs::file_size(frames_path(id)), 'x'));
+  EXPECT_THAT([&] { export_mp4(folder, id, file); },
+              ::testing::ThrowsMessage<std::exception>(HasSubstr("damaged")));
+  EXPECT_EQ(std::distance(fs::directory_iterator(scratch), {}), 2);
+}
+
+}  // namespace
+}  // namespace convoy::media

@@ -1,0 +1,44 @@
+#include "adapters/media/change_log.h"
+
+#include <gmock/gmock.h>
+
+namespace convoy::media {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Optional;
+using ::testing::SizeIs;
+
+TEST(ChangeLog, NamesAWriteFromItsBeginningUntilAReaderHasSeenItsEnd) {
+  ChangeLog log;
+  log.finish(1, 7);
+  const ChangeLog before = ChangeLog::parse(log.text());
+  EXPECT_THAT(log.since(before), Optional(ElementsAre()));
+  log.begin(2, 8);
+  log.begin(2, 8);
+  const ChangeLog during = ChangeLog::parse(log.text());
+  EXPECT_THAT(during.since(during), Optional(ElementsAre(8)));
+  log.finish(2, 8);
+  EXPECT_THAT(log.since(before), Optional(ElementsAre(8)));
+  EXPECT_THAT(log.since(during), Optional(ElementsAre(8)));
+  EXPECT_THAT(log.since(log), Optional(ElementsAre()));
+}
+
+TEST(ChangeLog, SaysWhenItCannotTellAndStaysSmall) {
+  ChangeLog log;
+  log.begin(1000, 1000);
+  const ChangeLog first = log;
+  for (LectureId id = 0; id < ChangeLog::kKept; ++id) log.finish(id, id);
+  EXPECT_THAT(log.since(first), Optional(SizeIs(ChangeLog::kKept + 1)));
+  log.finish(1, 1);
+  EXPECT_FALSE(log.since(first));
+  EXPECT_THAT(log.since(log), Optional(ElementsAre()));
+  EXPECT_FALSE(first.since(log)) << "a bucket that was restored";
+  ChangeLog other = ChangeLog::parse("00c0ffee00c0ffee");
+  EXPECT_FALSE(first.since(other));
+  other.begin(2000, 1);
+  EXPECT_FALSE(other.since(first));
+}
+
+}  // namespace
+}  // namespace convoy::media
