@@ -7,6 +7,7 @@ import { findToken } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
 const STREAM_LINE_MS = 500;
+const REFRESH_MS = 20_000;
 
 function describeStream(diagnostics: Diagnostics | undefined): string {
   if (diagnostics?.edge === undefined) return "";
@@ -18,7 +19,7 @@ function describeStream(diagnostics: Diagnostics | undefined): string {
 }
 
 /** Shows the lecture that the address names, if any. */
-function showLecture(token: string): ConvoyPlayer | undefined {
+function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   const id = new URLSearchParams(location.search).get("lecture");
   part("#watch").hidden = id === null;
   part("#stage").replaceChildren();
@@ -29,7 +30,9 @@ function showLecture(token: string): ConvoyPlayer | undefined {
   player.setAttribute("lecture", id);
   player.setAttribute("token", token);
   player.addEventListener("ready", (event) => {
-    document.title = part("#title").textContent = (event as CustomEvent<Lecture>).detail.title;
+    const lecture = (event as CustomEvent<Lecture>).detail;
+    document.title = part("#title").textContent = lecture.title;
+    shelf.update(lecture);
   });
   part("#stage").append(player);
   player.focus({ preventScroll: true });
@@ -42,22 +45,30 @@ function run(token: string): void {
   let searchTimer = 0;
   search.oninput = () => {
     clearTimeout(searchTimer);
-    searchTimer = window.setTimeout(() => void shelf.show(search.value), SEARCH_DELAY_MS);
+    searchTimer = window.setTimeout(() => void shelf.search(search.value), SEARCH_DELAY_MS);
   };
-  part("#more").onclick = () => void shelf.show(search.value, true);
-  void shelf.show("");
+  part("#more").onclick = () => void shelf.showMore();
+  void shelf.refresh();
   void shelf.showSamples();
 
-  let player = showLecture(token);
-  window.onpopstate = () => (player = showLecture(token));
+  let player = showLecture(token, shelf);
+  const refresh = (): void => void (document.hidden || shelf.refresh());
+  document.onvisibilitychange = refresh;
+  // Not under an open lecture, where a whole class may be waiting for its release.
+  setInterval(() => player ?? refresh(), REFRESH_MS);
+  window.onpopstate = () => {
+    player = showLecture(token, shelf);
+    refresh();
+  };
   // Staying on the page keeps the click, without which a browser would play no sound.
   document.body.onclick = (event) => {
     const link = (event.target as Element).closest("a");
     if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
     history.pushState(null, "", link.href);
-    player = showLecture(token);
-    player?.play();
+    player = showLecture(token, shelf);
+    if (player) player.play();
+    else refresh();
     scrollTo(0, 0);
   };
   setInterval(

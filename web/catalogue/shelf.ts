@@ -2,6 +2,9 @@ import type { Api, Lecture } from "../player/api.js";
 import { messageForFinalError } from "../player/ui/messages.js";
 import { formatTime } from "../player/ui/time.js";
 
+type Listed = Lecture & { release?: string | null };
+type Page = { lectures: Listed[]; more: boolean };
+
 const SAMPLE_LECTURES = [0, 1, 2, 3];
 
 export function part<Part extends HTMLElement>(
@@ -11,41 +14,65 @@ export function part<Part extends HTMLElement>(
   return within.querySelector<Part>(selector)!;
 }
 
-function factsOf({ synthetic, course, picture, sound, captions }: Lecture): string {
+function factsOf({ synthetic, course, release, picture, sound, captions }: Listed): string {
   if (synthetic) return "";
+  // Only a teacher's list has such a lecture.
+  const opens = release && Date.parse(release) > Date.now() && new Date(release).toLocaleString();
   const facts = [course, !picture && "Sound only", !sound && "No sound", captions && "Captions"];
-  return facts.filter(Boolean).join(" · ");
+  return [...facts, opens && `Opens for students on ${opens}`].filter(Boolean).join(" · ");
 }
 
-/** The lectures that the student may watch, newest first, a page at a time. */
+/** The lectures that the student may watch, a page at a time. */
 export class Shelf {
   private latestQuery = 0;
-  private last?: number;
+  private title = "";
+  private pages = 1;
+  /** Each with the description that it was made from. */
+  private cards = new Map<number, { made: string; element: Element }>();
 
   constructor(private readonly api: Api) {}
 
-  async show(title: string, more = false): Promise<void> {
+  search(title: string): Promise<void> {
+    this.title = title;
+    this.pages = 1;
+    return this.refresh();
+  }
+
+  showMore(): Promise<void> {
+    ++this.pages;
+    return this.refresh();
+  }
+
+  /** Cards that have not changed stay in place, with their posters and the keyboard's focus. */
+  async refresh(): Promise<void> {
     const query = ++this.latestQuery;
-    const parameters = new URLSearchParams({ title });
-    if (more) parameters.set("before", String(this.last));
     try {
-      const page = await this.api.json<{ lectures: Lecture[]; more: boolean }>(
-        `lectures?${parameters.toString()}`,
-      );
+      const { lectures, more } = await this.fetchPages();
       if (query !== this.latestQuery) return;
       const list = part("#lectures");
-      list[more ? "append" : "replaceChildren"](
-        ...page.lectures.map((lecture) => this.card(lecture)),
-      );
-      this.last = page.lectures.at(-1)?.id;
-      part("#more").hidden = !page.more;
-      const nothing = title ? "No title matches." : "There are no recordings here yet.";
-      part("#message").textContent = list.childElementCount === 0 ? nothing : "";
+      const listed = new Set(lectures.map(({ id }) => id));
+      for (const [id, { element }] of this.cards) {
+        if (listed.has(id)) continue;
+        element.remove();
+        this.cards.delete(id);
+      }
+      for (const [at, lecture] of lectures.entries()) {
+        const element = this.renew(lecture);
+        if (list.children[at] !== element) list.insertBefore(element, list.children[at] ?? null);
+      }
+      part("#more").hidden = !more;
+      const nothing = this.title ? "No title matches." : "There are no recordings here yet.";
+      part("#message").textContent = lectures.length === 0 ? nothing : "";
     } catch (error) {
+      if (query !== this.latestQuery) return;
       part("#message").textContent =
-        messageForFinalError(error) ??
-        "Can’t reach the video service. Reload the page to try again.";
+        messageForFinalError(error) ?? "Can’t reach the video service. Trying again soon…";
     }
+  }
+
+  /** Takes a description that is newer than the list's. */
+  update(lecture: Lecture): void {
+    if (this.cards.has(lecture.id)) this.renew(lecture);
   }
 
   async showSamples(): Promise<void> {
@@ -57,7 +84,29 @@ export class Shelf {
     }
   }
 
-  private card(lecture: Lecture): DocumentFragment {
+  private async fetchPages(): Promise<Page> {
+    const parameters = new URLSearchParams({ title: this.title });
+    const all: Page = { lectures: [], more: true };
+    for (let page = 0; page < this.pages && all.more; ++page) {
+      const next = await this.api.json<Page>(`lectures?${parameters.toString()}`);
+      all.lectures.push(...next.lectures);
+      all.more = next.more;
+      parameters.set("before", String(next.lectures.at(-1)?.id));
+    }
+    return all;
+  }
+
+  private renew(lecture: Lecture): Element {
+    const made = JSON.stringify([lecture, factsOf(lecture)]);
+    const old = this.cards.get(lecture.id);
+    if (old?.made === made) return old.element;
+    const element = this.card(lecture);
+    old?.element.replaceWith(element);
+    this.cards.set(lecture.id, { made, element });
+    return element;
+  }
+
+  private card(lecture: Lecture): Element {
     const card = document.importNode(part<HTMLTemplateElement>("#card").content, true);
     part<HTMLAnchorElement>("a", card).href = `?lecture=${lecture.id}`;
     part(".name", card).textContent = lecture.title;
@@ -65,7 +114,7 @@ export class Shelf {
     part(".length", card).textContent = formatTime(lecture.frames);
     part(".poster", card).style.setProperty("--hue", String((210 + lecture.id * 47) % 360));
     if (lecture.picture) this.loadPoster(lecture.id, part("img", card)).catch(console.error);
-    return card;
+    return card.firstElementChild!;
   }
 
   private async loadPoster(id: number, image: HTMLImageElement): Promise<void> {

@@ -103,6 +103,20 @@ test("a replaced recording is offered, and never spliced onto the old one", asyn
   assert((await viewer.runStarts(false)).filter((frame) => frame === 0).length === 1);
 });
 
+test("a teacher plays a lecture before its release, and its card follows an edit", async (t) => {
+  const file = record("draft.mp4", "color=red:s=160x90:d=5");
+  const description = ["--title", "Draft", "--course", "21", "--course", "22"];
+  const id = await cluster.convoy("ingest", file, ...description, "--release", "2099-01-01T12:00Z");
+  const token = await cluster.convoy("token", "tom", "--course", "22", "--preview");
+  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${token}`);
+  t.after(() => viewer.close());
+  await viewer.page.getByText("22 · No sound · Opens for students on").waitFor();
+  await cluster.convoy("lectures", "edit", id, "--title", "Final");
+  await viewer.page.locator("#lectures").getByText("Final").click();
+  await viewer.watch(10);
+  assert.equal(await viewer.page.locator("#lectures li").count(), 1);
+});
+
 test("a lecture is closed until its release", async (t) => {
   const file = record("soon.mp4", "color=red:s=160x90:d=5");
   const id = await cluster.convoy("ingest", file, "--release", "2099-01-01T12:00Z");
