@@ -85,7 +85,6 @@ void Connections::on_message(Time now, LinkId link, Encoding encoding, std::stri
 void Connections::on_close(LinkId link) {
   Viewer* viewer = find(link);
   if (viewer == nullptr) return;
-  Saving::on_stopped(*viewer);
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
   admission_.free_place(*viewer);
@@ -213,7 +212,6 @@ void Connections::stop_waiting(Viewer& viewer) {
 }
 
 void Connections::handle(Time, Viewer& viewer, const wire::Halt& halt) {
-  Saving::on_stopped(viewer);
   plays_.withdraw_request(viewer);
   if (viewer.seat.stream() == nullptr ||
       halt.before.value_or(0) <= viewer.seat.stream()->next_for(viewer)) {
