@@ -25,6 +25,16 @@ def check_rate(where: str, run: Run, breaks: list[Span], found: Findings) -> Non
     check_stretch(where, run, start, run.end, found)
 
 
+def check_excess(where: str, run: Run, breaks: list[Span], found: Findings) -> None:
+    """For a run that a stream server's failure hit, which excuses no window with too many frames."""
+    for i, time in enumerate(run.times):
+        if any(broken < time + WINDOW and time < mended for broken, mended in breaks):
+            continue
+        j = bisect_left(run.times, time + WINDOW, i)
+        if j - i > run.nominal * WINDOW * (1 + TOLERANCE):
+            return found.broke("rate", time, f"{where}: {j - i} frames in the next 10 s")
+
+
 def check_stretch(where: str, run: Run, start: float, end: float, found: Findings) -> None:
     times = run.times[bisect_left(run.times, start) : bisect_right(run.times, end)]
     for last, following in pairwise([start, *times, end]):

@@ -28,10 +28,11 @@ class Saving:
         self.last: int | None = None  # The position sent last.
         self.debt: Debt | None = None
         self.missing, self.lost = 0, False
+        self.holding = False  # After `interrupted`, the edge sends what it holds.
         self.left_at: set[int] = set()  # The last viewing may still be sending this place.
 
     def receive(self, frame: int) -> None:
-        self.missing, self.lost = frame + 1, False
+        self.missing, self.lost = frame + 1, self.holding
 
     def notice(self, event: Event) -> None:
         time, kind, values = event
@@ -39,7 +40,9 @@ class Saving:
         if kind == "save_sent":
             self.sent(time, int(values[1]))
         elif kind == "feed_lost":
-            self.lost = True
+            self.lost, self.holding = True, values[0] == "interrupted"
+        elif kind in ("served_by", "feed_halted"):
+            self.holding = False
         elif kind == "refused" and (not self.screen.fallback or self.screen.due == self.last):
             self.debt = None  # The viewer stands nowhere new.
         elif kind == "play":
@@ -58,7 +61,7 @@ class Saving:
     def sent(self, time: float, position: int) -> None:
         screen, self.last = self.screen, position
         ahead = screen.due is not None and 0 < position - screen.due <= REACH * screen.nominal + 1
-        if ahead and self.lost and position == self.missing:
+        if ahead and self.lost and (position == self.missing or (self.holding and position > self.missing)):
             screen.stood[position] = screen.played
         if position in screen.stood and screen.due is not None:
             self.saved = max(self.saved, screen.stood[position])

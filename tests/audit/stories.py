@@ -231,3 +231,20 @@ def delayed(events: Record, kind: str, start: float, end: float, by: float) -> R
 
 def added(events: Record, *extra: Event) -> Record:
     return in_order(*events, *extra)
+
+
+def holding(period: float = 0.04) -> Record:
+    """Loses a stream server at 15 s, and gets the 13 frames that the edge holds at this period."""
+    return in_order(
+        *opening(),
+        event(15.005, "feed_lost", "interrupted"),
+        *save(15.005, 488, took=0.1),
+        *receive(15.006, 15.006 + 13 * period, 475, period),
+        event(15.52, "served_by", "edge", "stream-2"),
+        *receive(15.53, 31, 488),
+        *show(15.01, 31, 475),
+    )
+
+
+def dumping() -> Record:
+    return holding(period=0.0001)

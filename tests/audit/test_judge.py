@@ -42,6 +42,7 @@ AFTER_ANOTHER_LECTURE = added(
 
 HONEST: dict[str, tuple[Record, History]] = {
     "a recovery": (honest(), HISTORY),
+    "held frames on schedule": (s.holding(), HISTORY),
     "a slow recovery": (honest(outage=2.9), HISTORY),
     "4% fast": (honest(period=0.0385), HISTORY),
     "nearly 5% slow": (honest(period=0.042), HISTORY),
@@ -84,6 +85,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     # Rate
     (honest(period=0.0380), HISTORY, "rate: socket: +5."),
     (honest(period=0.0422), HISTORY, "rate: screen: -5."),
+    (s.dumping(), HISTORY, "rate: socket: 263 frames"),
     (s.batched(0.0384), CALM, "rate: socket: 265 frames"),
     (honest(outage=0.6), ANOTHER_LINK, "rate: socket"),
     (s.faster(period=0.04), CALM, "rate: screen: -50"),

@@ -4,7 +4,7 @@ from findings import Findings
 from feed import follow_socket
 from history import History
 from positions import check_answers, follow_positions
-from rate import check_rate
+from rate import check_excess, check_rate
 from record import Event
 from recovery import Recovery
 from saving import Saving
@@ -50,4 +50,10 @@ def judge_viewer(student: str, events: list[Event], history: History) -> Finding
         check_rate("socket", run, apart + [(hit.since, hit.socket) for hit in found.hits], found)
     for run in screen.runs:
         check_rate("screen", run, apart + [(hit.since, hit.screen) for hit in found.hits], found)
+    if any(not hit.fault.edges for hit in found.hits):
+        lost = [hit for hit in found.hits if hit.fault.edges]
+        for run in socket:
+            check_excess("socket", run, [(hit.since, hit.socket) for hit in lost], found)
+        for run in screen.runs:
+            check_excess("screen", run, [(hit.since, hit.screen) for hit in lost], found)
     return found

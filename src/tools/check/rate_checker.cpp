@@ -7,8 +7,7 @@
 namespace convoy::check {
 namespace {
 
-// The longest that a frame takes from an edge to a viewer.
-constexpr Duration kLastHop = 100ms;
+constexpr double kLargestError = kRateTolerance + 1e-12;
 
 }  // namespace
 
@@ -75,8 +74,8 @@ void RateChecker::judge_window(Duration start, Duration end, double pace_error,
   Findings& findings = witness_.findings;
   (place_ == Place::kSocket ? findings.socket_rate_error : findings.screen_rate_error)
       .raise(end, static_cast<std::int64_t>(1e6 * error));
-  if (error > kRateTolerance + 1e-12) {
-    Episode& episode = episode_for(start, end);
+  if (error > kLargestError) {
+    Episode& episode = episode_for(start, end, std::max(pace_error, count_error) > kLargestError);
     if (std::abs(pace_error) > std::abs(episode.worst_pace)) episode.worst_pace = pace_error;
     if (std::abs(count_error) > std::abs(episode.worst_count)) episode.worst_count = count_error;
   } else if (episode_ && start >= episode_->first_end) {
@@ -86,10 +85,13 @@ void RateChecker::judge_window(Duration start, Duration end, double pace_error,
 
 void RateChecker::check_silence(Duration time) {
   if (!last_ || time - *last_ <= kSilence) return;
+  if (const double error = count_error(open_.size()); error > kLargestError) {
+    judge_window(oldest_open(), *last_, 0, error);
+  }
   pass_recoveries(*last_);
-  Episode& episode = episode_for(*last_, *last_ + kSilence);
+  Episode& episode = episode_for(*last_, *last_ + kSilence, /*overfull=*/false);
   episode.silence = std::max(episode.silence, time - *last_);
-  // The windows across a silence have nothing to add.
+  // The windows across a silence have nothing more to add.
   open_.clear();
   file_episode();
 }
@@ -102,11 +104,12 @@ void RateChecker::pass_recoveries(Duration start) {
   }
 }
 
-RateChecker::Episode& RateChecker::episode_for(Duration start, Duration end) {
-  if (episode_ && (start >= episode_->first_end || start - episode_->last_start > kSilence)) {
+RateChecker::Episode& RateChecker::episode_for(Duration start, Duration end, bool overfull) {
+  if (episode_ && (episode_->overfull != overfull || start >= episode_->first_end ||
+                   start - episode_->last_start > kSilence)) {
     file_episode();
   }
-  if (!episode_) episode_ = Episode{.first_start = start, .first_end = end};
+  if (!episode_) episode_ = Episode{.first_start = start, .first_end = end, .overfull = overfull};
   episode_->last_start = start;
   return *episode_;
 }
@@ -133,11 +136,16 @@ void RateChecker::file_episode() {
       std::max(from - kRecoveryLimit, lost_again ? 0us : last_passed_recovery_ + 1us);
   Violation violation = witness_.describe(Promise::kRate, episode.last_start, std::move(what));
   violation.on_screen = place_ == Place::kScreen;
+  std::vector<Service> services = witness_.services_since(served_since);
+  // The edge sets the schedule, so a stream server's failure is no excuse for too many frames.
+  if (episode.overfull) {
+    for (Service& service : services) service.stream_server.clear();
+  }
   witness_.findings.add(
       Suspicion{.violation = std::move(violation),
                 .from = from,
                 .to = episode.first_end,
-                .services = witness_.services_since(served_since),
+                .services = std::move(services),
                 .slide = std::max(episode.last_start - kRecoveryLimit - from, Duration{})});
 }
 

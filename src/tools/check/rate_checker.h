@@ -6,10 +6,13 @@
 
 namespace convoy::check {
 
+// The longest that a frame takes from an edge to a viewer.
+inline constexpr Duration kLastHop = 100ms;
+
 // Promise 2 at one place, by both measures. Every frame starts a window. Its pace is measured up to
 // the first frame at least 10 s later. No 10 s hold more frames than those that start at a frame,
-// or fewer than those that start just after one. A row of bad windows that share a moment is filed
-// as one.
+// or fewer than those that start just after one. A row of bad windows that share a moment, and err
+// on the same side, is filed as one.
 class RateChecker {
  public:
   RateChecker(Witness& witness, Place place) : witness_(witness), place_(place) {}
@@ -22,6 +25,7 @@ class RateChecker {
   void on_frame(Duration time);
   // Whether a silence would count.
   bool flowing() const { return last_.has_value(); }
+  bool silent_for(Duration time, Duration length) const { return !last_ || time - *last_ > length; }
   // Frames flow again after an outage. If a failure caused it, a new run starts here. If none did,
   // the old one goes on. So windows across this moment can be excused, and later ones cannot.
   void on_recovery(Duration time);
@@ -34,6 +38,7 @@ class RateChecker {
     double worst_pace = 0;
     double worst_count = 0;
     Duration silence{};
+    bool overfull = false;
   };
 
   // Judges the windows that are over at `time`, when a frame arrives or the run ends.
@@ -44,7 +49,7 @@ class RateChecker {
   double count_error(std::size_t frames) const;
   void check_silence(Duration time);
   void pass_recoveries(Duration start);
-  Episode& episode_for(Duration start, Duration end);
+  Episode& episode_for(Duration start, Duration end, bool overfull);
   void file_episode();
 
   Witness& witness_;

@@ -6,15 +6,23 @@ namespace convoy::check {
 
 void RecoveryChecker::on_lost(Duration time, Duration last_frame, std::string_view cause,
                               std::optional<Frame> screen) {
-  if (pending_) {
-    // Frames came and stopped again before any was shown, so the outage goes on.
-    pending_->awaits_screen = false;
-    return;
+  const bool silence = cause == "silent" || cause == "silence";
+  if (!pending_) {
+    pending_ = std::make_unique<Pending>();
+    pending_->outage.where = witness_.describe(Promise::kResume, last_frame, std::string(cause));
+    pending_->outage.noticed = time;
+    pending_->place = screen;
+    pending_->only_doubted = silence;
   }
-  pending_ = std::make_unique<Pending>();
-  pending_->outage.where = witness_.describe(Promise::kResume, last_frame, std::string(cause));
-  pending_->outage.noticed = time;
-  pending_->place = screen;
+  // If frames came and stopped again before any was shown, the outage goes on.
+  pending_->awaits_screen = false;
+  if (silence) return;
+  pending_->only_doubted = false;
+  pending_->awaits_source = cause == "interrupted";
+}
+
+void RecoveryChecker::on_new_source() {
+  if (pending_) pending_->awaits_source = false;
 }
 
 void RecoveryChecker::waive_place() {
@@ -28,6 +36,7 @@ void RecoveryChecker::on_no_quorum() {
 void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged) {
   ++witness_.findings.rewinds;
   waive_place();
+  on_new_source();
   if (frame > acknowledged.value_or(0)) {
     witness_.violation(Promise::kResume, time,
                        fmt::format("sent back to frame {}, past the acknowledged position {}",
@@ -45,7 +54,8 @@ void RecoveryChecker::on_received(Duration time, bool out_of_video,
     // With no quorum, a viewer who has stalled must go back.
     pending_->outage.told_no_quorum = false;
   } else {
-    go_on(time, pending_->place, acknowledged);
+    // A doubted edge that speaks again is judged on the screen, which has not stopped.
+    go_on(time, pending_->only_doubted ? std::nullopt : pending_->place, acknowledged);
   }
 }
 

@@ -16,6 +16,8 @@ class RecoveryChecker {
   // `screen` is the viewer's position, if they have one yet.
   void on_lost(Duration time, Duration last_frame, std::string_view cause,
                std::optional<Frame> screen);
+  // A stream server or an edge has been named, and what follows may be new frames.
+  void on_new_source();
   // The viewer's old place no longer matters, or cannot be acknowledged.
   void waive_place();
   void on_no_quorum();
@@ -27,13 +29,18 @@ class RecoveryChecker {
   void abandon(Duration time);
 
   bool awaits_socket() const { return pending_ && !pending_->awaits_screen; }
+  // After `interrupted`, the edge sends what it holds. That is no recovery yet.
+  bool awaits_source() const { return pending_ && pending_->awaits_source; }
+  bool only_doubted() const { return pending_ && pending_->only_doubted; }
   bool awaits_screen() const { return pending_ && pending_->awaits_screen; }
 
  private:
   struct Pending {
     Outage outage;
     std::optional<Frame> place;
+    bool awaits_source = false;
     bool awaits_screen = false;
+    bool only_doubted = false;  // The edge fell silent, and no other has been admitted.
   };
 
   void go_on(Duration time, std::optional<Frame> place, std::optional<Frame> acknowledged);

@@ -78,7 +78,8 @@ void ResumeChecker::on_stop(Duration time, Frame position) {
 bool ResumeChecker::is_on_screen(Frame position, std::optional<Frame> stall) const {
   if (!screen_) return false;
   const Duration behind = (std::int64_t{*screen_} - position) * frame_length_;
-  return behind >= 0s ? behind <= played_unsaved_ : position == stall && -behind <= kStallReach;
+  return behind >= 0s ? behind <= played_unsaved_
+                      : stall && position >= *stall && -behind <= kStallReach;
 }
 
 void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame position,

@@ -24,7 +24,8 @@ class ResumeChecker {
   // Saves of this position may go on after the next play.
   void on_stop(Duration time, Frame position);
 
-  // `stall` is the first missing frame in an outage: the viewer may save that as their place.
+  // `stall` is the socket's next frame in an outage. The viewer may save the first missing frame as
+  // their place, which is that one or, while the edge holds frames, a later one.
   void on_save_sent(Duration time, std::uint64_t sequence, Frame position,
                     std::optional<Frame> stall);
   void on_saved(Duration time, std::uint64_t sequence, Frame position);

@@ -3,6 +3,12 @@
 #include <fmt/format.h>
 
 namespace convoy::check {
+namespace {
+
+// A longer wait for a frame, after the last one was shown, is a freeze.
+constexpr Duration kFreeze = 150ms;
+
+}  // namespace
 
 void ViewerChecker::on_play(Time now, LectureId lecture, std::optional<Frame> frame,
                             SpeedPercent speed) {
@@ -118,6 +124,7 @@ void ViewerChecker::on_feed_started(Time now, std::optional<Frame> asked, SpeedP
 }
 
 void ViewerChecker::on_served_by(Time now, std::string_view edge, std::string_view stream_server) {
+  recovery_.on_new_source();
   witness_.served_by(now - start_, edge, stream_server);
 }
 
@@ -140,7 +147,13 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
   const Duration time = now - start_;
   ++witness_.findings.frames_received;
   check_silence(time);
-  if (recovery_.awaits_socket()) resume_feed(time, frame);
+  if (recovery_.awaits_source()) {
+    got_held_frames_ = true;
+  } else if (recovery_.awaits_socket()) {
+    resume_feed(time, frame);
+  } else if (backlog_until_ && time >= *backlog_until_) {
+    begin_recovered_run(time);
+  }
   if (std::exchange(rewound_to_, std::nullopt) == frame) socket_order_.expect(frame);
   if (!std::exchange(has_received_, true)) {
     resume_.on_viewing_began(time, frame, lecture_frames_);
@@ -155,10 +168,19 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
 
 void ViewerChecker::resume_feed(Duration time, Frame frame) {
   if (resume_.superseded()) recovery_.waive_place();
-  const bool out_of_video = showing_ && screen_order_.next() == frame;
+  const bool unnoticed =
+      std::exchange(got_held_frames_, false) && !screen_rate_.silent_for(time, kFreeze);
+  const bool out_of_video = showing_ && screen_order_.next() == frame && !unnoticed;
+  const bool revived = recovery_.only_doubted();
   recovery_.on_received(time, out_of_video, acknowledged(witness_.lecture));
+  if (!revived) return begin_recovered_run(time);
+  backlog_until_ = time + kLastHop;
+}
+
+void ViewerChecker::begin_recovered_run(Duration time) {
+  backlog_until_.reset();
   socket_rate_.on_recovery(time);
-  if (!out_of_video) screen_rate_.on_recovery(time);
+  if (!recovery_.awaits_screen()) screen_rate_.on_recovery(time);
 }
 
 void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
@@ -178,7 +200,7 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
   if (recovery_.awaits_screen()) {
     if (resume_.superseded()) recovery_.waive_place();
     recovery_.on_shown(time, frame, acknowledged(witness_.lecture));
-    screen_rate_.on_recovery(time);
+    if (!backlog_until_) screen_rate_.on_recovery(time);
   }
   settled_ = Settled{frame + 1, speed_};
   screen_rate_.on_frame(time);
@@ -235,6 +257,8 @@ void ViewerChecker::end_feed(Duration time) {
   recovery_.abandon(time);
   socket_rate_.end_run(time);
   fed_at_.reset();
+  backlog_until_.reset();
+  got_held_frames_ = false;
 }
 
 void ViewerChecker::end_viewing(Duration time) {

@@ -71,6 +71,7 @@ class ViewerChecker final : public ViewerEvents {
   void note_outage(Duration time, std::string_view cause);
   void check_silence(Duration time);
   void resume_feed(Duration time, Frame frame);
+  void begin_recovered_run(Duration time);
   std::optional<Frame> place_to_save() const;
 
   Time start_;
@@ -85,6 +86,8 @@ class ViewerChecker final : public ViewerEvents {
   RecoveryChecker recovery_{witness_};
 
   std::optional<Duration> fed_at_;  // The last sign of a feed that is owed. Absent if none is.
+  // What a doubted edge had sent comes all at once, until then. The new run begins after it.
+  std::optional<Duration> backlog_until_;
   std::optional<Settled> settled_;
   std::optional<Frame> rewound_to_;
   std::optional<std::int64_t> skip_;
@@ -96,6 +99,7 @@ class ViewerChecker final : public ViewerEvents {
   bool has_received_ = false;  // In this viewing.
   bool has_shown_ = false;
   bool seek_unsaved_ = false;
+  bool got_held_frames_ = false;  // Since `interrupted`.
 };
 
 }  // namespace convoy::check

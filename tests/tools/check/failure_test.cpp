@@ -59,7 +59,59 @@ TEST_F(Failure, DoesNotExcuseWhatFollowsTheRecovery) {
   interrupt(200ms);
   for (int frame = 0; frame < 20; ++frame) deliver();
   flow(15s);
-  EXPECT_THAT(violations({server}), ElementsAre(broke("rate", "+8.00%"), broke("rate", "+8.00%")));
+  EXPECT_THAT(violations({server}), ElementsAre(broke("rate", "+6.40%"), broke("rate", "+6.40%"),
+                                                broke("rate", "+8.00%"), broke("rate", "+8.00%")));
+}
+
+TEST_F(Failure, OfAStreamServerExcusesNoWindowWithTooManyFrames) {
+  shows = false;
+  for (int frame = 0; frame < 20; ++frame) deliver();
+  interrupt(800ms);
+  flow(15s);
+  EXPECT_THAT(violations({server}), Contains(broke("rate", "+8.0% by count")));
+}
+
+TEST_F(Failure, NorDoesTheSilenceAfterItHideOne) {
+  shows = false;
+  for (int frame = 0; frame < 20; ++frame) deliver();
+  interrupt(1500ms);
+  EXPECT_THAT(violations({server}), Contains(broke("rate", "+8.0% by count")));
+}
+
+TEST_F(Failure, HeldFramesAreNoRecovery) {
+  events.on_feed_lost(now, "interrupted");
+  flow(520ms);
+  now += 2600ms;
+  save();
+  events.on_served_by(now, "edge:1", "stream-2");
+  flow(1s);
+  EXPECT_THAT(violations({server}), ElementsAre(broke("resume", "no frame for 3.160 s")));
+}
+
+TEST_F(Failure, AnUnnoticedFailoverStillNeedsThePlaceAcknowledged) {
+  events.on_feed_lost(now, "interrupted");
+  flow(200ms);
+  events.on_served_by(now, "edge:1", "stream-2");
+  flow(1s);
+  EXPECT_THAT(violations({server}), ElementsAre(broke("resume", "went on from frame 551")));
+}
+
+TEST_F(Failure, ADoubtedEdgeThatSpeaksAgainIsJudgedOnTheScreen) {
+  events.on_feed_lost(now + 740ms, "silent");
+  now += 780ms;
+  deliver();
+  EXPECT_THAT(violations({edge}), ElementsAre(broke("resume", "went on from frame 551")));
+}
+
+TEST_F(Failure, ItsBacklogBelongsToTheFailureAndWhatFollowsDoesNot) {
+  events.on_feed_lost(now + 740ms, "silent");
+  now += 780ms;
+  save();
+  for (int frame = 0; frame < 19; ++frame) deliver();
+  flow(200ms);
+  for (int frame = 0; frame < 13; ++frame) deliver();
+  flow(15s);
+  EXPECT_THAT(violations({edge}), Contains(broke("rate", "by count")));
 }
 
 TEST_F(Failure, TwoStallsInARowEachNeedTheirOwn) {
@@ -130,6 +182,7 @@ TEST_F(Failure, AnEdgesWordThatThereIsNoQuorumExcusesNothing) {
   deliver();
   events.on_feed_lost(now, "interrupted");
   events.on_unsaved(now, 99, /*superseded=*/false);
+  events.on_served_by(now, "edge:1", "stream-2");
   deliver();
   EXPECT_THAT(violations({server}), ElementsAre(broke("resume", "went on from frame")));
   EXPECT_THAT(violations({server, replica, second_replica}), IsEmpty());
