@@ -22,6 +22,10 @@ class ScriptedEdge {
   hurry = 0;
   handshakes = 0;
   beats = 0;
+  losses = 0;
+  told = new Map<number, number>();
+  /** As of the last play. */
+  holds = new Map<number, number>();
   saved?: number;
   next = 0;
   /** When the next frame is due to leave. Absent until a run's first has. */
@@ -110,6 +114,13 @@ class Stage implements Environment {
           if (verb === "streams") this.wait(period);
         }
         return;
+      case "batches":
+        this.say(edge, encodeFrames(1, edge.next, Number(first), 40, this.time));
+        return void (edge.next += Number(first));
+      case "holds":
+        return assert(Math.abs(edge.holds.get(Number(first))! - Number(rest[0])) <= 20);
+      case "heard-losses":
+        return assert.equal(edge.losses, Number(first));
       case "leads":
         return this.say(edge, encodeFrames(2, Number(first), 1, 40, this.time));
       case "says":
@@ -149,9 +160,16 @@ class Stage implements Environment {
   }
 
   private hear(edge: ScriptedEdge, message: PlayerMessage): void {
-    if (message.type === "play") edge.plays.push(message);
+    if (message.type === "play") {
+      edge.plays.push(message);
+      edge.holds = new Map(edge.told);
+    }
     if (message.type === "beat") edge.beats++;
-    if (message.type === "late") edge.reported.push(...message.frames);
+    if (message.type === "late") {
+      edge.reported.push(...message.frames);
+      edge.losses += message.losses_ms?.length ?? 0;
+      message.hold?.forEach((frame, at) => edge.told.set(frame, message.hold_ms![at]!));
+    }
     if (message.type === "hurry") edge.hurry = message.ms;
     if (message.type !== "save" || !edge.hears) return;
     edge.saved = message.position;
@@ -235,13 +253,3 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith(".txt"))) 
     });
   }
 }
-
-// The C++ player asks anew after so long an outage, to keep the rate promise at its socket.
-test("the web player rides out outages of a second and more on one connection", () => {
-  const stage = new Stage();
-  const lines = `play 1000; a asked 20 {}; a admits; a streams 50
-    b asked 800 {"reason": "recover"}; wait 300; a sends 25; a streams 100; b disconnected
-    mark; wait 1000; a sends 25; a streams 500; wait 1280; a sends 32; a streams 50
-    a connected; a unasked; b unasked; smooth; runs 1000`;
-  for (const line of lines.split(/[;\n] */)) stage.perform(line);
-});

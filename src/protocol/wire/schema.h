@@ -89,6 +89,10 @@ void fields(auto& io, Is<Late> auto& late) {
   io.required("frames", late.frames);
   io.required("stamps", late.stamps);
   io.optional("worst_ms", late.worst);
+  io.optional("losses_ms", late.losses_ago);
+  io.optional("hold", late.hold);
+  io.optional("hold_ms", late.hold_for);
+  io.check(late.hold.size() == late.hold_for.size(), R"("hold" and "hold_ms" must be as long)");
   io.check(late.frames.size() == late.stamps.size(), R"("frames" and "stamps" must be as long)");
 }
 

@@ -84,7 +84,16 @@ struct Late {
   std::vector<Frame> frames;
   std::vector<Stamp> stamps;
   Duration worst{};  // The longest that the path has delayed one of them.
+  // In a run's first report: how long ago the last two were sent whose `worst` was a loss's, to any
+  // edge. The older comes first.
+  std::vector<Duration> losses_ago;
+  // Before a play that continues a run: no frame from each of these on may leave for that long.
+  std::vector<Frame> hold;
+  std::vector<Duration> hold_for;
 };
+// A lost packet costs at least this. A path that loses two in a spell is rough for another.
+inline constexpr Duration kDelayOfALoss = 50ms;
+inline constexpr Duration kRoughSpell = 40s;
 
 // Asks for the stream to gain this much on the clock. 0 withdraws it.
 struct Hurry {

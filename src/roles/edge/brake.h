@@ -19,6 +19,7 @@ class Brake {
   void forget_until(Time now);
   void clear() { holds_.clear(); }
 
+  std::size_t size() const { return holds_.size(); }
   // Time::min() if the frame is not held.
   Time until(Frame frame) const;
   // kNoFrame if every frame may go at that time.

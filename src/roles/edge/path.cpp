@@ -7,9 +7,7 @@ namespace {
 
 // One covered delay makes no more lag than this, and is given back without help.
 constexpr Duration kTolerableLag = promise::kRoughPathDelay;
-// A lost packet costs at least this. A path that loses two in a spell is rough for another.
-constexpr Duration kDelayOfALoss = 50ms;
-constexpr Duration kRoughSpell = 40s;
+constexpr std::size_t kMostHolds = 2 * promise::most_frames_in_window(kSpeeds.back());
 constexpr Duration kMostToGain = 3s;
 // Of a fast stream, whatever its batches.
 constexpr double kUsualGain = 0.04;
@@ -19,17 +17,32 @@ constexpr double kUsualGain = 0.04;
 void Path::begin_run(const wire::Play& play) {
   reports_ = play.reports;
   request_ = play.request;
+  if (play.switching || play.reason == wire::PlayReason::kHandover ||
+      play.reason == wire::PlayReason::kRecover) {
+    return;
+  }
   brake_.clear();
   lagging_until_ = Time::min();
 }
 
-void Path::on_late(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
-                   SpeedPercent speed) {
-  if (late.request != request_) return;
-  if (late.worst >= kDelayOfALoss && std::exchange(delayed_at_, now) > now - kRoughSpell) {
-    rough_until_ = now + kRoughSpell;
-  }
+void Path::note_loss(Time at) {
+  if (std::exchange(delayed_at_, at) > at - wire::kRoughSpell)
+    rough_until_ = at + wire::kRoughSpell;
+}
+
+void Path::on_report(Time now, const wire::Late& late) {
+  if (!late.losses_ago.empty()) delayed_at_ = Time::min();
+  for (const Duration ago : late.losses_ago) note_loss(now - ago);
+  if (late.worst >= wire::kDelayOfALoss) note_loss(now);
   brake_.forget_until(now);
+  for (std::size_t i = 0; i < late.hold.size() && brake_.size() < kMostHolds; ++i) {
+    brake_.hold(late.hold[i], now + std::min(late.hold_for[i], promise::kRateWindow));
+  }
+}
+
+void Path::brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
+                             SpeedPercent speed) {
+  if (late.request != request_) return;
   const Frame window = promise::most_frames_in_window(speed);
   for (std::size_t i = 0; i < late.frames.size(); ++i) {
     if (late.frames[i] >= next || next - late.frames[i] > window) continue;

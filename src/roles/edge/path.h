@@ -11,14 +11,14 @@ namespace convoy {
 // A false report can hold back nobody else's frames.
 class Path {
  public:
-  // The play is admitted, and its frames start a new run.
+  // The play is admitted. Its frames start a new run, unless it continues a stream.
   void begin_run(const wire::Play& play);
+  // Takes what needs no stream, as holds come before the play that they are for.
+  void on_report(Time now, const wire::Late& late);
   // `next` is the viewer's next frame, on a stream with this schedule and speed.
-  void on_late(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
-               SpeedPercent speed);
+  void brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
+                         SpeedPercent speed);
   void on_hurry(Time now, const wire::Hurry& hurry);
-  // A failure has broken the run.
-  void release_brake() { brake_.clear(); }
 
   bool reports() const { return reports_; }
   const Brake& brake() const { return brake_; }
@@ -27,6 +27,8 @@ class Path {
   }
 
  private:
+  void note_loss(Time at);
+
   bool reports_ = false;
   wire::RequestId request_ = 0;
   Brake brake_;

@@ -11,6 +11,8 @@ constexpr Duration kSaveWithin = PositionStore::kWriteDeadline + 200ms;
 // Viewers further apart than these did not receive, or acknowledge, side by side. The foremost
 // waits for the stream to come from the rearmost's frame.
 constexpr Duration kCompanionSpread = 400ms;
+constexpr Duration kWindowAllowance =
+    from_seconds(to_seconds(promise::kRateWindow) * promise::kRateTolerance);
 constexpr Frame kRewindSpread = 30 * kFramesPerSecond;
 
 }  // namespace
@@ -19,6 +21,7 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
   const Frame missing = stream.first_missing();
   std::vector<Viewer*> victims;
   for (Viewer* viewer : stream.audience()) {
+    if (stream.holds_all_for(*viewer)) continue;
     const Frame next = stream.next_for(*viewer);
     if (viewer->state() == Viewer::State::kWaiter && viewer->patience.until() > now) {
       table_.unseat(*viewer);  // Has had nothing from this stream, so can wait for another.
@@ -157,7 +160,9 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::vector<Viewer*> stalled = stream.audience();
   std::erase_if(stalled, [&](const Viewer* viewer) {
     const Frame stands_at = viewer->standing.place_.position;
-    return viewer->standing.step_ != Step::kUnsaved || stands_at < stream.next_for(*viewer) ||
+    const Frame lacks =
+        std::max(stream.next_for(*viewer), viewer->standing.interrupted_at_.value_or(0));
+    return viewer->standing.step_ != Step::kUnsaved || stands_at < lacks ||
            viewer->acknowledged >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
@@ -167,6 +172,11 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
     if (acknowledged >= stream.lecture().frames) continue;
     if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
       shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged);
+      // The brakes count by frame number, so they cannot look across a step back. A rest as long as
+      // a window's allowance does as well.
+      if (stream.scheduled()) {
+        shared->start_time = stream.schedule().due(stream.next()) + kWindowAllowance;
+      }
       table_.open_source(now, *shared, true, viewer->place.demand(),
                          now + promise::kTimeToFindSlot);
     }

@@ -6,7 +6,7 @@ namespace convoy {
 
 // Brings the victims of a failure back on as few streams as they had. Whether a stream server or
 // another edge failed, companions gather on one stream with no source, their places are saved, and
-// only then does the stream ask for a slot.
+// only then does the stream ask for a slot. Frames that it holds leave on schedule meanwhile.
 class Recovery {
  public:
   Recovery(StreamTable& table, Plays& plays, Sender& sender, const EdgeDirectory& directory)

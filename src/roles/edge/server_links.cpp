@@ -15,9 +15,6 @@ using namespace stream_link;
 
 constexpr Duration kRound = 20ms;
 constexpr Duration kSuspectAfter = 3 * kTick;
-// A server that speaks and does not echo is not merely stalled, so it gets less time than a silent
-// one. Only the time in which it speaks counts.
-constexpr Duration kLongestDeafness = 4 * kEdgeBeat;
 constexpr Duration kDialDeadline = 2s;
 constexpr Duration kFirstBackOff = 100ms;
 constexpr Duration kLongestBackOff = 1s;
@@ -117,6 +114,9 @@ void ServerLinks::drop_all(Time now) {
     if (server.link != 0) lose(now, server, "this edge stalled");
     server.next_dial = now;
   }
+  // The servers have not failed, so nobody else is short of their slots.
+  orphaned_.clear();
+  short_until_ = Time::min();
 }
 
 Time ServerLinks::poll(Time now) {
@@ -152,15 +152,16 @@ void ServerLinks::tend(Time now, Server& server) {
   const Duration out_of_touch =
       network_.read_until(now) - server.in_touch() -
       (server.answering && (congested_ || server.congested) ? kCongestedSilence : 0s);
+  // A server whose frames come is kept, however late its echo. A deaf one stops by itself, and its
+  // silence then counts from when it last listened.
+  const bool quiet = network_.read_until(now) - server.heard > kSuspectAfter;
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
     server.link = network_.dial_node(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
-  } else if (out_of_touch > (server.answering ? kServerSilence : kDialDeadline)) {
+  } else if (quiet && out_of_touch > (server.answering ? kServerSilence : kDialDeadline)) {
     lose(now, server, "it fell silent");
-  } else if (out_of_touch > kLongestDeafness && server.heard - server.in_touch() > kSuspectAfter) {
-    lose(now, server, "it cannot hear this edge");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;
     lose(now, server, "it left the map");

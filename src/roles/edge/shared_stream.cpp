@@ -36,6 +36,10 @@ Frame SharedStream::next_for(const Viewer& viewer) const {
   return seat.waits_for_.value_or(seat.member_index_ < in_step_ ? next_ : seat.behind_at_);
 }
 
+bool SharedStream::holds_all_for(const Viewer& viewer) const {
+  return viewer.seat.halt_before_.value_or(Brake::kNoFrame) <= first_missing();
+}
+
 Frame SharedStream::earliest_needed() const {
   if (waiters_.empty()) return next_;
   const Frame waited_for = waiters_.begin()->first.first;
@@ -160,12 +164,6 @@ void SharedStream::steer(Time at, double position, double drift, int batch) {
   batch_ = batch;
 }
 
-void SharedStream::lose_source() {
-  running_ = false;
-  brake_.clear();
-  for (Viewer* viewer : audience()) viewer->path.release_brake();
-}
-
 Time SharedStream::next_due() const {
   if (!scheduled_) return kNever;
   const Frame frame = std::min(next_, earliest_needed());
@@ -194,12 +192,12 @@ void SharedStream::prefetch_members() const {
   for (const Viewer* viewer : members_) fetch_early(viewer, kViewerBytesForAFrame);
 }
 
-void SharedStream::release(Time now, Time due_by, LastHop& hop, std::vector<Viewer*>& halted) {
+void SharedStream::release(Time now, LastHop& hop, std::vector<Viewer*>& halted) {
   if (!scheduled_) return;
-  const bool batch_due = next_ < first_missing() && schedule_.due(next_) <= due_by;
-  admit_waiters(now, due_by, batch_due ? next_ + 1 : next_, hop);
-  if (batch_due) send_batch(now, due_by, hop);
-  send_to_those_behind(now, due_by, hop, halted);
+  const bool batch_due = next_ < first_missing() && schedule_.due(next_) <= now;
+  admit_waiters(now, batch_due ? next_ + 1 : next_, hop);
+  if (batch_due) send_batch(now, hop);
+  send_to_those_behind(now, hop, halted);
   if (cuts_.empty() || *cuts_.begin() > next_) return;
   cuts_.erase(cuts_.begin(), cuts_.upper_bound(next_));
   for (Viewer* viewer : audience()) {
@@ -209,12 +207,12 @@ void SharedStream::release(Time now, Time due_by, LastHop& hop, std::vector<View
 }
 
 // A waiter whose frame went out early, inside a batch, starts behind when it is due.
-void SharedStream::admit_waiters(Time now, Time due_by, Frame up_to, LastHop& hop) {
+void SharedStream::admit_waiters(Time now, Frame up_to, LastHop& hop) {
   const std::size_t in_step_before = in_step_;
   while (!waiters_.empty()) {
     const Frame frame = waiters_.begin()->first.first;
     Viewer& viewer = *waiters_.begin()->second;
-    if (frame >= up_to || schedule_.due(frame) > due_by) break;
+    if (frame >= up_to || schedule_.due(frame) > now) break;
     waiters_.erase(waiters_.begin());
     make_member(viewer, frame);
   }
@@ -238,13 +236,13 @@ void SharedStream::send_lead_in(Time now, std::span<Viewer* const> viewers, Last
   lead_in_ = {};
 }
 
-void SharedStream::send_batch(Time now, Time due_by, LastHop& hop) {
+void SharedStream::send_batch(Time now, LastHop& hop) {
   const Time due = schedule_.due(next_);
   // A late batch ends where the latest punctual one would, so an edge that falls behind writes less
   // often and catches up.
-  const Frame reached = std::clamp<double>(schedule_.position(due_by), next_, first_missing());
-  brake_.forget_until(due_by);
-  Frame end = std::min(reached - reached % batch_ + batch_, brake_.first_held(due_by));
+  const Frame reached = std::clamp<double>(schedule_.position(now), next_, first_missing());
+  brake_.forget_until(now);
+  Frame end = std::min(reached - reached % batch_ + batch_, brake_.first_held(now));
   end = std::clamp(end, next_ + 1, first_missing());
   if (const auto cut = cuts_.upper_bound(next_); cut != cuts_.end()) end = std::min(end, *cut);
   brake_.hold(next_ + promise::most_frames_in_window(group_.speed), due + spacing_ - kRoundingRoom);
@@ -252,7 +250,7 @@ void SharedStream::send_batch(Time now, Time due_by, LastHop& hop) {
   if (first_braked_ < end) {
     first_braked_ = Brake::kNoFrame;
     for (std::size_t i = in_step_; i-- > 0;) {
-      const Frame held = members_[i]->path.brake().first_held(due_by);
+      const Frame held = members_[i]->path.brake().first_held(now);
       if (held < end) {
         leave_behind(*members_[i]);
       } else {
@@ -267,8 +265,7 @@ void SharedStream::send_batch(Time now, Time due_by, LastHop& hop) {
   next_ = end;
 }
 
-void SharedStream::send_to_those_behind(Time now, Time due_by, LastHop& hop,
-                                        std::vector<Viewer*>& halted) {
+void SharedStream::send_to_those_behind(Time now, LastHop& hop, std::vector<Viewer*>& halted) {
   // A merge leaves a whole audience behind at one frame, and they share a message.
   std::vector<Viewer*> alike;
   std::pair<Frame, Frame> range;
@@ -280,12 +277,12 @@ void SharedStream::send_to_those_behind(Time now, Time due_by, LastHop& hop,
   };
   for (std::size_t i = in_step_; i < members_.size(); ++i) {
     Viewer& viewer = *members_[i];
-    if (ready(viewer) > due_by) continue;
+    if (ready(viewer) > now) continue;
     const Frame first = viewer.seat.behind_at_;
     const Frame halt = viewer.seat.halt_before_.value_or(Brake::kNoFrame);
-    const Frame end = std::clamp(
-        std::min({viewer.path.brake().first_held(due_by), brake_.first_held(due_by), halt}),
-        first + 1, next_);
+    const Frame end =
+        std::clamp(std::min({viewer.path.brake().first_held(now), brake_.first_held(now), halt}),
+                   first + 1, next_);
     if (range != std::pair(first, end)) send();
     range = {first, end};
     alike.push_back(&viewer);

@@ -29,11 +29,15 @@ class SharedStream {
   bool finished() const { return next_ == lecture_.frames && in_step_ == members_.size(); }
   // From the moment it has its frames until its source is lost.
   bool running() const { return running_; }
+  // From that same moment, for good.
+  bool scheduled() const { return scheduled_; }
 
   const std::vector<Viewer*>& members() const { return members_; }
   std::size_t audience_size() const { return members_.size() + waiters_.size(); }
   std::vector<Viewer*> audience() const;
   Frame next_for(const Viewer& viewer) const;
+  // The viewer halts before any frame that is missing.
+  bool holds_all_for(const Viewer& viewer) const;
   // The earliest frame that a waiter or a member in step needs. Requires an audience.
   Frame earliest_needed() const;
   Needs needs(Time now) const;
@@ -64,15 +68,15 @@ class SharedStream {
   void steer(Time at, double position, double drift, int batch);
   // No frame is sent ahead so far that it leaves within `spacing` of the one a full window before.
   void set_spacing(Duration spacing) { spacing_ = spacing; }
-  // That breaks the run, so nobody is held back any longer.
-  void lose_source();
+  // What it holds goes on leaving on schedule.
+  void lose_source() { running_ = false; }
 
   // When the schedule has a frame for somebody, or kNever until more frames arrive.
   Time next_due() const;
   // The same, or when a brake lets go.
   Time next_release() const;
-  // Sends one round of what is due by `due_by`, and adds the viewers who have halted to `halted`.
-  void release(Time now, Time due_by, LastHop& hop, std::vector<Viewer*>& halted);
+  // Sends one round of what is due, and adds the viewers who have halted to `halted`.
+  void release(Time now, LastHop& hop, std::vector<Viewer*>& halted);
 
   // What a release will read beyond the stream itself. The second needs what the first fetches.
   void prefetch_parts() const;
@@ -91,10 +95,10 @@ class SharedStream {
 
  private:
   wire::Frames message(Frame first, Frame end, Time stamp) const;
-  void admit_waiters(Time now, Time due_by, Frame up_to, LastHop& hop);
+  void admit_waiters(Time now, Frame up_to, LastHop& hop);
   void send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop);
-  void send_batch(Time now, Time due_by, LastHop& hop);
-  void send_to_those_behind(Time now, Time due_by, LastHop& hop, std::vector<Viewer*>& halted);
+  void send_batch(Time now, LastHop& hop);
+  void send_to_those_behind(Time now, LastHop& hop, std::vector<Viewer*>& halted);
   Time ready(const Viewer& behind) const;
   std::span<Viewer* const> behind() const { return std::span(members_).subspan(in_step_); }
 

@@ -107,9 +107,12 @@ int StreamTable::steady_batch(Time now, const SharedStream& stream) const {
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   SharedStream* stream = viewer.seat.stream();
-  if (stream == nullptr || !stream->running()) return;
-  viewer.path.on_late(now, late, stream->next_for(viewer), stream->schedule(),
-                      stream->group().speed);
+  viewer.path.on_report(now, late);
+  if (stream == nullptr) return;
+  if (stream->scheduled()) {
+    viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->schedule(),
+                                  stream->group().speed);
+  }
   stream->notice_brake(viewer);
 }
 
@@ -140,16 +143,12 @@ void StreamTable::on_no_slot(Time now, StreamId id, wire::Shortage short_of) {
 
 void StreamTable::on_source_lost(Time now, StreamId id) {
   SharedStream& stream = *find(id);
-  // The planner knows nothing of the frames that leave early below, so nobody may merge onto them.
   hold_steady(now, stream, now + kSettlingTime);
   stream.lose_source();
   stream.server.clear();
   if (listener_.stalled(now)) return;
-  // What is held goes out now, so that the first frame after `interrupted` is one that had to wait
-  // for the viewer's place to be saved.
-  const Time last_due = std::max(now, stream.schedule().due(stream.first_missing()) - 2ms);
-  while (stream.next_release() != kNever) release(now, last_due, stream);
-  for (Viewer* viewer : stream.members()) last_hop_.leave(*viewer, stream.next_for(*viewer));
+  // The next `source` marks the end of the interruption, even if it names the same server.
+  for (Viewer* viewer : stream.audience()) viewer->told.forget_server();
   listener_.on_source_lost(now, stream);
 }
 
@@ -177,8 +176,8 @@ void StreamTable::schedule_release(SharedStream& stream) {
 void StreamTable::release_due(Time now) {
   while (gather_due(now)) {
     for (SharedStream* stream : due_) {
-      if (stream->running() && stream->next_due() < now - kLongestCatchUp) slip(now, *stream);
-      release(now, now, *stream);
+      if (stream->next_due() < now - kLongestCatchUp) slip(now, *stream);
+      release(now, *stream);
       schedule_release(*stream);
     }
   }
@@ -209,11 +208,11 @@ void StreamTable::slip(Time now, SharedStream& stream) {
   hold_steady(now, stream, now + kSettlingTime);
 }
 
-void StreamTable::release(Time now, Time due_by, SharedStream& stream) {
+void StreamTable::release(Time now, SharedStream& stream) {
   std::vector<Viewer*> leaving;
   const bool late = stream.next_due() < now - kLate;
   const std::uint64_t sent_before = sender_.stats().frames_sent;
-  stream.release(now, due_by, last_hop_, leaving);
+  stream.release(now, last_hop_, leaving);
   if (late) sender_.stats().late_frames += sender_.stats().frames_sent - sent_before;
   for (Viewer* viewer : leaving) unseat(*viewer);
   if (stream.finished()) {

@@ -13,8 +13,23 @@ void Arrivals::on_admitted(Time now, const wire::Admitted& admitted, bool goes_o
   note_transit(now, admitted.stamp);
   if (!goes_on) recent_.clear();
   for (Arrival& arrival : recent_) arrival.transit.reset();
-  unjudged_ = recent_.size();
-  judge_at_ = goes_on ? now : now + timing::kReportEvery;
+  unjudged_ = std::ranges::count_if(
+      recent_, [this](const Arrival& arrival) { return arrival.at >= holds_taken_at_; });
+  judge_at_ = now + timing::kReportEvery;
+  first_report_ = true;
+}
+
+std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) {
+  holds_taken_at_ = now;
+  std::vector<wire::Late> holds;
+  for (const Arrival& arrival : recent_) {
+    const Duration left = arrival.at + promise::kRateWindow - now;
+    if (left <= 0s) continue;
+    if (holds.empty() || holds.back().hold.size() == wire::Late::kMostFrames) holds.emplace_back();
+    holds.back().hold.push_back(arrival.first + promise::most_frames_in_window(speed));
+    holds.back().hold_for.emplace_back(std::chrono::floor<std::chrono::milliseconds>(left) + 1ms);
+  }
+  return holds;
 }
 
 Duration Arrivals::note_transit(Time now, wire::Stamp stamp) {
@@ -64,6 +79,13 @@ std::vector<wire::Late> Arrivals::take_reports(Time now) {
     reports.back().stamps.push_back(stamp);
   }
   if (!reports.empty()) reports.front().worst = worst;
+  std::erase_if(losses_, [now](Time loss) { return loss < now - 2 * wire::kRoughSpell; });
+  if (std::exchange(first_report_, false) && !losses_.empty()) {
+    if (reports.empty()) reports.push_back({.request = request_});
+    for (const Time loss : losses_) reports.front().losses_ago.push_back(now - loss);
+  }
+  if (worst >= wire::kDelayOfALoss) losses_.push_back(now);
+  if (losses_.size() > 2) losses_.erase(losses_.begin());
   while (!recent_.empty() && recent_.front().at < now - promise::kRateWindow) recent_.pop_front();
   return reports;
 }

@@ -10,14 +10,17 @@ namespace convoy::player {
 // keep the rate promise. docs/protocol.md gives the rule.
 class Arrivals {
  public:
-  // The edge has admitted a play. `goes_on` is for a handover: the run is the same, and the new
-  // edge knows nothing of it.
+  // The edge has admitted a play. `goes_on` is for a handover or a recovery: the run is the same,
+  // and the new edge knows only its holds.
   void on_admitted(Time now, const wire::Admitted& admitted, bool goes_on);
   // By how much the path has delayed them, if that is known. `own` is false for frames whose stamp
   // is another edge's.
   std::optional<Duration> on_frames(Time now, const wire::Frames& frames, bool own);
-  // What to send to the edge now. Ask after each of the two above.
+  // What to send to the edge now. Ask after each message of frames.
   std::vector<wire::Late> take_reports(Time now);
+  // For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow
+  // answer cannot make a brake let go early.
+  std::vector<wire::Late> take_holds(Time now, SpeedPercent speed);
 
  private:
   struct Arrival {
@@ -37,6 +40,9 @@ class Arrivals {
   Duration quickest_before_ = Duration::max();
   Time spell_end_;
   int transits_ = 0;
+  Time holds_taken_at_;
+  std::vector<Time> losses_;  // The last two reports of one.
+  bool first_report_ = false;
 };
 
 }  // namespace convoy::player

@@ -18,6 +18,15 @@ void EdgeLink::on_open(Time now) {
   context_.round_trip = std::min(context_.round_trip, (now - dialled_) / 2);
 }
 
+void EdgeLink::on_frames(const wire::Frames& frames) {
+  gap_ = std::min<Duration>(std::ssize(frames.payloads) * frames.period, timing::kEdgeBeat);
+  frames_due_ = heard_ + gap_;
+}
+
+void EdgeLink::on_control(Time now) {
+  gap_ = now < frames_due_ ? frames_due_ - now : timing::kEdgeBeat;
+}
+
 void EdgeLink::send(Time now, const wire::PlayerMessage& message) {
   sent_ = now;
   context_.network.send(id_, Encoding::kText, make_bytes(wire::encode(message)));

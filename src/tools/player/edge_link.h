@@ -19,11 +19,17 @@ class EdgeLink {
   void on_open(Time now);
   // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
+  // The next message is due this long after the last one heard.
+  Duration gap() const { return gap_; }
+  void on_frames(const wire::Frames& frames);
+  void on_control(Time now);
   void send(Time now, const wire::PlayerMessage& message);
   void beat_if_due(Time now);
 
   // When it will have been silent for `limit`.
   Time silent_at(Duration limit) const { return heard_ + limit + context_.reading_lag; }
+  // When its next message will be overdue by more than a stall.
+  Time overdue_at() const { return silent_at(gap_ + timing::kSilence); }
   Time beat_due() const;
 
  private:
@@ -33,6 +39,8 @@ class EdgeLink {
   Time dialled_;
   Time heard_;
   Time sent_;
+  Time frames_due_;
+  Duration gap_ = timing::kEdgeBeat;
 };
 
 }  // namespace convoy::player

@@ -7,8 +7,6 @@
 namespace convoy::player {
 namespace {
 constexpr std::size_t kMostEarlyMessages = 100;
-// With a batch close behind it, this is all that fits between a window's two limits.
-constexpr Duration kLongestBurst = 760ms;
 }  // namespace
 
 Feed::Feed(Context& context, Listener& listener, Time now, LectureId lecture)
@@ -89,19 +87,25 @@ void Feed::excuse_silence(Time now) {
 
 void Feed::on_open(Time now, LinkId link) {
   find(link)->on_open(now);
-  if (!request_ || request_->find(link) == nullptr) return;
+  if (!request_ || request_->find(link) == nullptr || !request_->is_timed()) return;
   opened_at_ = now;
+  send_holds(now, *find(link), request_->play().speed);
   request_->send_timed(now, link,
                        handover_due_ - now - context_.round_trip - timing::kHandoverEarly);
 }
 
 void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
-  // A link that is known for its outages is doubted late. One that ends sooner may still have been
-  // the edge's failure.
   const bool present = link_ && link == link_->id();
-  if (present && std::exchange(long_silence_, false) && flowing_) doubt_edge(now);
-  find(link)->hear(now);
   const bool binary = encoding == Encoding::kBinary;
+  EdgeLink& speaker = *find(link);
+  speaker.hear(now);
+  if (!binary) {
+    speaker.on_control(now);
+  } else if (wire::decode_frames(message, context_.frames)) {
+    speaker.on_frames(context_.frames);
+  } else {
+    return present ? lose_link(now, "malformed") : on_close(now, link);
+  }
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (doubt_ != Doubt::kNone && present) {
     // It was frozen, and has only woken to say so.
@@ -159,11 +163,7 @@ void Feed::on_present_edge(Time now, const wire::EdgeMessage& message) {
     pass_ = renewed->pass;
     return;
   }
-  // It did fail, and whatever it has to say about that cannot wait.
-  if (held_ && !std::holds_alternative<wire::Source>(message) &&
-      !std::holds_alternative<wire::Ended>(message))
-    return lose_link(now, "silent");
-  predecessor_ || held_ ? hold_back(now, message) : on_stream_news(now, message);
+  predecessor_ ? hold_back(now, message) : on_stream_news(now, message);
 }
 
 void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
@@ -212,9 +212,11 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
     save_sent_ = kNever;
     if (!play.save) listener_.on_link_changed(now);
   }
-  arrivals_.on_admitted(now, admitted, /*goes_on=*/false);
+  const bool recovery = play.reason == wire::PlayReason::kRecover;
+  // Companions gather before the first frame, which leaves time for these to arrive.
+  if (recovery) send_holds(now, *link_, play.speed);
+  arrivals_.on_admitted(now, admitted, /*goes_on=*/recovery);
   context_.path.begin_run();
-  long_silence_ = false;
   stalled_link_.reset();
   hurry_again_at_ = Time::min();
   server_.clear();
@@ -223,7 +225,6 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   lecture_frames_ = admitted.frames;
   next_ = admitted.frame;
   flowing_ = play.feed && next_ < lecture_frames_;
-  const bool recovery = play.reason == wire::PlayReason::kRecover;
   owed_first_frame_ = !recovery && play.patience == 0s;
   // This player knows nothing of a recording's sizes, so it cannot tell when a key frame is
   // overdue.
@@ -270,9 +271,9 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
   if (!flowing_) return;
   if (!predecessor_) {
     if (link != link_->id()) return;
-    held_ ? hold_back(now, std::string(message)) : deliver(now, message);
+    deliver(now);
   } else if (link == predecessor_->link->id()) {
-    deliver(now, message);
+    deliver(now);
     if (predecessor_ && next_ >= predecessor_->boundary) deliver_early(now);
   } else if (link == link_->id()) {
     hold_back(now, std::string(message));
@@ -281,27 +282,12 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
 
 void Feed::hold_back(Time now, Early message) {
   early_.push_back(std::move(message));
-  if (early_.size() > kMostEarlyMessages)
-    on_close(now, (predecessor_ ? predecessor_->link : link_)->id());
+  if (early_.size() > kMostEarlyMessages) on_close(now, predecessor_->link->id());
 }
 
-void Feed::release_frames(Time now) {
-  if (!std::exchange(held_, false)) return;
-  Duration burst{};
-  for (const Early& message : early_) {
-    const auto* binary = std::get_if<std::string>(&message);
-    if (binary == nullptr || !wire::decode_frames(*binary, context_.frames)) continue;
-    burst += std::ssize(context_.frames.payloads) * context_.frames.period;
-  }
-  if (burst <= kLongestBurst) return deliver_early(now);
-  // No brake could make up for so many at once, and the new run must keep the rate promise.
-  stray_ = true;
-  lose_frames(now, "silent", {});
-}
-
-void Feed::deliver(Time now, std::string_view message) {
+// Those that were decoded last.
+void Feed::deliver(Time now) {
   wire::Frames& frames = context_.frames;
-  if (!wire::decode_frames(message, frames)) return lose_link(now, "malformed");
   first_frame_due_ = kNever;
   // This player decodes nothing, so it has no use for a lead-in.
   if (frames.lead_in) return;
@@ -326,6 +312,10 @@ void Feed::deliver(Time now, std::string_view message) {
   }
   report_late_frames(now);
   listener_.on_frames(now, frames);
+}
+
+void Feed::send_holds(Time now, EdgeLink& link, SpeedPercent speed) {
+  for (const wire::Late& holds : arrivals_.take_holds(now, speed)) link.send(now, holds);
 }
 
 void Feed::report_late_frames(Time now) {
@@ -353,7 +343,7 @@ void Feed::lose_link(Time now, std::string_view cause) {
 
 void Feed::begin_handover(Time now, const wire::Handover& offer) {
   context_.events.on_handover_offered(now);
-  if (request_ || predecessor_ || held_ || flowing_ != offer.frame.has_value()) return;
+  if (request_ || predecessor_ || flowing_ != offer.frame.has_value()) return;
   if (offer.edge == link_->address()) return;
   wire::Play play = listener_.identity();
   play.reason = wire::PlayReason::kHandover;
@@ -393,7 +383,6 @@ void Feed::accept_handover(Time now, const wire::Play& play, const wire::Admitte
   listener_.on_link_changed(now);
   if (!flowing_) return report_edge(now);
   arrivals_.on_admitted(now, admitted, /*goes_on=*/true);
-  report_late_frames(now);
   link->send(now, wire::Halt{boundary});
   predecessor_ = Predecessor{std::move(link), boundary};
   if (next_ == boundary) deliver_early(now);
@@ -401,7 +390,6 @@ void Feed::accept_handover(Time now, const wire::Play& play, const wire::Admitte
 
 void Feed::leave_predecessor(Time now) {
   early_.clear();
-  held_ = false;
   if (!predecessor_) return;
   predecessor_.reset();
   report_edge(now);
@@ -413,8 +401,8 @@ void Feed::deliver_early(Time now) {
   for (const Early& message : early) {
     if (const auto* news = std::get_if<wire::EdgeMessage>(&message)) {
       on_stream_news(now, *news);
-    } else if (flowing_) {
-      deliver(now, std::get<std::string>(message));
+    } else if (flowing_ && wire::decode_frames(std::get<std::string>(message), context_.frames)) {
+      deliver(now);
     }
   }
 }
@@ -431,22 +419,17 @@ Time Feed::loss_deadline() const {
 
 Time Feed::doubt_deadline() const {
   if (doubt_ != Doubt::kNone || !(flowing_ || asked_present_edge())) return kNever;
-  const Duration limit = context_.path.silence_limit() + doubts_in_a_row_ * timing::kSilence;
+  const Duration limit = std::max(context_.path.silence_limit(), link_->gap() + timing::kSilence) +
+                         doubts_in_a_row_ * timing::kSilence;
   return std::min(after(link_->heard(), limit),
                   after(flowing_ ? first_frame_due_ : kNever, timing::kHedge));
-}
-
-Time Feed::long_silence_deadline() const {
-  const bool watched = flowing_ && !owed_first_frame_ && !long_silence_;
-  return watched ? after(link_->heard(), timing::kSilence) : kNever;
 }
 
 // A slow link is as silent as a dead edge, so the listener asks another while this one stays.
 void Feed::doubt_edge(Time now) {
   ++doubts_in_a_row_;
   chooser_.suspect(now, link_->address());
-  // Frames that are held are dropped, so later ones could not follow.
-  doubt_ = flowing_ && !held_ ? Doubt::kFramesWanted : Doubt::kNothingWanted;
+  doubt_ = flowing_ ? Doubt::kFramesWanted : Doubt::kNothingWanted;
   stray_ |= flowing_;
   first_frame_due_ = save_sent_ = kNever;
   link_->send(now, wire::Beat{});  // An edge that has restarted answers with a reset.
@@ -467,8 +450,7 @@ void Feed::end_doubt(Time now) {
 void Feed::advance(Time now) {
   if (link_ && loss_deadline() <= now) lose_link(now, "silent");
   if (link_ && doubt_deadline() <= now) doubt_edge(now);
-  if (link_ && long_silence_deadline() <= now) long_silence_ = true;
-  if (predecessor_ && predecessor_->link->silent_at(timing::kSilence) <= now) {
+  if (predecessor_ && predecessor_->link->overdue_at() <= now) {
     on_close(now, predecessor_->link->id());
   }
   if (request_ && (request_->started() || limit_.next_allowed() <= now)) {
@@ -493,10 +475,8 @@ void Feed::advance(Time now) {
 }
 
 Time Feed::deadline() const {
-  Time deadline = link_ ? std::min({loss_deadline(), doubt_deadline(), long_silence_deadline(),
-                                    link_->beat_due()})
-                        : kNever;
-  if (predecessor_) deadline = std::min(deadline, predecessor_->link->silent_at(timing::kSilence));
+  Time deadline = link_ ? std::min({loss_deadline(), doubt_deadline(), link_->beat_due()}) : kNever;
+  if (predecessor_) deadline = std::min(deadline, predecessor_->link->overdue_at());
   if (!request_) return deadline;
   if (edge_full_) deadline = std::min(deadline, refuse_at_);
   return std::min(deadline, request_->started() ? request_->deadline() : limit_.next_allowed());

@@ -60,9 +60,6 @@ class Feed {
   void halt(Time now);
   // The connections on which a request was refused stay open until this call, or an admission.
   void stop_asking_again() { kept_.close_all(); }
-  // The present edge's frames, and its news of them, wait until they are released.
-  void hold_frames() { held_ = true; }
-  void release_frames(Time now);
   // Requires connected().
   void send(Time now, const wire::Save& save);
   // This process was not running, so the silence so far says nothing about the edges.
@@ -92,7 +89,6 @@ class Feed {
   Time after(Time since, Duration limit) const;
   Time loss_deadline() const;
   Time doubt_deadline() const;
-  Time long_silence_deadline() const;
   void doubt_edge(Time now);
   void end_doubt(Time now);
 
@@ -102,7 +98,8 @@ class Feed {
   void on_admitted(Time now, LinkId link, const wire::Admitted& admitted);
   void on_refused(Time now, LinkId link, const wire::Refused& refused);
   void on_frames(Time now, LinkId link, std::string_view message);
-  void deliver(Time now, std::string_view message);
+  void deliver(Time now);
+  void send_holds(Time now, EdgeLink& link, SpeedPercent speed);
   void report_late_frames(Time now);
   void fail_request(Time now, std::optional<wire::RefusalReason> reason, Duration retry);
   void end_frames(Time now);
@@ -128,7 +125,7 @@ class Feed {
   KeptLinks kept_;
   Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
   std::optional<Predecessor> predecessor_;
-  std::vector<Early> early_;  // From the present edge. They wait for a predecessor or a release.
+  std::vector<Early> early_;            // From the present edge. They wait for a predecessor.
   std::optional<LinkId> stalled_link_;  // Has said `edge_stalled` since the last admission.
   Arrivals arrivals_;
   Time handover_due_;  // When the old edge would deliver the offer's frame.
@@ -147,8 +144,6 @@ class Feed {
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
   int doubts_in_a_row_ = 0;
   bool hurried_ = false;
-  bool held_ = false;
-  bool long_silence_ = false;
   bool owed_first_frame_ = false;
   bool serves_viewer_ = true;
   bool shared_ = false;

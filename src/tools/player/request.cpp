@@ -54,10 +54,8 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
 }
 
 void Request::send_timed(Time now, LinkId link, Duration due_in) {
-  EdgeLink* opened = find(link);
-  if (opened == nullptr || !is_timed()) return;
   play_.due_in = std::max(due_in, Duration{});
-  opened->send(now, play_);
+  find(link)->send(now, play_);
 }
 
 Time Request::hedge_time() const {

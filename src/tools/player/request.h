@@ -18,6 +18,7 @@ class Request {
           bool urgent);
 
   const wire::Play& play() const { return play_; }
+  bool is_timed() const { return play_.reason == wire::PlayReason::kHandover && play_.feed; }
   bool started() const { return next_edge_ > 0; }
   // Every edge has been asked, and none is left to answer.
   bool exhausted() const { return attempts_.empty() && next_edge_ == edges_.size(); }
@@ -30,7 +31,7 @@ class Request {
   void advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser);
   void ask_no_others() { edges_.resize(next_edge_); }
   // A handover of a stream names a time, and a handshake in a crowd may take any time. So it is
-  // sent by this call, once its link is open. For other requests this does nothing.
+  // sent by this call, once its link is open.
   void send_timed(Time now, LinkId link, Duration due_in);
   Time deadline() const;
   void start_waiting(Time now);
@@ -46,7 +47,6 @@ class Request {
     Duration limit;
   };
 
-  bool is_timed() const { return play_.reason == wire::PlayReason::kHandover && play_.feed; }
   Time hedge_time() const;
   Time expiry(const Attempt& attempt) const;
 

@@ -10,8 +10,7 @@ namespace {
 // More than a message's frames and the jitter can explain: such video is a real lead.
 constexpr Frame kRealLeadFrames = 14;
 
-// Periods as thousandths of nominal, for rates 4.8% fast and 4.8% slow.
-constexpr int kShortestPeriod = 954;
+// In thousandths of nominal, for a rate 4.8% slow.
 constexpr int kLongestPeriod = 1050;
 
 }  // namespace
@@ -26,6 +25,7 @@ void Screen::run(Time now, SpeedPercent speed) {
   earliest_ = now;
   moving_ = false;
   stalled_ = {};
+  shortest_period_ = promise::kRateWindow / promise::most_frames_in_window(speed) + 1us;
   paced_period_ = nominal_period_ = from_seconds(1 / nominal_frames_per_second(speed));
 }
 
@@ -71,9 +71,8 @@ bool Screen::advance(Time now, const FrameBuffer& buffer, ViewerEvents& events) 
 
 Duration Screen::period(const FrameBuffer& buffer) const {
   if (buffer.capacity() > 0) return paced_period_;
-  const Duration shortest = nominal_period_ * kShortestPeriod / 1000;
-  if (buffer.end() - position_ >= kRealLeadFrames) return shortest;
-  return std::clamp(socket_period_, shortest, nominal_period_ * kLongestPeriod / 1000);
+  if (buffer.end() - position_ >= kRealLeadFrames) return shortest_period_;
+  return std::clamp(socket_period_, shortest_period_, nominal_period_ * kLongestPeriod / 1000);
 }
 
 }  // namespace convoy::player

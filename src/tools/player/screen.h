@@ -39,6 +39,7 @@ class Screen {
   bool running_ = false;
   bool moving_ = false;  // It has shown a frame since it was last told to run.
   Duration nominal_period_{};
+  Duration shortest_period_{};
   Duration paced_period_{};
   // What stalls have taken from the windows that are open.
   Duration stalled_{};

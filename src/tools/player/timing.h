@@ -14,10 +14,11 @@ inline constexpr Duration kAnswerBy = promise::kStart - 30ms;
 // The rest is for a decoder and a display.
 inline constexpr Duration kShowBy = promise::kStart - 80ms;
 
-// Silence: an edge that owes frames beats. One that is silent for a beat and a delay is doubted,
-// which gives it a rival too. The limit grows with the delays that the link has shown.
+// Silence: an edge that owes frames beats. One whose next frames or beat are overdue by a stall of
+// 600 ms, and its catching up, is doubted, which gives it a rival too. The limit grows with the
+// delays that the link has shown.
 inline constexpr Duration kEdgeBeat = 400ms;
-inline constexpr Duration kSilence = kEdgeBeat + 300ms;
+inline constexpr Duration kSilence = 700ms;
 inline constexpr Duration kLongestSilence = promise::kRecovery / 2;
 // An edge answers a save in 1 s even with no quorum, so one that does not has gone deaf.
 inline constexpr Duration kSaveAnswer = promise::kRecovery - 500ms;

@@ -186,9 +186,10 @@ BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
 
 Frame Viewing::standing_place() const {
   const Frame screen = screen_.position();
-  const bool about_to_stall = interrupted_ && !paused_ && screen <= buffer_.end() &&
-                              buffer_.end() - screen <= frames_in(timing::kStandingReach, speed_);
-  return about_to_stall ? buffer_.end() : screen;
+  const Frame missing = std::max(buffer_.end(), held_until_);
+  const bool about_to_stall = interrupted_ && !paused_ && screen <= missing &&
+                              missing - screen <= frames_in(timing::kStandingReach, speed_);
+  return about_to_stall ? missing : screen;
 }
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
@@ -203,6 +204,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   lost_ = false;
   ask_at_ = Time::min();
   admitted_at_ = now;
+  frames_at_ = kNever;
   buffer_.continue_from(admitted.frame);
   if (!jump_) return;
   jump_.reset();
@@ -253,7 +255,11 @@ bool Viewing::stalled_unsaved() const {
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
   patient_ = false;
   if (now - admitted_at_ >= timing::kProvenService) backoff_.reset();
-  if (std::exchange(interrupted_, false) && stalled_unsaved()) {
+  // Whatever the edge has said meanwhile, a node may have failed and come back.
+  const bool after_silence =
+      std::exchange(frames_at_, now) < now - timing::kEdgeBeat - timing::kSilence;
+  const bool held = interrupted_ && frames.first + frames.payloads.size() <= held_until_;
+  if (!held && (std::exchange(interrupted_, false) || after_silence) && stalled_unsaved()) {
     if (saver_.lacks_quorum()) return go_back_alone(now);
     gated_ = true;
     screen_.hold();
@@ -271,9 +277,7 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
 bool Viewing::on_revived(Time now) {
   if (std::exchange(lost_, false)) {
     if (!jump_) feed_.withdraw(now);
-    // The edge may have been frozen, so its frames wait until the place is acknowledged.
-    save(now, standing_place());
-    if (saver_.unsettled()) feed_.hold_frames();
+    // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
     return true;
   }
   const bool started_again = feed_.owed_first_frame() && jump_ && jump_->retry_at == kNever &&
@@ -288,6 +292,7 @@ bool Viewing::on_revived(Time now) {
 
 void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
   context_.events.on_feed_lost(now, cause);
+  held_until_ = 0;
   if (feed_.owed_first_frame()) {
     context_.events.on_feed_halted(now);
     return start_again(now, backoff_.after_failure(now, retry, context_.random));
@@ -321,7 +326,6 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     // A recovery that is still to be admitted would wait as long again for the same answer.
     if ((gated_ || (lost_ && !jump_ && stalled_unsaved())) && saver_.lacks_quorum())
       go_back_alone(now);
-    if (saver_.lacks_quorum()) feed_.release_frames(now);
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
@@ -335,7 +339,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
       return start_again(now, backoff_.after_failure(now, {}, context_.random));
     }
     interrupted_ = true;
-    interrupted_at_ = std::get<wire::Interrupted>(message).frame;
+    interrupted_at_ = held_until_ = std::get<wire::Interrupted>(message).frame;
     save(now, standing_place());
     saver_.fall_out_of_step();
   }
@@ -358,6 +362,7 @@ void Viewing::go_back_alone(Time now) {
 
 void Viewing::rewind(Time now, Frame frame) {
   context_.events.on_rewound(now, frame);
+  held_until_ = 0;
   // A refused resume will be tried again from where the screen is.
   if (jump_ && jump_->retry_at != kNever && jump_->target == screen_.position()) {
     jump_->target = std::min(screen_.position(), frame);
@@ -380,7 +385,6 @@ void Viewing::advance(Time now) {
 }
 
 Time Viewing::settle(Time now) {
-  if (!saver_.unsettled()) feed_.release_frames(now);
   if (gated_ && (saver_.superseded() || saver_.acknowledged().value_or(0) >= screen_.position())) {
     gated_ = false;
     if (!jump_) screen_.run(now, speed_);

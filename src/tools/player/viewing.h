@@ -96,10 +96,12 @@ class Viewing : private Feed::Listener {
   std::optional<Jump> jump_;
   std::optional<std::int64_t> early_skip_;  // Made before the saved position was known.
   std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.
-  Time ask_at_ = Time::min();               // No request of the player's own accord before this,
-  Time connect_at_ = Time::min();           // except for a connection to save on.
+  Frame held_until_ = 0;           // While interrupted, the frames before this one still come.
+  Time ask_at_ = Time::min();      // No request of the player's own accord before this,
+  Time connect_at_ = Time::min();  // except for a connection to save on.
   Time save_alone_at_ = Time::min();
   Time admitted_at_;
+  Time frames_at_ = kNever;  // The latest of this run.
   std::optional<Time> stopped_;
   bool paused_ = false;
   bool shown_any_ = false;

@@ -130,6 +130,14 @@ class Client : public LinkHandler, public Actor {
     }
     return longest;
   }
+  std::ptrdiff_t fullest_window() const {
+    std::ptrdiff_t most = 0;
+    for (auto i = frames.begin(), j = i; i != frames.end(); ++i) {
+      while (j != frames.end() && j->at - i->at < 10s) ++j;
+      most = std::max(most, j - i);
+    }
+    return most;
+  }
   // The largest departure from nominal over any ten seconds.
   double worst_drift() const {
     double worst = 0;

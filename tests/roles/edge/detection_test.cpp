@@ -21,10 +21,11 @@ TEST_F(Detection, ADeafServerIsGivenUpCountingFromWhenItLastListened) {
   // TCP sends on for a while without acknowledgements, and then stalls.
   world.run_for(400ms);
   world.cut(deaf, "*");
-  world.run_for(180ms);
+  world.run_for(stream_link::kServerSilence - 400ms + 180ms);
   EXPECT_EQ(client.told<wire::Interrupted>().size(), 1U);
   EXPECT_NE(server_of(client).address(), deaf);
   EXPECT_TRUE(client.in_order());
+  EXPECT_LE(client.longest_gap(), 205ms);
 }
 
 TEST_F(Detection, AServerThatHearsLateIsKept) {
@@ -33,7 +34,7 @@ TEST_F(Detection, AServerThatHearsLateIsKept) {
   world.run_for(1s);
   for (int time = 0; time < 10; ++time) {
     world.cut(edge_host.address(), server_of(client).address());
-    world.run_for(350ms);
+    world.run_for(600ms);
     world.heal_all();
     world.run_for(130ms);
   }

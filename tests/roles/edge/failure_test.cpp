@@ -30,7 +30,8 @@ TEST_F(Failure, AKilledServerIsReplacedBeforeTheHeldFramesRunOut) {
     EXPECT_EQ(client.told<wire::Saved>().at(0).position,
               client.told<wire::Interrupted>().at(0).frame);
     EXPECT_TRUE(client.in_order());
-    EXPECT_LT(client.longest_gap(), stream_link::kLead + 20ms);
+    EXPECT_LE(client.longest_gap(), 205ms);
+    EXPECT_LE(client.fullest_window(), 262);
     EXPECT_GT(client.frames.back().at, world.now() - 300ms);
   }
   EXPECT_EQ(edge->stats().streams, 1U);
@@ -115,8 +116,9 @@ TEST_F(Failure, ASaveThatCrossesInterruptedIsNoAnswerToIt) {
   server_of(client).kill();
   world.run_for(5ms);
   client.save(2);
-  world.run_for(285ms);
-  EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
+  world.run_for(1s);
+  EXPECT_LE(client.next(), client.told<wire::Interrupted>().at(0).frame);
+  EXPECT_EQ(client.told<wire::Detached>().at(0).reason, wire::DetachReason::kSlowReader);
 }
 
 TEST_F(Failure, APlayGoesRoundAServerThatSpeaksButCannotHear) {
@@ -128,14 +130,40 @@ TEST_F(Failure, APlayGoesRoundAServerThatSpeaksButCannotHear) {
   EXPECT_EQ(client.told<wire::Source>().at(0).server, "stream1");
 }
 
-TEST_F(Failure, NoHeldFrameFollowsInterrupted) {
+TEST_F(Failure, HeldFramesLeaveOnScheduleAndTheFirstMissingOneWaits) {
   start();
-  store.quorum = false;
+  store.latency = 900ms;
   const Client& client = play(0);
   world.run_for(1s);
   server_of(client).kill();
-  world.run_for(5ms);
+  world.run_for(850ms);
   EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
+  EXPECT_NEAR(to_seconds(client.frames.back().at - client.frames.front().at), 1.4, 0.1);
+}
+
+TEST_F(Failure, ABrakeOutlastsTheLossOfAServer) {
+  start();
+  Client& client = connect({.request = 1, .lecture = 7, .frame = 0, .reports = true});
+  world.run_for(1s);
+  const Time until = world.now() + 4500ms;
+  client.send(wire::Late{.hold = {130}, .hold_for = {4500ms}});
+  world.run_for(1s);
+  server_of(client).kill();
+  world.run_for(5s);
+  EXPECT_GE(client.frames.at(130).at, until);
+}
+
+TEST_F(Failure, AViewerWhoHaltsWithinTheHeldFramesIsNotInterrupted) {
+  start();
+  Client& client = play(0);
+  world.run_for(1s);
+  const Frame boundary = client.next() + 6;
+  client.send(wire::Halt{boundary});
+  world.run_for(5ms);
+  server_of(client).kill();
+  world.run_for(1s);
+  EXPECT_TRUE(client.told<wire::Interrupted>().empty());
+  EXPECT_EQ(client.next(), boundary);
 }
 
 TEST_F(Failure, CompanionsFromADeadEdgeShareOneStreamFromTheirOwnFrames) {

@@ -53,6 +53,7 @@ TEST_F(Actions, ASeekBackToWhatAFarSeekLeftNeedsNoStreamAtOnce) {
   stream(a, 50);
   player->seek(now(), 100);
   wait(2s);
+  player->poll(now());  // The screen is lazy.
   EXPECT_THAT(notes, ElementsAre("absorbed"));
   EXPECT_NEAR(shown.back(), 150, 3);
   EXPECT_EQ(a.plays.back().frame, 500);

@@ -45,7 +45,7 @@ TEST_F(Failures, APlayerThatIsBehindWithItsReadingKeepsItsEdge) {
   stream(a, 5);
   EXPECT_EQ(received, range(0, 45));
   EXPECT_THAT(b.plays, IsEmpty());
-  wait(700ms);
+  wait(705ms);
   EXPECT_EQ(b.plays.size(), 1);
 }
 
@@ -73,6 +73,20 @@ TEST_F(Failures, WithNoQuorumAStalledViewerGoesBackAndSaysSo) {
   a.admit();
   stream(a, 1);
   EXPECT_EQ(shown.back(), 1);
+}
+
+// A second save would wait out the store again, which a recovery has no time for.
+TEST_F(Failures, AnEdgeThatWakesWithNoQuorumCostsOneWaitForTheStore) {
+  watch(0, 50);
+  a.acknowledges = false;
+  wait(750ms);
+  a.send_frames(19);
+  stream(a, 25);
+  a.say(wire::Unsaved{a.saves.back().sequence, wire::UnsavedReason::kNoQuorum});
+  wait();
+  EXPECT_THAT(notes, ElementsAre("silent", "rewound"));
+  EXPECT_EQ(a.plays.back().frame, 1);
+  EXPECT_FALSE(a.plays.back().save);
 }
 
 TEST_F(Failures, AnEdgeThatGoesBackTooLittleIsNotFollowed) {

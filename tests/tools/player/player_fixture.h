@@ -52,12 +52,17 @@ class ScriptedEdge : public ViewerLinkHandler {
   void on_close(Time, LinkId gone) override { closed = gone; }
   void on_message(Time, LinkId, Encoding, std::string_view text) override {
     const auto message = std::get<wire::PlayerMessage>(wire::decode_player_message(text));
-    if (const auto* play = std::get_if<wire::Play>(&message)) plays.push_back(*play);
+    if (const auto* play = std::get_if<wire::Play>(&message)) {
+      plays.push_back(*play);
+      holds = told_;
+    }
     if (std::holds_alternative<wire::Beat>(message)) ++beats;
     if (const auto* halt = std::get_if<wire::Halt>(&message)) halts.push_back(*halt);
     if (const auto* asked = std::get_if<wire::Hurry>(&message)) hurry = asked->gain;
     if (const auto* late = std::get_if<wire::Late>(&message)) {
       late_frames.insert(late_frames.end(), late->frames.begin(), late->frames.end());
+      losses += late->losses_ago.size();
+      for (std::size_t i = 0; i < late->hold.size(); ++i) told_[late->hold[i]] = late->hold_for[i];
     }
     if (const auto* save = std::get_if<wire::Save>(&message)) {
       saves.push_back(*save);
@@ -70,6 +75,8 @@ class ScriptedEdge : public ViewerLinkHandler {
   LinkId closed = 0;  // The latest that the player has closed.
   int handshakes = 0;
   int beats = 0;
+  std::size_t losses = 0;
+  std::map<Frame, Duration> holds;  // As of the last play.
   Duration hurry{};
   std::vector<Frame> late_frames;
   Frame next = 0;
@@ -79,6 +86,9 @@ class ScriptedEdge : public ViewerLinkHandler {
   std::vector<wire::Play> plays;
   std::vector<wire::Halt> halts;
   std::vector<wire::Save> saves;
+
+ private:
+  std::map<Frame, Duration> told_;
 };
 
 // One player whose route names edge `a`, then edge `b`.

@@ -97,6 +97,8 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
         edge.say(wire::Beat{});
         wait(1s);
       }
+    } else if (verb == "batches") {
+      edge.send_frames(take<int>(line));
     } else if (verb == "leads") {
       edge.send({.lead_in = true, .first = take<Frame>(line), .period = 40ms, .payloads = {"x"}});
     } else if (verb == "shares") {
@@ -118,6 +120,11 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       EXPECT_EQ(edge.handshakes, take<int>(line));
     } else if (verb == "heard-beats") {
       EXPECT_EQ(edge.beats, take<int>(line));
+    } else if (verb == "holds") {
+      const Duration held = edge.holds[take<Frame>(line)];
+      EXPECT_NEAR(held / 1ms, take<int>(line), 20);
+    } else if (verb == "heard-losses") {
+      EXPECT_EQ(edge.losses, take<std::size_t>(line));
     } else if (verb == "heard-late") {
       EXPECT_EQ(edge.late_frames, take_frames(line));
     } else if (verb == "hurried" || verb == "unhurried") {

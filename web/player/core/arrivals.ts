@@ -1,4 +1,4 @@
-import type { Frames, Late, Message } from "./protocol.js";
+import { type Frames, type Late, type Message, nominalPeriod } from "./protocol.js";
 import {
   BURST_MS,
   DOUBT_OF_ONE_MS,
@@ -9,6 +9,10 @@ import {
 
 // That fit one message.
 const MOST_FRAMES = 80;
+// From the protocol and the rate promise.
+const DELAY_OF_A_LOSS_MS = 50;
+const ROUGH_SPELL_MS = 40_000;
+const RATE_TOLERANCE = 0.05;
 
 /**
  * When a run's frames arrived, and which of them the edge must hear about so that its brake can
@@ -24,15 +28,20 @@ export class Arrivals {
   private quickest = [Infinity, Infinity];
   private windowEnd = -Infinity;
   private transits = 0;
+  private holdsTakenAt = 0;
+  /** The last two reports of one. */
+  private losses: number[] = [];
+  private firstReport = false;
 
-  /** `goesOn` means that the run is the same, and the edge knows nothing of its past. */
+  /** `goesOn` means that the run is the same, and the edge knows only its holds. */
   onAdmitted(now: number, { request, stamp }: Message<"admitted">, goesOn: boolean): void {
     this.request = request;
     this.quickest = [Infinity, Infinity];
     this.transits = 0;
     this.recent = goesOn ? this.recent.map(({ at, first }) => ({ at, first })) : [];
-    this.unjudged = this.recent.length;
-    this.judgeAt = stamp === undefined ? Infinity : now + (goesOn ? 0 : REPORT_EVERY_MS);
+    this.unjudged = this.recent.filter(({ at }) => at >= this.holdsTakenAt).length;
+    this.firstReport = true;
+    this.judgeAt = stamp === undefined ? Infinity : now + REPORT_EVERY_MS;
     if (stamp !== undefined) this.noteTransit(now, stamp);
   }
 
@@ -60,16 +69,45 @@ export class Arrivals {
       } else {
         burstBegan = at;
         if ((reports.at(-1)?.frames.length ?? MOST_FRAMES) === MOST_FRAMES) {
-          reports.push({ type: "late", request: this.request, frames: [], stamps: [] });
+          reports.push(this.emptyReport());
         }
         reports.at(-1)!.frames.push(first);
       }
       reports.at(-1)!.stamps.push(Math.floor(Math.max(at - quickest, 0)) + 1);
     }
     if (reports[0]) reports[0].worst_ms = Math.floor(worst);
+    this.losses = this.losses.filter((at) => at >= now - 2 * ROUGH_SPELL_MS);
+    if (this.firstReport && this.losses.length > 0) {
+      reports[0] ??= this.emptyReport();
+      reports[0].losses_ms = this.losses.map((at) => Math.round(now - at));
+    }
+    this.firstReport = false;
+    if (worst >= DELAY_OF_A_LOSS_MS) this.losses = [...this.losses, now].slice(-2);
     this.unjudged = 0;
     this.recent = this.recent.filter(({ at }) => at >= now - RATE_WINDOW_MS);
     return reports;
+  }
+
+  /**
+   * For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow answer
+   * cannot make a brake let go early.
+   */
+  takeHolds(now: number, speed: number): Late[] {
+    this.holdsTakenAt = now;
+    const window = Math.floor((RATE_WINDOW_MS * (1 + RATE_TOLERANCE)) / nominalPeriod(speed));
+    const open = this.recent.filter(({ at }) => at + RATE_WINDOW_MS > now);
+    const holds: Late[] = [];
+    while (open.length > 0) {
+      const some = open.splice(0, MOST_FRAMES);
+      const hold = some.map(({ first }) => first + window);
+      const hold_ms = some.map(({ at }) => Math.floor(at + RATE_WINDOW_MS - now) + 1);
+      holds.push({ ...this.emptyReport(), hold, hold_ms });
+    }
+    return holds;
+  }
+
+  private emptyReport(): Late {
+    return { type: "late", request: this.request, frames: [], stamps: [] };
   }
 
   private noteTransit(now: number, stamp: number): number {

@@ -135,7 +135,9 @@ export class Feed implements LinkEvents {
     const { edge, environment, next: frame } = this;
     if (!edge || !this.flowing || this.request || this.predecessor) return;
     if (environment.now() < this.switchAfter) return;
-    this.begin({ ...this.listener.identity(), frame, rendition, switching: true }, [edge], false);
+    const play = { ...this.listener.identity(), frame, rendition, switching: true };
+    this.sendHolds(this.link!, play);
+    this.begin(play, [edge], false);
   }
 
   /** Asks a stream of the viewer's own to run fast while the cushion lacks much. */
@@ -184,8 +186,8 @@ export class Feed implements LinkEvents {
   advance(): void {
     // While the old edge still sends, there is nothing to gain by giving up on the new one.
     if (!this.predecessor) this.watchEdge();
-    if (this.predecessor?.link.silence.exceeds(timing.SILENCE_MS))
-      this.onClose(this.predecessor.link);
+    const old = this.predecessor?.link;
+    if (old?.silence.exceeds(old.overdueAfter)) this.onClose(old);
     const { request } = this;
     if (request && (request.started || this.limit.take(this.environment.now()))) {
       const owed = this.isOwed();
@@ -210,8 +212,9 @@ export class Feed implements LinkEvents {
   onOpen(link: Link, handshake: number): void {
     this.routes.handshake = Math.min(this.routes.handshake, handshake);
     this.routes.roundTrip = Math.min(this.routes.roundTrip, handshake / 2);
-    if (!this.request?.wasPutTo(link)) return;
+    if (!this.request?.wasPutTo(link) || !this.request.timed) return;
     this.openedAt = this.environment.now();
+    this.sendHolds(link, this.request.play);
     const left = this.handoverDue - this.openedAt;
     this.request.sendTimed(link, left - this.routes.roundTrip - timing.HANDOVER_EARLY_MS);
   }
@@ -267,7 +270,8 @@ export class Feed implements LinkEvents {
     // An edge answers a save even with no quorum, so one that does not may have gone deaf.
     const deaf = this.saveWait?.exceeds(timing.SAVE_ANSWER_MS + routes.path.delay);
     if (deaf || link.silence.exceeds(timing.IDLE_SILENCE_MS)) return this.loseLink();
-    const limit = routes.path.silenceLimit + this.doubtsInARow * timing.SILENCE_MS;
+    const limit =
+      Math.max(routes.path.silenceLimit, link.overdueAfter) + this.doubtsInARow * timing.SILENCE_MS;
     const { wait, limit: firstLimit = 0 } = this.firstFrame ?? {};
     const overdue = link.silence.exceeds(limit) || wait?.exceeds(firstLimit);
     if (!this.doubt && this.isOwed() && overdue) this.doubtEdge(link);
@@ -373,7 +377,9 @@ export class Feed implements LinkEvents {
     this.flowing = play.feed !== false && this.next < this.lectureFrames;
     this.hurry.againAt = -Infinity;
     this.stalledLink = undefined;
-    this.arrivals.onAdmitted(this.environment.now(), admitted, play.switching === true);
+    // Companions gather before the first frame, which leaves time for these to arrive.
+    if (recovery) this.sendHolds(link, play);
+    this.arrivals.onAdmitted(this.environment.now(), admitted, recovery || play.switching === true);
     if (this.owesFirstFrame && this.flowing && this.doubtsInARow === 0) {
       const onItsWay = this.routes.path.usualDelay + this.listener.timeToCarry(this.rendition);
       const limit = (admitted.due_in_ms ?? 0) + timing.HEDGE_MS + onItsWay;
@@ -425,8 +431,10 @@ export class Feed implements LinkEvents {
     }
     // The stream will go on later than the schedule that an offer was made for.
     this.dropOwnRequest();
-    this.beginRun();
-    if (news.type === "rewound") this.next = news.frame;
+    if (news.type === "rewound") {
+      this.beginRun();
+      this.next = news.frame;
+    }
     this.listener.onNotice(news);
   }
 
@@ -453,6 +461,10 @@ export class Feed implements LinkEvents {
     if (delay !== undefined) this.routes.path.noteDelay(this.environment.now(), delay);
     this.reportLateFrames();
     this.listener.onFrames(frames, leadIn);
+  }
+
+  private sendHolds(link: Link, { speed }: Play): void {
+    for (const holds of this.arrivals.takeHolds(this.environment.now(), speed)) link.send(holds);
   }
 
   private reportLateFrames(): void {
@@ -515,7 +527,6 @@ export class Feed implements LinkEvents {
     this.listener.onLinkChanged();
     if (!feed || !old) return old?.close();
     this.arrivals.onAdmitted(this.environment.now(), admitted, true);
-    this.reportLateFrames();
     old.send({ type: "halt", before: boundary });
     this.predecessor = { link: old, boundary, early: [] };
     if (this.next === boundary) this.finishHandover();

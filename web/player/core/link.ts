@@ -1,7 +1,7 @@
 import type { Environment, Socket } from "./environment.js";
 import { Wait } from "./pacing.js";
 import { decode, type EdgeMessage, type Frames, type PlayerMessage } from "./protocol.js";
-import { BEAT_MS } from "./timing.js";
+import { BEAT_MS, EDGE_BEAT_MS, SILENCE_MS } from "./timing.js";
 
 export interface LinkEvents {
   onOpen(link: Link, handshake: number): void;
@@ -15,6 +15,9 @@ export class Link {
   opened = false;
   private readonly socket: Socket;
   private sent: number;
+  private framesDue = -Infinity;
+  /** The next message is due this long after the last one heard. */
+  private gap = EDGE_BEAT_MS;
 
   constructor(
     private readonly environment: Environment,
@@ -38,10 +41,16 @@ export class Link {
         } catch {
           return events.onClose(this);
         }
+        this.expectNext(message);
         events.onMessage(this, message);
       },
       closed: () => events.onClose(this),
     });
+  }
+
+  /** After this much silence, its next message is overdue by more than a stall. */
+  get overdueAfter(): number {
+    return this.gap + SILENCE_MS;
   }
 
   send(message: PlayerMessage): void {
@@ -60,5 +69,13 @@ export class Link {
 
   close(): void {
     this.socket.close();
+  }
+
+  private expectNext(last: EdgeMessage | Frames): void {
+    const now = this.environment.now();
+    if (last.type === "frames") {
+      this.framesDue = now + Math.min(last.payloads.length * last.period, EDGE_BEAT_MS);
+    }
+    this.gap = now < this.framesDue ? this.framesDue - now : EDGE_BEAT_MS;
   }
 }

@@ -50,6 +50,11 @@ export interface Late {
   frames: number[];
   stamps: number[];
   worst_ms?: number;
+  /** In a run's first report: how long ago the last two of a loss were sent, the older first. */
+  losses_ms?: number[];
+  /** Before a play that continues a run: no frame from each of these on may leave for that long. */
+  hold?: number[];
+  hold_ms?: number[];
 }
 
 export type PlayerMessage =

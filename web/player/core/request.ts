@@ -80,15 +80,14 @@ export class Request {
 
   /**
    * A handover of a stream names a time, and a handshake in a crowd may take any time. So it is sent
-   * by this call, once its connection is open. For other requests this does nothing.
+   * by this call, once its connection is open.
    */
   sendTimed(link: Link, dueInMs: number): void {
-    if (!this.timed) return;
     const due_in_ms = Math.max(Math.round(dueInMs), 0);
     link.send({ type: "play", request: this.id, ...this.play, due_in_ms });
   }
 
-  private get timed(): boolean {
+  get timed(): boolean {
     return this.play.reason === "handover" && this.play.feed === true;
   }
 

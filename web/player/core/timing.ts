@@ -15,7 +15,7 @@ export const SHOW_BY_MS = START_MS - 80;
 
 // Silence
 export const EDGE_BEAT_MS = 400;
-export const SILENCE_MS = EDGE_BEAT_MS + 300;
+export const SILENCE_MS = 700;
 export const LONGEST_SILENCE_MS = RECOVERY_MS / 2;
 export const SAVE_ANSWER_MS = RECOVERY_MS - 500;
 export const GIVE_UP_MS = 4000;

@@ -16,10 +16,12 @@ import {
   RESERVE_MS,
 } from "./timeshift.js";
 import {
+  EDGE_BEAT_MS,
   LAST_SAVE_MS,
   LEAST_VIDEO_IN_AN_OUTAGE_MS,
   PROVEN_SERVICE_MS,
   SAVE_INTERVAL_MS,
+  SILENCE_MS,
   STANDING_REACH_MS,
 } from "./timing.js";
 
@@ -76,6 +78,8 @@ export class Viewing implements FeedListener {
   private connectAt = -Infinity;
   private saveAloneAt = -Infinity;
   private admittedAt = 0;
+  /** The latest of this run. */
+  private framesAt = Infinity;
   private actedAt: number;
   /** A paused seek has had no picture, which is fetched once the place is saved. */
   private owedPicture = false;
@@ -87,6 +91,8 @@ export class Viewing implements FeedListener {
   private lost = false;
   /** No frame has come since a failure. */
   private interrupted = false;
+  /** While interrupted, the frames before this one still come. */
+  private heldUntil = 0;
 
   constructor(
     private readonly environment: Environment,
@@ -259,6 +265,7 @@ export class Viewing implements FeedListener {
     this.lost = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
+    this.framesAt = Infinity;
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     this.jump = undefined;
@@ -308,8 +315,13 @@ export class Viewing implements FeedListener {
     // Frames with no key frame cannot be decoded. A seek is sure to bring a lead-in.
     if (!this.jump && playhead.position < this.buffer.oldest) return this.startAgain(0);
     if (this.environment.now() >= this.admittedAt + PROVEN_SERVICE_MS) this.backoff.reset();
-    if (this.interrupted) this.place.gateIfStalled(this.buffer.end);
-    this.patient = this.interrupted = false;
+    // Whatever the edge has said meanwhile, a node may have failed and come back.
+    const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
+    this.framesAt = this.environment.now();
+    const held = this.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
+    if (!held && (this.interrupted || afterSilence)) this.place.gateIfStalled(this.buffer.end);
+    this.patient = false;
+    this.interrupted = held;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
     this.buffer.append(frames.payloads, playhead.position);
     // A stream that was opened for a paused viewer's picture has done its job.
@@ -320,7 +332,7 @@ export class Viewing implements FeedListener {
     const lead = playhead.leadOf(frames.first, now);
     this.feed.noteShortfall(playhead.moving ? playhead.shortfall(lead) : 0);
     const better = this.ladder.afterFrames(now, frames, this.playingSpeed, lead);
-    if (better !== undefined && !this.jump) this.feed.switchTo(better);
+    if (better !== undefined && !this.jump && !held) this.feed.switchTo(better);
   }
 
   onRevived(): void {
@@ -334,6 +346,7 @@ export class Viewing implements FeedListener {
   }
 
   onLost(retry: number): void {
+    this.heldUntil = 0;
     if (this.feed.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
@@ -349,7 +362,7 @@ export class Viewing implements FeedListener {
     if (notice.type === "interrupted") {
       if (this.feed.owesFirstFrame) return this.startAgain(0);
       this.interrupted = true;
-      this.saver.interrupted = notice.frame;
+      this.saver.interrupted = this.heldUntil = notice.frame;
       return this.saveAsVictim();
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
@@ -471,9 +484,10 @@ export class Viewing implements FeedListener {
 
   private standingPlace(): number {
     const { position } = this.playhead;
-    const ahead = (this.buffer.end - position) * nominalPeriod(this.playingSpeed);
+    const missing = Math.max(this.buffer.end, this.heldUntil);
+    const ahead = (missing - position) * nominalPeriod(this.playingSpeed);
     const aboutToStall = this.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
-    return aboutToStall ? Math.max(this.buffer.end, position) : position;
+    return aboutToStall ? Math.max(missing, position) : position;
   }
 
   private bufferState(screen: number, speed = this.playingSpeed): BufferState {
@@ -533,6 +547,7 @@ export class Viewing implements FeedListener {
   }
 
   private rewind(frame: number): void {
+    this.heldUntil = 0;
     if (this.place.rewind(frame) && this.playhead.running) this.runScreen();
   }
 
