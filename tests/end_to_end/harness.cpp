@@ -54,8 +54,10 @@ class Students final : public LinkHandler, public Actor {
     if (!message) return;
     if (const auto* admitted = std::get_if<wire::Admitted>(&*message)) {
       if (!saving_) return answer(link, admitted->frame);
-      const wire::PlayerMessage save = wire::Save{1, admitted->frame};
-      loop_.send(link, Encoding::kText, make_bytes(wire::encode(save)));
+      waiting_.at(link).frame = admitted->frame;
+      claim(link, 0);
+    } else if (const auto* ticket = std::get_if<wire::Ticket>(&*message)) {
+      claim(link, ticket->epoch);
     } else if (const auto* saved = std::get_if<wire::Saved>(&*message)) {
       answer(link, saved->position);
     } else if (const auto* refused = std::get_if<wire::Refused>(&*message);
@@ -85,7 +87,14 @@ class Students final : public LinkHandler, public Actor {
   struct Request {
     StudentId student;
     std::string play;
+    Frame frame = 0;
   };
+
+  void claim(LinkId link, std::uint64_t epoch) {
+    const wire::PlayerMessage save = wire::Save{
+        .sequence = 1, .position = waiting_.at(link).frame, .epoch = epoch, .claim = true};
+    loop_.send(link, Encoding::kText, make_bytes(wire::encode(save)));
+  }
 
   void answer(LinkId link, Frame position) {
     answers_[waiting_.at(link).student] = position;

@@ -30,7 +30,7 @@ std::string sealed(net::TrafficKey& key, std::string_view content_and_type) {
 
 class Peer {
  public:
-  explicit Peer(unsigned settings) : piece_bytes_(1 << (settings >> 4)) {
+  explicit Peer(unsigned settings) : first_piece_(1 << (settings >> 4)) {
     invariant(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends_.data()) == 0, "a socket");
     for (unsigned ticket = 0; ticket < (settings >> 1 & 3); ++ticket) {
       arrived_ += sealed(handshakes_key_, {&kData, 1});
@@ -48,8 +48,8 @@ class Peer {
   void update_key() { sending_.update(); }
 
   void send(std::string_view bytes) {
-    while (!bytes.empty() && !ended_) {
-      bytes.remove_prefix(net::send_some(ends_[1], bytes.substr(0, piece_bytes_)).bytes);
+    for (std::size_t piece = first_piece_; !bytes.empty() && !ended_; piece += piece / 2 + 1) {
+      bytes.remove_prefix(net::send_some(ends_[1], bytes.substr(0, piece)).bytes);
       for (net::Transfer transfer; transfer.status == Status::kMoved;) {
         transfer = records_->read(space_, scratch_);
         ended_ = transfer.status == Status::kEnded;
@@ -88,7 +88,7 @@ class Peer {
     return {};
   }
 
-  std::size_t piece_bytes_;
+  std::size_t first_piece_;  // In bytes. Later pieces grow, so that long records take few reads.
   std::array<int, 2> ends_{};
   net::TrafficKey sending_{kUp};
   net::TrafficKey receiving_{kDown};

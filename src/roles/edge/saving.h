@@ -31,7 +31,6 @@ class Saving {
   std::uint64_t on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Requires that the viewer has been admitted.
   void save(Time now, Viewer& viewer, const wire::Save& save);
-  static void on_stopped(Viewer& /*viewer*/) {}
 
  private:
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,
