@@ -95,6 +95,76 @@ INSTANTIATE_TEST_SUITE_P(EachSpeed, OneDelay,
                          ::testing::Combine(::testing::ValuesIn(kSpeeds),
                                             ::testing::Values(0s, kDefaultTimeshift)));
 
+// A fast stream's window is full, so a history that is 55 ms off lets a frame too many through.
+TEST(AHandover, OfAFastStreamKeepsTheRateHoweverLateTheNewEdgeAnswers) {
+  for (Duration stall = 0ms; stall <= 140ms; stall += 20ms) {
+    Simulation simulation(kSeed, {.edges = 2});
+    const std::size_t chaser = add_viewers(simulation, 1, 0, kNormalSpeed, 50s, 0s);
+    add_viewers(simulation, 5, 500, kNormalSpeed, 50s, 0s);
+    simulation.run_until(30s);
+    Cluster& cluster = simulation.cluster();
+    EdgeNode& old_edge = cluster.busiest_edge();
+    const EdgeNode& new_edge = cluster.edges[&old_edge == &cluster.edges[0] ? 1 : 0];
+    const Address player = simulation.machine_of(chaser).address();
+    cluster.restart_gently(old_edge, [] {});
+    // The answer waits for its stream, which leaves a moment in which to hold it alone.
+    while (new_edge->edge.stats().streams == 0) simulation.world().run_for(100us);
+    simulation.world().cut(new_edge.name(), player);
+    simulation.world().run_for(stall);
+    simulation.world().heal(new_edge.name(), player);
+    SCOPED_TRACE(stall / 1ms);
+    finish_with_no_harm_to(simulation, {chaser});
+  }
+}
+
+TEST(ALostStreamServer, GoesUnnoticedOnAFastStream) {
+  Simulation simulation(kSeed, {});
+  const std::size_t chaser = add_viewers(simulation, 1, 0, kNormalSpeed, 50s, 0s);
+  add_viewers(simulation, 5, 500, kNormalSpeed, 50s, 0s);
+  Cluster& cluster = simulation.cluster();
+  Duration at = 15s;
+  for (StreamNode& server : cluster.stream_servers) {
+    at += 5s;
+    simulation.at(at, [&] { cluster.kill(server); });
+    simulation.at(at + 1s, [&] { cluster.repair(server); });
+  }
+  finish_with_no_harm_to(simulation, {chaser});
+  EXPECT_GT(simulation.verdict(chaser).victims, 0);
+  EXPECT_EQ(simulation.verdict(chaser).excused.total(), 0);
+}
+
+TEST(AStallOf600Ms, OfAnyMachineOrItsNetworkMovesNobody) {
+  constexpr Duration kEnd = 200s;
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  // Steered streams send single frames, and the others the largest batches.
+  std::vector<Address> machines;
+  for (const SpeedPercent speed : kSpeeds) {
+    add_viewers(simulation, 2, 0, speed, kEnd, 0s);
+    const std::size_t ahead = add_viewers(simulation, 2, 150, speed, kEnd, kDefaultTimeshift);
+    if (speed == kSpeeds.front()) machines.push_back(simulation.machine_of(ahead).address());
+  }
+  for (const EdgeNode& edge : cluster.edges) machines.push_back(edge.name());
+  for (const StreamNode& server : cluster.stream_servers) machines.push_back(server.name());
+  std::size_t turn = 0;
+  for (Duration at = 10s; at < kEnd - 5s; at += 1513ms, ++turn) {
+    const Address& name = machines[turn % machines.size()];
+    if (turn / machines.size() % 2 == 0) {
+      delay(simulation, name, at, 600ms);
+    } else {
+      simulation.at(at, [&] { simulation.world().host(name).freeze(); });
+      simulation.at(at + 600ms, [&] { simulation.world().host(name).wake(); });
+    }
+  }
+  simulation.finish();
+  EXPECT_EQ(total(cluster, &EdgeStats::recovered), 0);
+  EXPECT_EQ(total(cluster, &EdgeStats::interrupted), 0);
+  EXPECT_EQ(total(cluster, &EdgeStats::detached), 0);
+  for (std::size_t audience = 0; audience < 2 * kSpeeds.size(); ++audience) {
+    EXPECT_EQ(simulation.verdict(audience).unexplained_outages, 0) << audience;
+  }
+}
+
 TEST(ABadLink, NeitherSlowsAClassNorLosesItsViewerFromIt) {
   Simulation simulation(kSeed, {});
   Simulation undisturbed(kSeed, {});
