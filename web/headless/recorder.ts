@@ -101,7 +101,7 @@ export class Recorder {
       this.noticeSource();
     });
     watch(feed, "onClose", (call, link) => {
-      if (link === feed["predecessor"]?.link) this.cause = "handover_failed";
+      if (link === feed["splice"].oldLink) this.cause = "handover_failed";
       call();
       this.cause = undefined;
     });
@@ -168,7 +168,7 @@ export class Recorder {
     const { feed, stopped } = this.viewing;
     const link = feed["link"];
     // In a handover the old edge serves until its last frame.
-    if (!link || feed["predecessor"] || stopped) return;
+    if (!link || feed["splice"].oldLink || stopped) return;
     const source = `${link.edge},${this.servers.get(link) ?? ""}`;
     if (source !== this.source) this.write("served_by", ...source.split(","));
     this.source = source;

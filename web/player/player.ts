@@ -109,8 +109,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { acknowledged } = saver;
     return {
       edge: feed.edge,
-      stream: feed.flowing && feed.stream !== 0 ? feed.stream : undefined,
-      shared: feed.flowing && feed.shared,
+      stream: feed.flowing && feed.reception.stream !== 0 ? feed.reception.stream : undefined,
+      shared: feed.flowing && feed.reception.shared,
       steered: feed.flowing && playhead.steered,
       rendition: shown && renditionOf(shown),
       cushion: playhead.cushion / 1000,

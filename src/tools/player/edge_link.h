@@ -14,13 +14,10 @@ class EdgeLink {
 
   LinkId id() const { return id_; }
   const Address& address() const { return address_; }
-  Time heard() const { return heard_; }
 
   void on_open(Time now);
   // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
-  // The next message is due this long after the last one heard.
-  Duration gap() const { return gap_; }
   void on_frames(const wire::Frames& frames);
   void on_control(Time now);
   void send(Time now, const wire::PlayerMessage& message);
@@ -40,7 +37,7 @@ class EdgeLink {
   Time heard_;
   Time sent_;
   Time frames_due_;
-  Duration gap_ = timing::kEdgeBeat;
+  Duration gap_ = timing::kEdgeBeat;  // From the last message to when the next is due.
 };
 
 }  // namespace convoy::player

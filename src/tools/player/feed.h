@@ -1,18 +1,15 @@
 #pragma once
 
-#include <memory>
-#include <optional>
-#include <vector>
-
-#include "tools/player/arrivals.h"
-#include "tools/player/edge_chooser.h"
-#include "tools/player/pacing.h"
-#include "tools/player/request.h"
+#include "tools/player/edge_watch.h"
+#include "tools/player/reception.h"
+#include "tools/player/requester.h"
+#include "tools/player/splice.h"
 
 namespace convoy::player {
 
-// One viewing's connections: the present edge, at most one request, and a handover's old edge. It
-// turns them into one run of frames. Whether and when to ask again is the listener's decision.
+// Turns one viewing's connections into one run of frames. It keeps the present edge's link and the
+// state of its frames, and passes each message to the part that it concerns. Whether and when to
+// ask again is the listener's decision. web/player/core/feed.ts has the same states and parts.
 class Feed {
  public:
   // These may call the feed.
@@ -38,28 +35,22 @@ class Feed {
 
   Feed(Context& context, Listener& listener, Time now, LectureId lecture);
 
-  bool owns(LinkId link) const;
+  bool owns(LinkId link) const { return find(link) != nullptr; }
   bool connected() const { return trusted_link() != nullptr; }
-  bool flowing() const { return flowing_; }
-  bool asking() const { return request_ && request_->play().reason != wire::PlayReason::kHandover; }
+  bool flowing() const { return flow_ == Flow::kFlowing; }
+  bool asking() const { return requester_.asking(); }
   // If so, admission ends the present frames whether or not the request is still wanted.
-  bool asked_present_edge() const { return link_ && request_ && request_->find(link_->id()); }
-  // The latest admission was for an action of the viewer's, and has brought no frame.
-  bool owed_first_frame() const { return owed_first_frame_; }
+  bool asked_present_edge() const { return requester_.has_asked(link_.get()); }
+  const Reception& reception() const { return reception_; }
   Frame lecture_frames() const { return lecture_frames_; }
-  // Of the latest frames.
-  StreamId stream() const { return stream_; }
-  bool shared() const { return shared_; }
 
   // Replaces any request. What is flowing goes on until it is admitted. `near` chooses the edge.
-  void ask(Time now, wire::Play play, Frame near, bool urgent);
-  // Asks a stream of the viewer's own to run fast while the cushion lacks much.
-  void note_shortfall(Time now, Duration shortfall);
+  void ask(Time now, const wire::Play& play, Frame near, bool urgent);
+  void stop_asking_again() { requester_.stop_asking_again(); }
   // Ends the request. If the present edge may have admitted it, that ends the frames as well.
   void withdraw(Time now);
   void halt(Time now);
-  // The connections on which a request was refused stay open until this call, or an admission.
-  void stop_asking_again() { kept_.close_all(); }
+  void note_shortfall(Time now, Duration shortfall);
   // Requires connected().
   void send(Time now, const wire::Save& save);
   // This process was not running, so the silence so far says nothing about the edges.
@@ -74,81 +65,57 @@ class Feed {
   Time deadline() const;
 
  private:
-  using Early = std::variant<std::string, wire::EdgeMessage>;  // Frames, or news of their stream.
-  // The old edge of a handover, until it has sent the frames before `boundary`.
-  struct Predecessor {
-    std::unique_ptr<EdgeLink> link;
-    Frame boundary = 0;
+  // Of the present edge's frames.
+  enum class Flow : std::uint8_t {
+    kStopped,    // It sends none.
+    kFlowing,    // They go to the listener.
+    kSuspended,  // It is doubted. They flow again if it speaks before a rival is admitted.
+    kStray,      // It sends some that nobody wants, and is to be halted.
   };
 
-  // Whether the present edge has been silent for too long, and what it would bring by speaking.
-  enum class Doubt : std::uint8_t { kNone, kFramesWanted, kNothingWanted };
-
   EdgeLink* find(LinkId link) const;
-  EdgeLink* trusted_link() const { return doubt_ == Doubt::kNone ? link_.get() : nullptr; }
-  Time after(Time since, Duration limit) const;
-  Time loss_deadline() const;
+  EdgeLink* trusted_link() const { return watch_.doubted() ? nullptr : link_.get(); }
+  bool is_present(LinkId link) const { return link_ && link_->id() == link; }
+  bool splicing() const { return splice_.old_link() != nullptr; }
+  bool is_owed() const { return flowing() || asked_present_edge(); }
   Time doubt_deadline() const;
-  void doubt_edge(Time now);
-  void end_doubt(Time now);
 
   void on_control(Time now, LinkId link, const wire::EdgeMessage& message);
   void on_present_edge(Time now, const wire::EdgeMessage& message);
   void on_stream_news(Time now, const wire::EdgeMessage& message);
   void on_admitted(Time now, LinkId link, const wire::Admitted& admitted);
-  void on_refused(Time now, LinkId link, const wire::Refused& refused);
   void on_frames(Time now, LinkId link, std::string_view message);
-  void deliver(Time now);
-  void send_holds(Time now, EdgeLink& link, SpeedPercent speed);
-  void report_late_frames(Time now);
-  void fail_request(Time now, std::optional<wire::RefusalReason> reason, Duration retry);
-  void end_frames(Time now);
-  void lose_frames(Time now, std::string_view cause, Duration retry);
-  void lose_link(Time now, std::string_view cause);
+  void deliver(Time now, const wire::Frames& frames);
+  void tell(Time now, const std::optional<Requester::Refusal>& refusal);
+  void report_edge(Time now, std::string_view server = {});
 
-  void begin_handover(Time now, const wire::Handover& offer);
-  void drop_handover_request();
-  void accept_handover(Time now, const wire::Play& play, const wire::Admitted& admitted,
-                       std::unique_ptr<EdgeLink> link);
-  void hold_back(Time now, Early message);
-  void deliver_early(Time now);
-  void leave_predecessor(Time now);
-  void report_edge(Time now);
+  // The viewer, or an answer, has ended them.
+  void end_frames(Time now, Flow next);
+  // They have stopped unasked.
+  void lose_frames(Time now, Flow next, std::string_view cause, Duration retry = {});
+  void lose_link(Time now, std::string_view cause);
+  void doubt_edge(Time now);
+  void end_doubt(Time now);
+
+  void on_offer(Time now, const wire::Handover& offer);
+  void accept_handover(Time now, Requester::Admission admission, const wire::Admitted& admitted);
+  void hold_back(Time now, Splice::Early message);
+  std::vector<Splice::Early> end_splice(Time now);
+  void finish_handover(Time now);
 
   Context& context_;
   Listener& listener_;
   EdgeChooser chooser_;
   std::unique_ptr<EdgeLink> link_;
-  std::optional<Request> request_;
-  std::optional<wire::Refused> edge_full_;  // The request's answer if no other edge admits it,
-  Time refuse_at_ = kNever;                 // or none has by then.
-  KeptLinks kept_;
-  Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
-  std::optional<Predecessor> predecessor_;
-  std::vector<Early> early_;            // From the present edge. They wait for a predecessor.
+  Flow flow_ = Flow::kStopped;
+  Requester requester_{context_, chooser_};
+  EdgeWatch watch_{context_};
+  Splice splice_{context_};
+  Reception reception_{context_};
   std::optional<LinkId> stalled_link_;  // Has said `edge_stalled` since the last admission.
-  Arrivals arrivals_;
-  Time handover_due_;  // When the old edge would deliver the offer's frame.
-  Time opened_at_;     // The request's latest link.
-  RateLimit limit_{16, timing::kRequestGap};
-  std::string pass_;    // The cluster's proof that this viewing is owed its frames.
-  std::string server_;  // Behind the present frames.
+  std::string server_;                  // Behind the present frames.
   Frame lecture_frames_;
-  bool small_frames_;
-  Frame next_ = 0;
-  StreamId stream_ = 0;
-  Time first_frame_due_ = kNever;
-  Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
-  Time hurry_again_at_ = Time::min();
-  Doubt doubt_ = Doubt::kNone;
-  // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
-  int doubts_in_a_row_ = 0;
-  bool hurried_ = false;
-  bool owed_first_frame_ = false;
   bool serves_viewer_ = true;
-  bool shared_ = false;
-  bool flowing_ = false;
-  bool stray_ = false;  // The present edge sends frames that nobody wants.
 };
 
 }  // namespace convoy::player

@@ -9,7 +9,9 @@ Request::Request(Context& context, Time now, const wire::Play& play, std::vector
     : context_(context),
       play_(play),
       edges_(std::move(edges)),
-      answer_by_(urgent ? now + timing::kAnswerBy : kNever) {
+      answer_by_(urgent ? now + timing::kAnswerBy : kNever),
+      // A victim is left time for another round, with a newer map.
+      refuse_at_(urgent ? answer_by_ : now + timing::kSilence + wire::kLongestAnswer) {
   play_.request = ++context.last_request;
 }
 
@@ -18,6 +20,18 @@ EdgeLink* Request::find(LinkId link) const {
     if (attempt.link->id() == link) return attempt.link;
   }
   return nullptr;
+}
+
+bool Request::exhausted(Time now) const {
+  return (attempts_.empty() && next_edge_ == edges_.size()) || (edge_full_ && refuse_at_ <= now);
+}
+
+void Request::on_edge_full(Time now, const wire::Refused& refused) {
+  if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
+  // Starting over costs a victim more than hearing out the next edge does.
+  if (play_.reason == wire::PlayReason::kRecover) {
+    refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + timing::kHedge);
+  }
 }
 
 std::vector<Address> Request::silent_edges() const {
@@ -88,7 +102,7 @@ Time Request::expiry(const Attempt& attempt) const {
 }
 
 Time Request::deadline() const {
-  Time deadline = hedge_time();
+  Time deadline = std::min(hedge_time(), edge_full_ ? refuse_at_ : kNever);
   for (const Attempt& attempt : attempts_) deadline = std::min(deadline, expiry(attempt));
   return deadline;
 }

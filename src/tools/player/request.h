@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "tools/player/edge_chooser.h"
@@ -20,8 +21,10 @@ class Request {
   const wire::Play& play() const { return play_; }
   bool is_timed() const { return play_.reason == wire::PlayReason::kHandover && play_.feed; }
   bool started() const { return next_edge_ > 0; }
-  // Every edge has been asked, and none is left to answer.
-  bool exhausted() const { return attempts_.empty() && next_edge_ == edges_.size(); }
+  // No edge is left to answer, or one was full and the rest have had their time.
+  bool exhausted(Time now) const;
+  // The answer if no edge has room.
+  const std::optional<wire::Refused>& edge_full() const { return edge_full_; }
   // Those that have been asked and have not answered.
   std::vector<Address> silent_edges() const;
   EdgeLink* find(LinkId link) const;
@@ -29,6 +32,7 @@ class Request {
   // Drops overdue edges and asks the next one if that is due: over `present` or a kept link, if one
   // leads there.
   void advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser);
+  void on_edge_full(Time now, const wire::Refused& refused);
   void ask_no_others() { edges_.resize(next_edge_); }
   // A handover of a stream names a time, and a handshake in a crowd may take any time. So it is
   // sent by this call, once its link is open.
@@ -54,6 +58,8 @@ class Request {
   wire::Play play_;
   std::vector<Address> edges_;
   Time answer_by_;
+  Time refuse_at_;
+  std::optional<wire::Refused> edge_full_;
   std::size_t next_edge_ = 0;
   std::vector<Attempt> attempts_;
 };

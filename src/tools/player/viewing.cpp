@@ -181,7 +181,7 @@ BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
           .speed = speed,
           .paused = paused_,
           .fed = feed_.flowing() || lost_ || patient_,
-          .shared = feed_.shared()};
+          .shared = feed_.reception().shared()};
 }
 
 Frame Viewing::standing_place() const {
@@ -280,8 +280,9 @@ bool Viewing::on_revived(Time now) {
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
     return true;
   }
-  const bool started_again = feed_.owed_first_frame() && jump_ && jump_->retry_at == kNever &&
-                             jump_->target == buffer_.end() && jump_->speed == speed_;
+  const bool started_again = feed_.reception().owed_first_frame() && jump_ &&
+                             jump_->retry_at == kNever && jump_->target == buffer_.end() &&
+                             jump_->speed == speed_;
   if (!started_again || paused_ || screen_.position() != buffer_.end()) return false;
   feed_.withdraw(now);
   jump_.reset();
@@ -293,7 +294,7 @@ bool Viewing::on_revived(Time now) {
 void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
   context_.events.on_feed_lost(now, cause);
   held_until_ = 0;
-  if (feed_.owed_first_frame()) {
+  if (feed_.reception().owed_first_frame()) {
     context_.events.on_feed_halted(now);
     return start_again(now, backoff_.after_failure(now, retry, context_.random));
   }
@@ -334,7 +335,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     far_enough ? rewind(now, rewound->frame) : go_back_alone(now);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
-    if (feed_.owed_first_frame()) {
+    if (feed_.reception().owed_first_frame()) {
       feed_.halt(now);
       return start_again(now, backoff_.after_failure(now, {}, context_.random));
     }
@@ -430,7 +431,7 @@ void Viewing::recover(Time now) {
   wire::Play play = identity();
   play.reason = wire::PlayReason::kRecover;
   play.frame = buffer_.end();
-  play.stream = feed_.stream();
+  play.stream = feed_.reception().stream();
   save(now, standing_place());
   saver_.fall_out_of_step();
   // A place that is acknowledged already must not wait for a store that may have no quorum.

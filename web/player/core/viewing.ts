@@ -1,11 +1,12 @@
 import type { Environment } from "./environment.js";
-import { Feed, type FeedListener, type Notice, type Refusal } from "./feed.js";
+import { Feed, type FeedListener, type Notice } from "./feed.js";
 import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
 import { Ladder, type Rendition } from "./ladder.js";
 import { Backoff } from "./pacing.js";
 import { Place, type PlaceTrouble } from "./place.js";
 import type { Playhead } from "./playhead.js";
 import { type Frames, type Message, nominalPeriod, type Play, renditionOf } from "./protocol.js";
+import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Saver, type SaverOptions } from "./saver.js";
 import {
@@ -347,7 +348,7 @@ export class Viewing implements FeedListener {
 
   onLost(retry: number): void {
     this.heldUntil = 0;
-    if (this.feed.owesFirstFrame) return this.startAgain(retry);
+    if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
@@ -360,7 +361,7 @@ export class Viewing implements FeedListener {
 
   onNotice(notice: Notice): void {
     if (notice.type === "interrupted") {
-      if (this.feed.owesFirstFrame) return this.startAgain(0);
+      if (this.feed.reception.owesFirstFrame) return this.startAgain(0);
       this.interrupted = true;
       this.saver.interrupted = this.heldUntil = notice.frame;
       return this.saveAsVictim();
@@ -453,7 +454,7 @@ export class Viewing implements FeedListener {
   /** Frames that go on from the buffer's last must be of its rendition. */
   private rendition(): number {
     const last = this.feed.flowing ? undefined : this.buffer.at(this.buffer.end - 1);
-    return last ? renditionOf(last) : this.feed.rendition;
+    return last ? renditionOf(last) : this.feed.reception.rendition;
   }
 
   private halt(): void {
@@ -493,7 +494,7 @@ export class Viewing implements FeedListener {
   private bufferState(screen: number, speed = this.playingSpeed): BufferState {
     const { capacity, oldest, end } = this.buffer;
     const lectureFrames = this.options.lecture.frames;
-    const { shared } = this.feed;
+    const { shared } = this.feed.reception;
     const { paused, fed } = this;
     return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared };
   }
@@ -537,7 +538,7 @@ export class Viewing implements FeedListener {
     // Only a request that names no stream brings a lead-in.
     const lacksKeyFrame = this.playhead.position < this.buffer.oldest;
     if (lacksKeyFrame) this.buffer.continueFrom(this.playhead.position);
-    const stream = lacksKeyFrame ? undefined : this.feed.stream;
+    const stream = lacksKeyFrame ? undefined : this.feed.reception.stream;
     this.saveAsVictim();
     const { end } = this.buffer;
     // A place that is acknowledged already must not wait for a store that may have no quorum.

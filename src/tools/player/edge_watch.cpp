@@ -1,0 +1,37 @@
+#include "tools/player/edge_watch.h"
+
+namespace convoy::player {
+
+Time EdgeWatch::after(Time since, Duration limit) const {
+  return since == kNever ? kNever : since + limit + context_.reading_lag;
+}
+
+Time EdgeWatch::loss_deadline(const EdgeLink& link) const {
+  return std::min(link.silent_at(timing::kIdleSilence),
+                  after(save_sent_, timing::kSaveAnswer + context_.path.delay()));
+}
+
+Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
+  if (doubted_) return kNever;
+  const Time silent = std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at());
+  return std::min(silent + doubts_in_a_row_ * timing::kSilence,
+                  after(flowing ? first_frame_due_ : kNever, timing::kHedge));
+}
+
+void EdgeWatch::doubt() {
+  doubted_ = true;
+  ++doubts_in_a_row_;
+  first_frame_due_ = save_sent_ = kNever;
+}
+
+void EdgeWatch::on_link_changed() {
+  doubted_ = false;
+  save_sent_ = kNever;
+}
+
+void EdgeWatch::excuse_silence(Time now) {
+  if (save_sent_ != kNever) save_sent_ = now;
+  first_frame_due_ = std::max(first_frame_due_, now);
+}
+
+}  // namespace convoy::player

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "tools/player/edge_link.h"
+
+namespace convoy::player {
+
+// Times what the present edge owes, and says when to doubt it and when to leave it. A slow link is
+// as silent as a dead edge, so a doubted edge gets a rival and stays.
+class EdgeWatch {
+ public:
+  explicit EdgeWatch(const Context& context) : context_(context) {}
+
+  bool doubted() const { return doubted_; }
+  Time loss_deadline(const EdgeLink& link) const;
+  // For an edge that owes frames or an answer.
+  Time doubt_deadline(const EdgeLink& link, bool flowing) const;
+
+  void doubt();
+  void trust() { doubted_ = false; }
+  void on_link_changed();
+  void on_save_sent(Time now) { save_sent_ = std::min(save_sent_, now); }
+  void on_save_answered() { save_sent_ = kNever; }
+  // kNever if it has begun to come, or is not to be timed.
+  void expect_first_frame(Time due) { first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever; }
+  void on_frames() { doubts_in_a_row_ = 0; }
+  void excuse_silence(Time now);
+
+ private:
+  Time after(Time since, Duration limit) const;
+
+  const Context& context_;
+  Time first_frame_due_ = kNever;
+  Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
+  // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
+  int doubts_in_a_row_ = 0;
+  bool doubted_ = false;
+};
+
+}  // namespace convoy::player

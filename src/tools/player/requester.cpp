@@ -1,0 +1,111 @@
+#include "tools/player/requester.h"
+
+namespace convoy::player {
+
+bool Requester::has_asked(const EdgeLink* link) const {
+  return link != nullptr && request_ && request_->find(link->id()) != nullptr;
+}
+
+EdgeLink* Requester::find(LinkId link) const {
+  if (EdgeLink* kept = kept_.find(link)) return kept;
+  return request_ ? request_->find(link) : nullptr;
+}
+
+void Requester::ask(Time now, wire::Play play, Frame near, bool urgent, const EdgeLink* trusted,
+                    const EdgeLink* doubted) {
+  std::vector<Address> edges = chooser_.edges_for(now, near, play.speed, trusted);
+  const EdgeLink* open = kept_.newest() != nullptr ? kept_.newest() : trusted;
+  if (now < cluster_full_until_ && open != nullptr) {
+    std::erase(edges, open->address());
+    edges.insert(edges.begin(), open->address());
+  }
+  // A doubted edge keeps the viewer's place, and a second handshake would only crowd a slow link.
+  // With no other edge, a new connection is the one cure for a broken one.
+  if (doubted != nullptr && now < doubted->silent_at(timing::kGiveUp) && edges.size() > 1) {
+    std::erase(edges, doubted->address());
+  }
+  begin(now, std::move(play), std::move(edges), urgent);
+}
+
+void Requester::ask_for_handover(Time now, wire::Play play, const Address& edge) {
+  kept_.close_all();
+  begin(now, std::move(play), {edge}, /*urgent=*/false);
+  // Not held back by the rate limit: a late handover is no use.
+  request()->advance(now, nullptr, kept_, chooser_);
+}
+
+void Requester::begin(Time now, wire::Play play, std::vector<Address> edges, bool urgent) {
+  play.pass = pass_;
+  play.reports = true;
+  request_.emplace(context_, now, play, std::move(edges), urgent);
+}
+
+void Requester::withdraw_handover() {
+  if (!asking()) withdraw();
+}
+
+std::optional<Requester::Admission> Requester::on_admitted(LinkId link,
+                                                           const wire::Admitted& admitted) {
+  if (!request_ || request_->play().request != admitted.request) return std::nullopt;
+  Admission admission{request_->play(), request_->release(link)};
+  request_.reset();
+  if (admission.play.feed) {
+    kept_.close_all();
+    forget_full_cluster();
+  }
+  if (!admitted.pass.empty()) pass_ = admitted.pass;
+  return admission;
+}
+
+std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
+                                                        const wire::Refused& refused,
+                                                        bool must_wait) {
+  if (!request_ || request_->play().request != refused.request) return std::nullopt;
+  forget_full_cluster();
+  if (refused.everywhere) {
+    cluster_full_until_ = now + refused.retry + timing::kQuietSpell;
+    kept_.close_all();
+    request_->ask_no_others();
+  }
+  if (auto refuser = request_->release(link); refuser && asking()) kept_.keep(std::move(refuser));
+  const bool others_may_admit =
+      refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere;
+  if (!others_may_admit && !must_wait) return fail({refused.reason, refused.retry});
+  request_->on_edge_full(now, refused);
+  return std::nullopt;
+}
+
+std::optional<Requester::Refusal> Requester::give_up_if_exhausted(Time now) {
+  if (!request_ || !request_->exhausted(now)) return std::nullopt;
+  chooser_.distrust_route();
+  for (const Address& edge : request_->silent_edges()) chooser_.suspect(now, edge);
+  const std::optional<wire::Refused>& full = request_->edge_full();
+  return fail(full ? Refusal{full->reason, full->retry} : Refusal{{}, timing::kFirstRetry});
+}
+
+std::optional<Requester::Refusal> Requester::fail(const Refusal& refusal) {
+  const bool awaited = asking();
+  request_.reset();
+  return awaited ? std::optional(refusal) : std::nullopt;
+}
+
+void Requester::on_close(LinkId link) {
+  kept_.close(link);
+  if (request_) request_->release(link);
+}
+
+void Requester::advance(Time now, EdgeLink* trusted) {
+  if (!request_) return;
+  if (!request_->started()) {
+    if (now < limit_.next_allowed()) return;
+    limit_.count(now);
+  }
+  request_->advance(now, trusted, kept_, chooser_);
+}
+
+Time Requester::deadline() const {
+  if (!request_) return kNever;
+  return request_->started() ? request_->deadline() : limit_.next_allowed();
+}
+
+}  // namespace convoy::player

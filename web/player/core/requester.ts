@@ -1,0 +1,155 @@
+import type { Environment } from "./environment.js";
+import { KeptLinks } from "./kept-links.js";
+import type { Link, LinkEvents } from "./link.js";
+import { RateLimit } from "./pacing.js";
+import type { Message, Play, RefusalReason } from "./protocol.js";
+import { Request } from "./request.js";
+import type { Routes } from "./routes.js";
+import { FIRST_RETRY_MS, GIVE_UP_MS, QUIET_SPELL_MS, REQUEST_GAP_MS } from "./timing.js";
+
+export type Refusal = RefusalReason | "unreachable";
+export interface Refused {
+  reason: Refusal;
+  retry_ms: number;
+}
+
+/**
+ * Makes a viewing's requests, one at a time: chooses their edges, paces them, and remembers what
+ * refusals have taught.
+ */
+export class Requester {
+  request?: Request;
+  /** The cluster's proof that this viewing is owed its frames. */
+  pass = "";
+  private readonly kept = new KeptLinks();
+  /** So long, an edge that needs no handshake goes first. */
+  private clusterFullUntil = -Infinity;
+  private readonly limit = new RateLimit(16, REQUEST_GAP_MS);
+  private lastRequest = 0;
+  private switchAfter = -Infinity;
+
+  constructor(
+    private readonly environment: Environment,
+    private readonly routes: Routes,
+    private readonly events: LinkEvents,
+  ) {}
+
+  /** For a request that the viewing waits for. A handover or a switch may fail unnoticed. */
+  get asking(): boolean {
+    const play = this.request?.play;
+    return play !== undefined && play.reason !== "handover" && !play.switching;
+  }
+
+  get maySwitch(): boolean {
+    return !this.request && this.environment.now() >= this.switchAfter;
+  }
+
+  hasAsked(link: Link | undefined): boolean {
+    return this.request?.wasPutTo(link) ?? false;
+  }
+
+  /** Replaces any request. The present connection is `trusted` or `doubted`, if there is one. */
+  ask(play: Play, near: number, urgent: boolean, trusted?: Link, doubted?: Link): void {
+    const routed = this.routes.choose(near, play.speed, trusted?.edge);
+    const open = this.kept.newest ?? trusted;
+    if (this.environment.now() < this.clusterFullUntil && open) routed.unshift(open.edge);
+    const edges = new Set(routed);
+    // A doubted edge keeps the viewer's place, and a second handshake would only crowd a slow link.
+    // With no other edge, a new connection is the one cure for a broken one.
+    if (doubted && !doubted.silence.exceeds(GIVE_UP_MS) && edges.size > 1)
+      edges.delete(doubted.edge);
+    this.begin(play, [...edges], urgent);
+  }
+
+  askForSwitch(play: Play, present: Link): void {
+    this.begin({ ...play, switching: true }, [present.edge], false);
+  }
+
+  askForHandover(play: Play, edge: string): void {
+    this.kept.closeAll();
+    const request = this.begin({ ...play, reason: "handover" }, [edge], false);
+    // Not held back by the rate limit: a late handover is no use.
+    request.advance(undefined, this.kept, this.events, this.routes);
+  }
+
+  withdraw(winner?: Link): void {
+    this.request?.finish(winner);
+    this.request = undefined;
+  }
+
+  withdrawUnawaited(): void {
+    if (!this.asking) this.withdraw();
+  }
+
+  /** The connections on which a request was refused stay open until this call, or an admission. */
+  stopAskingAgain(): void {
+    this.kept.closeAll();
+  }
+
+  forgetFullCluster(): void {
+    this.clusterFullUntil = -Infinity;
+  }
+
+  /** What has been admitted, unless it was withdrawn. */
+  onAdmitted(link: Link, admitted: Message<"admitted">): Play | undefined {
+    if (this.request?.id !== admitted.request) return undefined;
+    const { play } = this.request;
+    this.withdraw(link);
+    if (play.feed !== false) {
+      this.kept.closeAll();
+      this.forgetFullCluster();
+    }
+    this.pass = admitted.pass ?? this.pass;
+    return play;
+  }
+
+  /**
+   * This and the next return a refusal once it is the answer to what the viewing waits for. With
+   * `mustWait`, the edges that have been asked are heard out whatever the reason.
+   */
+  onRefused(link: Link, refused: Message<"refused">, mustWait: boolean): Refused | undefined {
+    if (this.request?.id !== refused.request) return undefined;
+    this.forgetFullCluster();
+    if (refused.everywhere) {
+      this.clusterFullUntil = this.environment.now() + refused.retry_ms + QUIET_SPELL_MS;
+      this.kept.closeAll();
+      this.request.askNoOthers();
+    }
+    if (!this.asking) this.request.giveUpOn(link);
+    else if (this.request.release(link)) this.kept.keep(link);
+    const othersMayAdmit = refused.reason === "edge_full" && !refused.everywhere;
+    if (!othersMayAdmit && !mustWait) return this.fail(refused);
+    this.request.onEdgeFull(refused, this.routes.handshake);
+    return undefined;
+  }
+
+  giveUpIfExhausted(): Refused | undefined {
+    if (!this.request?.exhausted) return undefined;
+    for (const edge of this.request.silentEdges) this.routes.suspect(edge);
+    return this.fail(this.request.edgeFull ?? { reason: "unreachable", retry_ms: FIRST_RETRY_MS });
+  }
+
+  onClose(link: Link): void {
+    this.kept.close(link);
+    this.request?.giveUpOn(link);
+  }
+
+  advance(trusted: Link | undefined): void {
+    const { request } = this;
+    if (!request || !(request.started || this.limit.take(this.environment.now()))) return;
+    request.advance(trusted, this.kept, this.events, this.routes);
+  }
+
+  private begin(play: Play, edges: string[], urgent: boolean): Request {
+    this.withdraw();
+    const whole = { ...play, reports: true, pass: this.pass || undefined };
+    return (this.request = new Request(this.environment, ++this.lastRequest, whole, edges, urgent));
+  }
+
+  private fail(refused: Refused): Refused | undefined {
+    const { asking } = this;
+    if (this.request?.play.switching) this.switchAfter = this.environment.now() + GIVE_UP_MS;
+    this.withdraw();
+    return asking ? refused : undefined;
+  }
+}
