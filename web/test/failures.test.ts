@@ -12,8 +12,11 @@ for (const [state, longestGap] of [
     const acknowledged = rig.stored;
     rig.a.state = state;
     rig.run(3000);
-    const { edge, reason, stream, viewing, epoch, frame, save, ...rest } = rig.plays[1]!;
-    assert.deepEqual([edge, reason, stream, viewing, epoch], ["b", "recover", 2 ** 53 - 1, 42, 3]);
+    const { edge, reason, stream, viewing, frame, save, ...rest } = rig.plays[1]!;
+    assert.deepEqual(
+      [edge, reason, stream, viewing, save?.epoch],
+      ["b", "recover", 2 ** 53 - 1, 42, 3],
+    );
     assert.equal(save?.position, frame);
     assert.equal(rest.acknowledged, acknowledged);
     assertUnbroken(rig, longestGap);

@@ -64,7 +64,6 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("reports", play.reports);
   io.optional("reason", play.reason);
   io.optional("viewing", play.viewing);
-  io.optional("epoch", play.epoch);
   io.optional("device", play.device);
   io.optional("feed", play.feed, true);
   io.optional("after_failure", play.after_failure);

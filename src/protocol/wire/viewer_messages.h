@@ -51,7 +51,6 @@ struct Play {
   bool switching = false;       // Begin where the present stream has got to, if there is one.
   PlayReason reason = PlayReason::kStart;
   std::uint64_t viewing = 0;
-  std::uint64_t epoch = 0;
   std::uint64_t device = 0;
   bool feed = true;
   bool after_failure = false;

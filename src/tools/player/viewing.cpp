@@ -167,7 +167,6 @@ wire::Play Viewing::identity() const {
           .speed = speed_,
           .reason = admitted() ? wire::PlayReason::kSeek : wire::PlayReason::kStart,
           .viewing = id_,
-          .epoch = saver_.epoch(),
           .device = admitted() ? 0 : context_.device.id,
           .acknowledged = saver_.acknowledged()};
 }

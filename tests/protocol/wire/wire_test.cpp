@@ -18,7 +18,7 @@ Error error_of(std::string_view text) {
 TEST(Wire, PlayerMessagesSurviveARoundTrip) {
   const std::string recover =
       R"({"type":"play","request":2,"lecture":7,"frame":9,"speed":150,"reason":"recover",)"
-      R"("viewing":9007199254740991,"epoch":3,"feed":false,"patience_ms":20,"stream":5,)"
+      R"("viewing":9007199254740991,"feed":false,"patience_ms":20,"stream":5,)"
       R"("due_in_ms":30,"save":{"sequence":4,"position":8,"epoch":3},"acknowledged":0})";
   for (const std::string_view text :
        {R"({"type":"play","request":1,"lecture":7})", recover.c_str(), R"({"type":"halt"})",

@@ -30,7 +30,6 @@ export interface Play {
   reports?: boolean;
   recording?: number;
   viewing?: number;
-  epoch?: number;
   device?: number;
   feed?: boolean;
   after_failure?: boolean;

@@ -251,8 +251,8 @@ export class Viewing implements FeedListener {
       rendition: this.rendition(),
     };
     if (this.id === 0) return { ...play, reason: "start", device: this.options.device.id };
-    const { epoch, acknowledged } = this.saver;
-    return { ...play, reason: "seek", viewing: this.id, epoch, acknowledged };
+    const { acknowledged } = this.saver;
+    return { ...play, reason: "seek", viewing: this.id, acknowledged };
   }
 
   timeToCarry(rendition: number): number {
