@@ -24,7 +24,7 @@ std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) {
   std::vector<wire::Late> holds;
   for (const Arrival& arrival : recent_) {
     const Duration left = arrival.at + promise::kRateWindow - now;
-    if (left <= 0s) continue;
+    if (left <= 0s || arrival.past_mending) continue;
     if (holds.empty() || holds.back().hold.size() == wire::Late::kMostFrames) holds.emplace_back();
     holds.back().hold.push_back(arrival.first + promise::most_frames_in_window(speed));
     holds.back().hold_for.emplace_back(std::chrono::floor<std::chrono::milliseconds>(left) + 1ms);
@@ -51,7 +51,9 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
   if (!own) return std::nullopt;
   const Duration transit = note_transit(now, *frames.stamp);
   if (!frames.apart) arrival.transit = transit;
-  return transit - std::min(quickest_, quickest_before_);
+  const Duration delay = transit - std::min(quickest_, quickest_before_);
+  arrival.past_mending = delay > promise::kLongestLag;
+  return delay;
 }
 
 std::vector<wire::Late> Arrivals::take_reports(Time now) {

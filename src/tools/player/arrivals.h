@@ -27,6 +27,7 @@ class Arrivals {
     Time at;
     Frame first;
     std::optional<Duration> transit;  // Absent if it is to be reported however quick it was.
+    bool past_mending = false;
   };
 
   Duration note_transit(Time now, wire::Stamp stamp);

@@ -55,13 +55,31 @@ TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   Client& classmate = reporting(0);
   world.run_for(11s);
   liar.send(wire::Late{1, {liar.next() - 200, UINT32_MAX, 0}, {wire::kLargestInteger, 5, 5}});
+  liar.send(wire::Late{.hold = {liar.next() + 50}, .hold_for = {1h}});
   world.run_for(20s);
   EXPECT_LE(classmate.longest_gap(), 205ms);
-  EXPECT_GT(liar.longest_gap(), 800ms);
-  EXPECT_LT(liar.longest_gap(), 1060ms);
+  EXPECT_GT(liar.longest_gap(), promise::kLongestLag - 50ms);
+  EXPECT_LT(liar.longest_gap(), promise::kLongestLag + 210ms);
   EXPECT_TRUE(liar.in_order());
   EXPECT_EQ(liar.next(), classmate.next());
   EXPECT_EQ(streams_served(), 1);
+}
+
+TEST_F(Braking, ADelayThatIsPastMendingIsNotRepeated) {
+  start();
+  Client& mended = reporting(0);
+  Client& unmended = reporting(0);
+  world.run_for(11s);
+  const auto report = [&](Client& client, Duration delay) {
+    const Client::Received& late = client.frames.at(200);
+    const Time left = edge_host.now() - (world.now() - late.at) + delay;
+    client.send(wire::Late{1, {late.frame}, {wire::stamp_of(left)}});
+  };
+  report(mended, 650ms);
+  report(unmended, 1300ms);
+  world.run_for(20s);
+  EXPECT_GT(mended.longest_gap(), 220ms);
+  EXPECT_LE(unmended.longest_gap(), 205ms);
 }
 
 TEST_F(Braking, AReportFromBeforeASkipDoesNotHoldBackTheNewRun) {

@@ -3,6 +3,7 @@ import {
   BURST_MS,
   DOUBT_OF_ONE_MS,
   LATE_FRAME_MS,
+  LONGEST_LAG_MS,
   RATE_WINDOW_MS,
   REPORT_EVERY_MS,
 } from "./timing.js";
@@ -21,7 +22,7 @@ const RATE_TOLERANCE = 0.05;
 export class Arrivals {
   private request = 0;
   /** Of the last window. One with no `transit` is reported however quick it was. */
-  private recent: { at: number; first: number; transit?: number }[] = [];
+  private recent: { at: number; first: number; transit?: number; delay?: number }[] = [];
   private unjudged = 0;
   private judgeAt = Infinity;
   /** The least that this player's clock has been ahead of a stamp, in this window and the last. */
@@ -38,7 +39,7 @@ export class Arrivals {
     this.request = request;
     this.quickest = [Infinity, Infinity];
     this.transits = 0;
-    this.recent = goesOn ? this.recent.map(({ at, first }) => ({ at, first })) : [];
+    this.recent = goesOn ? this.recent.map((each) => ({ ...each, transit: undefined })) : [];
     this.unjudged = this.recent.filter(({ at }) => at >= this.holdsTakenAt).length;
     this.firstReport = true;
     this.judgeAt = stamp === undefined ? Infinity : now + REPORT_EVERY_MS;
@@ -49,9 +50,10 @@ export class Arrivals {
   onFrames(now: number, { first, stamp, apart }: Frames, own: boolean): number | undefined {
     if (stamp === undefined) return undefined;
     const transit = own ? this.noteTransit(now, stamp) : undefined;
-    this.recent.push({ at: now, first, transit: apart ? undefined : transit });
+    const delay = transit === undefined ? undefined : transit - Math.min(...this.quickest);
+    this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay });
     this.unjudged++;
-    return transit === undefined ? undefined : transit - Math.min(...this.quickest);
+    return delay;
   }
 
   /** What to send to the edge now. */
@@ -95,7 +97,9 @@ export class Arrivals {
   takeHolds(now: number, speed: number): Late[] {
     this.holdsTakenAt = now;
     const window = Math.floor((RATE_WINDOW_MS * (1 + RATE_TOLERANCE)) / nominalPeriod(speed));
-    const open = this.recent.filter(({ at }) => at + RATE_WINDOW_MS > now);
+    const open = this.recent.filter(
+      ({ at, delay = 0 }) => at + RATE_WINDOW_MS > now && delay <= LONGEST_LAG_MS,
+    );
     const holds: Late[] = [];
     while (open.length > 0) {
       const some = open.splice(0, MOST_FRAMES);
