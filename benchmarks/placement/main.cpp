@@ -25,14 +25,15 @@ void run_phase(testing::AudienceModel& model, const char* name, int seconds,
   const auto& totals = model.totals;
   const auto milliseconds = [](Duration time) { return to_seconds(time) * 1000; };
   fmt::print(
-      "{:<10}{:>8}{:>12}{:>10.0f}%{:>9}{:>11}{:>12}{:>7}{:>9}{:>8}{:>8.0f}%{:>6.0f}%{:>11.1f}{:>8."
+      "{:<10}{:>8}{:>12}{:>10.0f}%{:>11.2f}{:>9}{:>11}{:>12}{:>7}{:>8}{:>8.0f}%{:>6.0f}%{:>11.1f}{:"
+      ">8."
       "1f}{:>12.1f}{:>11.1f}\n",
-      name, seconds, totals.handed_over, totals.peak_fill * 100, totals.changes,
-      totals.delta_bytes / seconds, totals.report_bytes / seconds / model.router().edges().size(),
-      model.bands(kNewLecture), route.whole_bytes, route.most_bytes, route.missed_forwards * 100,
-      route.missed_backwards * 100, milliseconds(times[times.size() / 2]),
-      milliseconds(times.back()), milliseconds(totals.reading) / seconds,
-      milliseconds(totals.longest_following));
+      name, seconds, totals.handed_over, totals.peak_fill * 100, totals.peak_over_mean,
+      totals.changes, totals.delta_bytes / seconds,
+      totals.report_bytes / seconds / model.router().edges().size(), model.bands(kNewLecture),
+      route.most_bytes, route.missed_forwards * 100, route.missed_backwards * 100,
+      milliseconds(times[times.size() / 2]), milliseconds(times.back()),
+      milliseconds(totals.reading) / seconds, milliseconds(totals.longest_following));
   std::fflush(stdout);
 }
 
@@ -58,7 +59,8 @@ int main(int argc, char** argv) try {
 
   convoy::testing::AudienceModel model(edges, capacity, party, seed);
   fmt::print(
-      "phase      seconds handed over  peak fill  changes  delta B/s  report B/s  bands  route B  "
+      "phase      seconds handed over  peak fill  over mean  changes  delta B/s  report B/s  bands "
+      " "
       "sent B  miss fw  miss bw  median ms  max ms  reading ms  follow ms\n");
   convoy::run_phase(model, "arrival", 300, [&] { model.add_catalogue(catalogue / 300); });
   convoy::run_phase(model, "rush", 600, [&] { model.add(convoy::kNewLecture, rush / 600, true); });

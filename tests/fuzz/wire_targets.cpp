@@ -89,7 +89,8 @@ void token(std::string_view input) {
 void use_map(const ClusterMap& map) {
   const Router router(map);
   for (const auto& [group, placement] : map.placements) {
-    router.route(100h, group, kSyntheticFrames);
+    router.route_for_page("s", 100h, group, placement.frames, 0);
+    router.route_for_edge({.name = "a", .address = "a:1"}, 100h, group, placement.frames);
     router.better_edge("a", 100h, group, placement.frames, 5000);
   }
   map_to_json(map, 1s);

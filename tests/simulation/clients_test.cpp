@@ -15,8 +15,9 @@ class RawClient : public LinkHandler {
   explicit RawClient(Simulation& simulation) : host(simulation.world().host("raw")) {
     simulation.run_until(1s);
     const Time now = simulation.world().now();
-    link_ = host.dial_edge(simulation.page().route(now, {}).edges_for(0, 0s).front(), "raw",
-                           wire::encode(wire::PlayerMessage(wire::Play{.frame = 0})), *this);
+    link_ =
+        host.dial_edge(simulation.page().route(now, {}, "raw", kNearby).edges_for(0, 0s).front(),
+                       "raw", wire::encode(wire::PlayerMessage(wire::Play{.frame = 0})), *this);
   }
 
   void send(const wire::PlayerMessage& message) {

@@ -31,7 +31,9 @@ TEST(LongRoute, FarSeeksFindTheirEdgesAndACrashHarmsNobody) {
     for (EdgeNode& node : cluster.edges) {
       const Time now = node.host().now();
       for (const StreamSample& stream : node->edge.sample_streams(now)) {
-        if (node->member.better_edge(now, stream.group, stream.lecture_frames, stream.position))
+        // Older streams stay where they are when the map changes.
+        if (stream.age < 20s &&
+            node->member.better_edge(now, stream.group, stream.lecture_frames, stream.position))
           viewers += stream.viewers;
       }
     }
@@ -39,7 +41,9 @@ TEST(LongRoute, FarSeeksFindTheirEdgesAndACrashHarmsNobody) {
   };
 
   simulation.run_until(80s);
-  EXPECT_GT(size_of(simulation.page().route(simulation.world().now(), {})), 2 * kMaxRouteBytes);
+  constexpr std::size_t kLeastBandBytes = 40;
+  EXPECT_GT(cluster.edges[0]->member.router().bands({}).size() * kLeastBandBytes,
+            2 * kMaxRouteBytes);
   for (EdgeNode& node : cluster.edges) {
     EXPECT_LE(size_of(node->member.route(node.host().now(), {}, kSyntheticFrames)), kMaxRouteBytes);
   }

@@ -4,7 +4,6 @@
 
 #include "app/node/numbers.h"
 #include "app/site/token_refusal.h"
-#include "protocol/routing/short_route.h"
 
 namespace convoy::node {
 namespace {
@@ -61,18 +60,18 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
   if (!is_offered_speed(speed)) {
     return reply(net::text_response(400, "speed must be 75, 100, 125, 150, 175 or 200"));
   }
-  store_.read(
-      now, {grant.student, lecture}, now + wire::kLongestAnswer,
-      [this, reply, group = GroupKey{lecture, speed}, frames = info->frames](
-          Time answered, const PositionStore::Result& result) {
-        const auto whole = member_.router().route(member_.cluster_clock(answered), group, frames);
-        const wire::EdgeMessage route = whole ? shorten_around(*whole, result.place().value_or(0))
-                                              : member_.route(answered, group, frames);
-        nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
-                             {"position", nullptr}};
-        if (const auto place = result.place()) start["position"] = *place;
-        reply({.body = start.dump()});
-      });
+  store_.read(now, {grant.student, lecture}, now + wire::kLongestAnswer,
+              [this, reply, student = grant.student, group = GroupKey{lecture, speed},
+               frames = info->frames](Time answered, const PositionStore::Result& result) {
+                const auto own =
+                    member_.router().route_for_page(student, member_.cluster_clock(answered), group,
+                                                    frames, result.place().value_or(0));
+                const wire::EdgeMessage route = own ? *own : member_.route(answered, group, frames);
+                nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
+                                     {"position", nullptr}};
+                if (const auto place = result.place()) start["position"] = *place;
+                reply({.body = start.dump()});
+              });
 }
 
 }  // namespace convoy::node

@@ -1,5 +1,6 @@
 #include "protocol/routing/cluster_map.h"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -34,7 +35,7 @@ double frames_elapsed(Duration clock, SpeedPercent speed) {
 json placement_to_json(GroupKey group, const GroupPlacement& placement) {
   json bands = json::array();
   for (const Band& band : placement.bands) {
-    bands.push_back({{"start", band.start}, {"owner", band.owner}, {"cuts", band.cuts}});
+    bands.push_back({{"start", band.start}, {"owners", band.owners}});
   }
   return {{"lecture", group.lecture},
           {"speed", group.speed},
@@ -52,9 +53,8 @@ Integer whole(const json& number) {
 GroupPlacement placement_from_json(const json& object) {
   GroupPlacement placement{.frames = whole<Frame>(object.at("frames"))};
   for (const json& band : object.at("bands")) {
-    Band& added =
-        placement.bands.emplace_back(Band{whole<Frame>(band.at("start")), band.at("owner")});
-    for (const json& cut : band.at("cuts")) added.cuts.push_back(whole<Frame>(cut));
+    placement.bands.push_back(
+        {whole<Frame>(band.at("start")), band.at("owners").get<std::vector<NodeName>>()});
   }
   return placement;
 }
@@ -73,18 +73,11 @@ void ClusterMap::apply(const MapDelta& delta) {
 }
 
 bool is_valid(const GroupPlacement& placement) {
-  if (placement.bands.empty() || placement.bands.back().start >= placement.frames) return false;
-  std::int64_t last = -1;
-  const auto advance_to = [&last](std::int64_t phase) {
-    return std::exchange(last, phase) < phase;
-  };
-  for (const Band& band : placement.bands) {
-    if (!advance_to(band.start)) return false;
-    for (const Frame cut : band.cuts) {
-      if (!advance_to(std::int64_t{band.start} + cut)) return false;
-    }
-  }
-  return advance_to(std::int64_t{placement.bands.front().start} + placement.frames);
+  const std::vector<Band>& bands = placement.bands;
+  return !bands.empty() && bands.back().start < placement.frames &&
+         placement.herd.value_or(0) < placement.frames &&
+         std::ranges::none_of(bands, [](const Band& band) { return band.owners.empty(); }) &&
+         std::ranges::adjacent_find(bands, std::greater_equal{}, &Band::start) == bands.end();
 }
 
 Frame phase_of(double position, Duration clock, SpeedPercent speed, Frame frames) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -29,24 +30,24 @@ struct NodeInfo {
   Address admin_address;
   std::uint32_t capacity = 0;  // An edge's ceiling, or 0 for none. A stream server's slots.
   bool draining = false;
-  bool full = false;   // An edge that has only its share of the reserve left,
-  bool spent = false;  // or not even that.
+  bool full = false;     // An edge that has only its share of the reserve left,
+  bool spent = false;    // or not even that.
+  bool heavy = false;    // An edge that holds more than its share of the viewers,
+  bool crowded = false;  // or far more. roles/director/share.h has the marks.
   bool operator==(const NodeInfo&) const = default;
 };
 
 // A stretch of phase, from `start` to the next band's start. The last band wraps round.
 struct Band {
   Frame start = 0;
-  NodeName owner;
-  // Rising offsets from `start` that cut the band into slices with different successors, so that
-  // no single edge inherits a whole band.
-  std::vector<Frame> cuts;
+  std::vector<NodeName> owners;  // One, or several while a herd arrives.
   bool operator==(const Band&) const = default;
 };
 
 struct GroupPlacement {
   Frame frames = 0;
-  std::vector<Band> bands;  // At least one, sorted by start.
+  std::vector<Band> bands;    // At least one, sorted by start.
+  std::optional<Frame> herd;  // The phase of a herd, if the group has one.
   bool operator==(const GroupPlacement&) const = default;
 };
 
@@ -68,16 +69,27 @@ struct ClusterMap {
   bool operator==(const ClusterMap&) const = default;
 };
 
-// Whether the bands and their cuts are in order and within the lecture.
+// Whether the bands have owners, and are in order and within the lecture.
 bool is_valid(const GroupPlacement& placement);
 
 // Position less the cluster clock, in [0, frames). It stands still for a stream at nominal rate.
 Frame phase_of(double position, Duration clock, SpeedPercent speed, Frame frames);
 Frame position_of(Frame phase, Duration clock, SpeedPercent speed, Frame frames);
 
+// Phases this close count as one place: a lecture's start, the front of a rush, a band's boundary.
+inline constexpr Frame kNearby = 3 * kFramesPerSecond;
+
 // How far `to` lies ahead of `from` on a circle of `frames`.
 constexpr Frame distance_ahead(Frame from, Frame to, Frame frames) {
   return to >= from ? to - from : frames - (from - to);
+}
+
+// A herd is the viewers within this of the phase at which it arrived.
+inline constexpr Frame kHerdRadius = 10 * kFramesPerSecond;
+
+constexpr bool is_in_herd(Frame phase, Frame herd, Frame frames) {
+  return std::min(distance_ahead(phase, herd, frames), distance_ahead(herd, phase, frames)) <=
+         kHerdRadius;
 }
 
 struct PublishedMap {

@@ -9,19 +9,19 @@ void write(Placement& entry, GroupKey group, const GroupPlacement& placement) {
   entry.set_lecture(group.lecture);
   entry.set_speed(group.speed);
   entry.set_frames(placement.frames);
+  if (placement.herd) entry.set_herd(*placement.herd);
   for (const convoy::Band& band : placement.bands) {
     Band& encoded = *entry.add_bands();
     encoded.set_start(band.start);
-    encoded.set_owner(band.owner);
-    encoded.mutable_cuts()->Assign(band.cuts.begin(), band.cuts.end());
+    encoded.mutable_owners()->Assign(band.owners.begin(), band.owners.end());
   }
 }
 
 GroupPlacement read(const Placement& entry) {
   GroupPlacement placement{.frames = entry.frames()};
+  if (entry.has_herd()) placement.herd = entry.herd();
   for (const Band& band : entry.bands()) {
-    placement.bands.push_back(
-        {band.start(), band.owner(), {band.cuts().begin(), band.cuts().end()}});
+    placement.bands.push_back({band.start(), {band.owners().begin(), band.owners().end()}});
   }
   return placement;
 }
@@ -43,10 +43,11 @@ void write(Patch& patch, GroupKey group, const GroupPlacement& before, GroupPlac
 }
 
 GroupPlacement read(const Patch& patch, const GroupPlacement& before) {
-  std::map<Frame, convoy::Band> bands = by_start(read(patch.changed()));
+  GroupPlacement after = read(patch.changed());
+  std::map<Frame, convoy::Band> bands = by_start(after);
   bands.merge(by_start(before));
   for (const Frame start : patch.removed_starts()) bands.erase(start);
-  GroupPlacement after{.frames = patch.changed().frames()};
+  after.bands.clear();
   for (auto& [start, band] : bands) after.bands.push_back(std::move(band));
   return after;
 }
@@ -56,17 +57,38 @@ GroupKey group_of(const Message& message) {
   return {message.lecture(), static_cast<SpeedPercent>(message.speed())};
 }
 
-std::optional<GroupLoad> decode_group(const Group& message) {
-  if (message.phase_steps_size() != message.viewers_size()) return std::nullopt;
-  if (message.frames() == 0 || !is_offered_speed(message.speed())) return std::nullopt;
-  GroupLoad load{group_of(message), message.frames(), message.streams()};
-  std::uint64_t phase = 0;
-  for (int index = 0; index < message.viewers_size(); ++index) {
-    phase += message.phase_steps(index);
-    if (phase >= load.frames) return std::nullopt;
-    load.crowds.push_back({static_cast<Frame>(phase), message.viewers(index)});
+using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
+
+void write(const std::vector<Crowd>& crowds, Numbers& steps, Numbers& viewers) {
+  Frame phase = 0;
+  for (const Crowd& crowd : crowds) {
+    steps.Add(crowd.phase - std::exchange(phase, crowd.phase));
+    viewers.Add(crowd.viewers);
   }
-  return load;
+}
+
+std::optional<std::vector<Crowd>> read(const Numbers& steps, const Numbers& viewers, Frame frames) {
+  if (steps.size() != viewers.size()) return std::nullopt;
+  std::vector<Crowd> crowds;
+  std::uint64_t phase = 0;
+  for (int index = 0; index < viewers.size(); ++index) {
+    phase += steps[index];
+    if (phase >= frames) return std::nullopt;
+    crowds.push_back({static_cast<Frame>(phase), viewers[index]});
+  }
+  return crowds;
+}
+
+std::optional<GroupLoad> decode_group(const Group& message) {
+  const Frame frames = message.frames();
+  auto crowds = read(message.phase_steps(), message.viewers(), frames);
+  auto classes = read(message.class_steps(), message.class_viewers(), frames);
+  if (!crowds || !classes || message.rush_phase() >= frames || !is_offered_speed(message.speed())) {
+    return std::nullopt;
+  }
+  return GroupLoad{group_of(message),   frames,
+                   message.streams(),   std::move(*crowds),
+                   std::move(*classes), {message.rush_phase(), message.rush_viewers()}};
 }
 
 }  // namespace
@@ -81,6 +103,8 @@ Node encode(const NodeInfo& node) {
   message.set_draining(node.draining);
   message.set_full(node.full);
   message.set_spent(node.spent);
+  message.set_heavy(node.heavy);
+  message.set_crowded(node.crowded);
   return message;
 }
 
@@ -95,7 +119,9 @@ std::optional<NodeInfo> decode(const Node& message) {
                   .capacity = message.capacity(),
                   .draining = message.draining(),
                   .full = message.full(),
-                  .spent = message.spent()};
+                  .spent = message.spent(),
+                  .heavy = message.heavy(),
+                  .crowded = message.crowded()};
 }
 
 Delta encode(const MapDelta& delta, const ClusterMap& before) {
@@ -177,11 +203,10 @@ Report encode(const LoadReport& report) {
     group.set_speed(load.group.speed);
     group.set_frames(load.frames);
     group.set_streams(load.streams);
-    Frame phase = 0;
-    for (const Crowd& crowd : load.crowds) {
-      group.add_phase_steps(crowd.phase - std::exchange(phase, crowd.phase));
-      group.add_viewers(crowd.viewers);
-    }
+    group.set_rush_phase(load.rush.phase);
+    group.set_rush_viewers(load.rush.viewers);
+    write(load.crowds, *group.mutable_phase_steps(), *group.mutable_viewers());
+    write(load.classes, *group.mutable_class_steps(), *group.mutable_class_viewers());
   }
   return message;
 }

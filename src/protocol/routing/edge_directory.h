@@ -24,6 +24,7 @@ struct StreamSample {
   double position = 0;
   double drift = 0;
   std::uint32_t viewers = 0;
+  Duration age = Duration::max();
 };
 
 // What one edge needs from the map. It answers from the last map heard and never waits.
@@ -44,7 +45,7 @@ class EdgeDirectory {
   virtual bool others_can_save(Time now) const = 0;
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, GroupKey group, Frame lecture_frames) const = 0;
-  // The edge that a stream at `position` should be handed to, if it should not stay here.
+  // The edge where a stream at `position` belongs, if that is another and has room for it.
   virtual std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                              double position) const = 0;
   // An edge that could take such a stream, if this one must get rid of it.
@@ -52,6 +53,13 @@ class EdgeDirectory {
                                         double /*position*/) const {
     return std::nullopt;
   }
+  // If this edge holds far more than its share of the viewers, how many it should hand over.
+  virtual std::size_t surplus() const { return 0; }
+  // The viewers that make it so crowded. With that many it takes no seek from another edge's
+  // viewer, who has a connection to fall back on.
+  virtual std::size_t crowded_from() const { return SIZE_MAX; }
+  // The group is busy enough for the map to place it.
+  virtual bool is_placed(GroupKey /*group*/) const { return false; }
   // False if the map says that every other edge that takes viewers is at its newcomer level.
   virtual bool others_have_room() const { return true; }
   // The share of this edge's room that newcomers may fill. The rest is the cluster's reserve.

@@ -17,23 +17,41 @@ constexpr Frame kLeastCrowdsPerLecture = 8;
 struct Tally {
   std::uint32_t viewers = 0;
   GroupLoad load;
+  std::vector<Crowd> newcomers;
 };
 
-void coarsen(GroupLoad& load, std::uint32_t crowd_size) {
-  std::ranges::sort(load.crowds, {}, &Crowd::phase);
+void coarsen(std::vector<Crowd>& crowds, Frame frames, std::uint32_t crowd_size) {
+  std::ranges::sort(crowds, {}, &Crowd::phase);
   std::vector<Crowd> coarse;
-  for (const Crowd& crowd : load.crowds) {
-    if (coarse.empty() || coarse.back().viewers >= crowd_size ||
-        crowd.phase - coarse.back().phase > load.frames / kLeastCrowdsPerLecture) {
+  for (const Crowd& crowd : crowds) {
+    if (coarse.empty() || std::max(coarse.back().viewers, crowd.viewers) >= crowd_size ||
+        crowd.phase - coarse.back().phase > frames / kLeastCrowdsPerLecture) {
       coarse.push_back(crowd);
     } else {
       coarse.back().viewers += crowd.viewers;
     }
   }
-  load.crowds = std::move(coarse);
+  crowds = std::move(coarse);
 }
 
 }  // namespace
+
+Crowd densest(std::vector<Crowd> crowds, Frame frames) {
+  std::ranges::sort(crowds, {}, &Crowd::phase);
+  Crowd best;
+  std::uint32_t viewers = 0;
+  for (std::size_t first = 0, end = 0; first < crowds.size(); ++first) {
+    const Frame phase = crowds[first].phase;
+    for (; end < first + crowds.size() &&
+           distance_ahead(phase, crowds[end % crowds.size()].phase, frames) < kNearby;
+         ++end) {
+      viewers += crowds[end % crowds.size()].viewers;
+    }
+    if (viewers > best.viewers) best = {phase, viewers};
+    viewers -= crowds[first].viewers;
+  }
+  return best;
+}
 
 LoadReport summarise_load(Duration clock, const NodeLoad& load,
                           std::span<const StreamSample> streams) {
@@ -47,9 +65,10 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
     tally.load.group = stream.group;
     tally.load.frames = stream.lecture_frames;
     ++tally.load.streams;
-    tally.load.crowds.push_back(
-        {phase_of(stream.position, clock, stream.group.speed, stream.lecture_frames),
-         stream.viewers});
+    const Crowd crowd{phase_of(stream.position, clock, stream.group.speed, stream.lecture_frames),
+                      stream.viewers};
+    (crowd.viewers < kSmallestClass ? tally.load.crowds : tally.load.classes).push_back(crowd);
+    if (stream.age < 1s) tally.newcomers.push_back(crowd);
   }
 
   std::vector<Tally*> busiest;
@@ -59,7 +78,10 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
   std::ranges::stable_sort(busiest, std::greater{}, &Tally::viewers);
   busiest.resize(std::min(busiest.size(), kReportedGroups));
   for (Tally* tally : busiest) {
-    coarsen(tally->load, report.receiving / kCrowdsPerEdge + 1);
+    for (auto* crowds : {&tally->load.crowds, &tally->load.classes}) {
+      coarsen(*crowds, tally->load.frames, report.receiving / kCrowdsPerEdge + 1);
+    }
+    tally->load.rush = densest(std::move(tally->newcomers), tally->load.frames);
     report.groups.push_back(std::move(tally->load));
   }
   return report;

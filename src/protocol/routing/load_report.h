@@ -1,11 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 #include "protocol/routing/edge_directory.h"
 
 namespace convoy {
+
+// So many on one stream seldom ask anew, and are too many to move for the sake of one stream.
+inline constexpr std::uint32_t kSmallestClass = 32;
 
 // Viewers at `phase` or a little ahead of it.
 struct Crowd {
@@ -17,7 +21,9 @@ struct GroupLoad {
   GroupKey group;
   Frame frames = 0;
   std::uint32_t streams = 0;
-  std::vector<Crowd> crowds;  // Sorted by phase.
+  std::vector<Crowd> crowds;   // Sorted by phase. Those on streams of under kSmallestClass,
+  std::vector<Crowd> classes;  // and the others.
+  Crowd rush;                  // The most who have asked for one place in the last second.
 };
 
 // An edge's own view of the promises: totals since it started. Only clients can judge the promises.
@@ -62,9 +68,13 @@ struct NodeLoad {
   Indicators indicators;
   std::uint64_t shards_reached = 0;  // A bit for each shard of the store that an edge can save to.
   std::uint32_t room = 0;  // How many of those it has measured that it could carry. 0 if unknown.
-  std::uint32_t steering_room = 0;                  // An edge's room without giving up steering.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
 };
+
+// The less of a node's measured room and its setting, where 0 is neither known nor set.
+constexpr std::uint32_t capacity_of(std::uint32_t room, std::uint32_t setting) {
+  return room > 0 && setting > 0 ? std::min(room, setting) : room + setting;
+}
 
 // What a node tells the director each second. Its size is bounded whatever the node carries.
 struct LoadReport {
@@ -73,6 +83,9 @@ struct LoadReport {
   std::uint32_t receiving = 0;    // the viewers on them,
   std::vector<GroupLoad> groups;  // and its busiest groups.
 };
+
+// The most viewers that are within kNearby of each other.
+Crowd densest(std::vector<Crowd> crowds, Frame frames);
 
 LoadReport summarise_load(Duration clock, const NodeLoad& load,
                           std::span<const StreamSample> streams);

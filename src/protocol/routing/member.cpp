@@ -9,7 +9,6 @@
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/routing/server_subset.h"
-#include "protocol/routing/short_route.h"
 
 namespace convoy {
 namespace {
@@ -75,9 +74,8 @@ std::string Member::map_json(Time now) const {
 std::uint64_t Member::route_revision(GroupKey group) const { return router_.route_revision(group); }
 
 wire::Route Member::route(Time now, GroupKey group, Frame lecture_frames) const {
-  if (auto route = router_.route(cluster_clock(now), group, lecture_frames)) {
-    return shorten_for_edge(std::move(*route), config_.self.address);
-  }
+  auto route = router_.route_for_edge(config_.self, cluster_clock(now), group, lecture_frames);
+  if (route) return std::move(*route);
   return {group.speed, lecture_frames, {{.edges = {config_.self.address}}}};
 }
 
@@ -117,6 +115,11 @@ Time Member::poll(Time now) {
     return std::min(call_directors(now), last_heard_ + control::kLongestWait);
   }
 
+  const std::uint64_t shards = source_.shards_reached ? source_.shards_reached(now) : 0;
+  if (std::exchange(shards_reached_, shards) != shards) {
+    next_beat_ = now;
+    beats_ = 0;
+  }
   if (now >= next_beat_) {
     next_beat_ = now + control::kBeatInterval;
     control::ToDirector beat;
@@ -295,6 +298,8 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   stranded_ = standing.stranded();
   store_reached_by_any_ = Duration(standing.store_reached_us());
   drain_ordered_ = standing.drain_ordered();
+  surplus_ = standing.surplus();
+  crowded_from_ = standing.crowded_from();
   newcomer_level_ = 1 - standing.reserve_share();
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);

@@ -36,6 +36,8 @@ struct LoadSource {
   // When an edge last reached a quorum of every shard of the store.
   std::function<std::optional<Time>()> store_reached;
   std::function<void()> probe_store;
+  // As `load` would give it. A change is reported at once.
+  std::function<std::uint64_t(Time)> shards_reached;
 };
 
 // A node's link to the elected director: it registers, reports load and keeps the last map heard.
@@ -64,6 +66,11 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
                                      double position) const override;
   std::optional<Address> refuge(Time now, GroupKey group, Frame lecture_frames,
                                 double position) const override;
+  std::size_t surplus() const override { return surplus_; }
+  std::size_t crowded_from() const override {
+    return joined_ && crowded_from_ > 0 ? crowded_from_ : SIZE_MAX;
+  }
+  bool is_placed(GroupKey group) const override { return router_.map().placements.contains(group); }
   bool others_have_room() const override;
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }
@@ -105,6 +112,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   NodeName director_;
   Duration clock_offset_;
   double newcomer_level_ = 1;
+  std::uint32_t crowded_from_ = 0;
+  std::uint32_t surplus_ = 0;
   std::uint64_t revision_ = 1;
   std::optional<bool> drain_ordered_;  // Absent until a director has said.
   bool leaving_ = false;
@@ -117,6 +126,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Time last_heard_{};
   Time next_beat_{};
   Time last_question_{};
+  std::uint64_t shards_reached_ = 0;
   Duration store_reached_by_any_{};  // On the cluster clock.
 };
 

@@ -1,9 +1,12 @@
 #include "protocol/routing/router.h"
 
 #include <cmath>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "protocol/routing/hashing.h"
+#include "protocol/routing/short_route.h"
 
 namespace convoy {
 namespace {
@@ -13,8 +16,9 @@ constexpr std::size_t kSuccessors = 3;
 constexpr std::size_t kSuccessorsInLongRoutes = 2;
 constexpr std::size_t kLongRouteBands = 4;
 
-constexpr Frame kMarginsPerSlice = 8;
-constexpr Frame kLeastMargin = 3;  // Rounding alone moves a phase by a frame.
+// A herd's viewers follow the map this far from it. A longer jump may be the whole herd's, which no
+// single owner could greet, so it is served where they are.
+constexpr Frame kHerdReach = 600 * kFramesPerSecond;
 
 // Past this, the cache starts afresh. It exceeds 12,000 lectures at six speeds.
 constexpr std::size_t kMaxCachedGroups = 100'000;
@@ -24,6 +28,30 @@ constexpr std::size_t kMaxCachedGroups = 100'000;
 double race_time(std::uint64_t hash, std::uint32_t capacity) {
   const double uniform = (static_cast<double>(hash >> 12) + 0.5) * 0x1p-52;
   return -std::log(uniform) / (capacity > 0 ? capacity : kUsualEdgeViewers);
+}
+
+template <typename Bands>
+const auto& band_of(const Bands& bands, Frame at) {
+  const auto after = std::ranges::upper_bound(bands, at, {}, &Bands::value_type::start);
+  return after == bands.begin() ? bands.back() : *std::prev(after);
+}
+
+// Puts `edge` first in all of the route that is further than kHerdReach from `centre`.
+void keep_far_jumps(wire::Route& route, Frame centre, const Address& edge) {
+  const Frame frames = route.frames;
+  if (kHerdReach >= frames / 2) return;
+  const Frame from = distance_ahead(kHerdReach, centre, frames);
+  std::set<Frame> starts{from, distance_ahead(frames - kHerdReach, centre, frames)};
+  for (const auto& band : route.bands) starts.insert(band.start);
+  std::vector<wire::Route::Band> bands;
+  for (const Frame start : starts) {
+    std::vector<Address> edges = band_of(route.bands, start).edges;
+    if (distance_ahead(from, start, frames) >= 2 * kHerdReach && edges.front() != edge) {
+      edges = {edge, edges.front()};
+    }
+    bands.push_back({start, std::move(edges)});
+  }
+  route.bands = std::move(bands);
 }
 
 }  // namespace
@@ -85,36 +113,53 @@ std::vector<std::size_t> Router::ranking(std::uint64_t key, std::size_t count,
   return ranked;
 }
 
-// A band's heirs are ranked without its owner, so the ranking is the same once the owner is gone:
-// each slice then belongs to the edge that its viewers have already run to.
-std::vector<Router::Slice> Router::slice_bands(LectureId lecture, const GroupPlacement& placement,
-                                               Heirs& known) const {
-  Heirs earlier = std::exchange(known, {});
+// Each owner has a successor of its own, outside the herd if there are enough edges.
+Router::LiveBand Router::herd_band(LectureId lecture, Frame start,
+                                   std::vector<std::size_t> owners) const {
+  LiveBand band{start, owners, owners.size()};
+  for (const std::size_t edge : ranking(lecture, edges_.size()) | std::views::reverse) {
+    if (std::ranges::find(owners, edge) == owners.end()) band.edges.push_back(edge);
+  }
+  return band;
+}
+
+// An owner's bands take its heirs in turn, so that no single edge inherits them all. The ranking
+// leaves the owner out, so once that is gone each band belongs to the edge that its viewers have
+// already run to.
+void Router::resolve_bands(LectureId lecture, const GroupPlacement& placement,
+                           Resolved& resolved) const {
+  Heirs earlier = std::exchange(resolved.heirs, {});
   const std::size_t successors =
       placement.bands.size() > kLongRouteBands ? kSuccessorsInLongRoutes : kSuccessors;
-  std::vector<Slice> slices;
+  std::map<NodeName, std::size_t> owned;
+  for (const Band& band : placement.bands) ++owned[band.owners.front()];
+  std::map<NodeName, std::size_t> turns;
   for (const Band& band : placement.bands) {
-    const std::size_t count = band.cuts.size() + 1;
-    const std::uint64_t key = placement.bands.size() == 1 ? lecture : mix(lecture, band.start);
-    const Heirs::key_type question{key, band.owner, count * successors};
-    auto found = earlier.extract(question);
-    const auto& heirs = known[question] =
-        found ? std::move(found.mapped()) : ranking(key, count * successors, band.owner);
-    const auto owner = find_edge(band.owner);
-    // Later choices come from further down the ranking, where no other slice's first choice is.
-    const std::size_t stride = heirs.size() == count * successors ? count : 1;
-    for (std::size_t index = 0; index < count; ++index) {
-      const std::uint64_t offset = index == 0 ? 0 : band.cuts[index - 1];
-      Slice slice{.start = static_cast<Frame>((band.start + offset) % placement.frames)};
-      if (owner) slice.edges.push_back(*owner);
-      for (std::size_t choice = 0; choice < std::min(successors, heirs.size()); ++choice) {
-        slice.edges.push_back(heirs[(index + choice * stride) % heirs.size()]);
-      }
-      slices.push_back(std::move(slice));
+    const NodeName& owner = band.owners.front();
+    const std::size_t turn = turns[owner]++;
+    std::vector<std::size_t> edges;
+    for (const NodeName& name : band.owners) {
+      if (const auto edge = find_edge(name)) edges.push_back(*edge);
     }
+    if (band.owners.size() > 1 && !edges.empty()) {
+      resolved.bands.push_back(herd_band(lecture, band.start, std::move(edges)));
+      continue;
+    }
+    const std::size_t wanted = owned[owner] * successors;
+    const std::uint64_t key = owned.size() == 1 ? lecture : mix(lecture, hash_name(owner));
+    const auto [known, added] = resolved.heirs.try_emplace({key, owner, wanted});
+    std::vector<std::size_t>& heirs = known->second;
+    if (added) {
+      auto found = earlier.extract(known->first);
+      heirs = found ? std::move(found.mapped()) : ranking(key, wanted, owner);
+    }
+    // Later choices come from further down the ranking, where no other band's first choice is.
+    const std::size_t stride = heirs.size() == wanted ? owned[owner] : 1;
+    for (std::size_t choice = 0; choice < std::min(successors, heirs.size()); ++choice) {
+      edges.push_back(heirs[(turn + choice * stride) % heirs.size()]);
+    }
+    resolved.bands.push_back({band.start, std::move(edges)});
   }
-  std::ranges::sort(slices, {}, &Slice::start);
-  return slices;
 }
 
 const Router::Resolved& Router::resolve(GroupKey group) const {
@@ -125,19 +170,21 @@ const Router::Resolved& Router::resolve(GroupKey group) const {
   resolved.generation = generation_;
   if (std::exchange(resolved.heirs_generation, generation_) != generation_) resolved.heirs.clear();
   resolved.frames = 0;
-  resolved.slices.clear();
+  resolved.bands.clear();
+  resolved.herd.reset();
   const auto placed = map_.placements.find(group);
   if (!edges_.empty() && placed != map_.placements.end()) {
     resolved.frames = placed->second.frames;
-    resolved.slices = slice_bands(group.lecture, placed->second, resolved.heirs);
+    resolved.herd = placed->second.herd;
+    resolve_bands(group.lecture, placed->second, resolved);
   } else if (!edges_.empty()) {
-    resolved.slices.push_back({.edges = ranking(group.lecture, 1 + kSuccessors)});
+    resolved.bands.push_back({.edges = ranking(group.lecture, 1 + kSuccessors)});
   }
 
-  std::uint64_t fingerprint = 1;
-  for (const Slice& slice : resolved.slices) {
-    fingerprint = mix(fingerprint, slice.start);
-    for (const auto edge : slice.edges) {
+  std::uint64_t fingerprint = resolved.herd ? 2 + *resolved.herd : 1;
+  for (const LiveBand& band : resolved.bands) {
+    fingerprint = mix(mix(fingerprint, band.start), band.owners);
+    for (const auto edge : band.edges) {
       fingerprint = mix(fingerprint, hash_name(edges_[edge].address));
     }
   }
@@ -147,60 +194,71 @@ const Router::Resolved& Router::resolve(GroupKey group) const {
   return resolved;
 }
 
-const Router::Slice& Router::slice_at(Duration clock, GroupKey group, Frame frames,
-                                      double position) const {
+const Router::LiveBand& Router::band_at(Duration clock, GroupKey group, Frame frames,
+                                        double position) const {
   const Resolved& resolved = resolve(group);
   // Bands cut for another length of the lecture mean nothing.
-  if (resolved.frames != frames || frames == 0) return resolved.slices.front();
-  const Frame phase = phase_of(position, clock, group.speed, frames);
-  const auto after = std::ranges::upper_bound(resolved.slices, phase, {}, &Slice::start);
-  return after == resolved.slices.begin() ? resolved.slices.back() : *std::prev(after);
+  if (resolved.frames != frames || frames == 0) return resolved.bands.front();
+  return band_of(resolved.bands, phase_of(position, clock, group.speed, frames));
 }
 
-std::optional<wire::Route> Router::route(Duration clock, GroupKey group, Frame frames) const {
-  if (edges_.empty()) return std::nullopt;
-  const Resolved& resolved = resolve(group);
-  const bool banded = resolved.frames == frames && resolved.slices.size() > 1;
+// Of a herd's owners, the `present` edge if it is one of them, and otherwise one picked by `hash`.
+std::vector<Address> Router::choices(const LiveBand& band, std::uint64_t hash,
+                                     std::optional<std::size_t> present) const {
+  const std::size_t index = std::ranges::find(band.edges, present) - band.edges.begin();
+  const std::size_t owner = index < band.owners ? index : mix(hash, band.start) % band.owners;
+  std::vector<Address> addresses{edges_[band.edges[owner]].address};
+  const std::size_t others = band.edges.size() - band.owners;
+  const std::size_t wanted = std::min(kSuccessors, band.edges.size() - 1);
+  for (std::size_t choice = 0; choice < wanted; ++choice) {
+    const std::size_t next = choice < others ? band.owners + (owner + choice) % others
+                                             : (owner + 1 + choice - others) % band.owners;
+    addresses.push_back(edges_[band.edges[next]].address);
+  }
+  return addresses;
+}
+
+wire::Route Router::whole_route(const Resolved& resolved, Duration clock, GroupKey group,
+                                Frame frames, std::uint64_t hash,
+                                std::optional<std::size_t> present) const {
+  const std::vector<LiveBand>& bands = resolved.bands;
   wire::Route route{.speed = group.speed, .frames = frames};
-  for (const Slice& slice : resolved.slices) {
-    auto& band = route.bands.emplace_back();
-    for (const auto edge : slice.edges) band.edges.push_back(edges_[edge].address);
-    if (!banded) break;
-    band.start = position_of(slice.start, clock, group.speed, frames);
+  if (resolved.frames != frames || bands.size() == 1) {
+    route.bands.push_back({.edges = choices(bands.front(), hash, present)});
+    return route;
+  }
+  const auto at = [&](Frame phase) { return position_of(phase, clock, group.speed, frames); };
+  for (const LiveBand& band : bands) {
+    route.bands.push_back({at(band.start), choices(band, hash, present)});
   }
   std::ranges::sort(route.bands, {}, &wire::Route::Band::start);
+  if (present && resolved.herd) {
+    keep_far_jumps(route, at(*resolved.herd), edges_[*present].address);
+  }
   return route;
 }
 
-const NodeInfo* Router::owner(Duration clock, GroupKey group, Frame frames, double position) const {
-  if (edges_.empty()) return nullptr;
-  return &edges_[slice_at(clock, group, frames, position).edges.front()];
+// Nobody can say which lecture a herd will start next. So one that is not placed yet starts as if
+// a herd were coming, on two thirds of the edges. Their routes then lead its viewers home.
+std::optional<wire::Route> Router::route_for_page(const StudentId& student, Duration clock,
+                                                  GroupKey group, Frame frames, Frame start) const {
+  if (edges_.empty()) return std::nullopt;
+  const std::uint64_t hash = mix(hash_name(student), group.lecture);
+  // Among fewer edges, the successors that a player asks next are the whole cluster.
+  if (start < kNearby && edges_.size() > 1 + kSuccessors && !map_.placements.contains(group)) {
+    const LiveBand band =
+        herd_band(group.lecture, 0, ranking(group.lecture, edges_.size() * 2 / 3));
+    return wire::Route{group.speed, frames, {{.edges = choices(band, hash, {})}}};
+  }
+  return shorten_around(whole_route(resolve(group), clock, group, frames, hash, {}), start);
 }
 
-// Narrow slices are crowded ones. A full margin round them would hold many viewers back, whom the
-// director counts as moved.
-bool Router::may_stay(const NodeName& here, Duration clock, GroupKey group, Frame frames,
-                      double position) const {
-  const Resolved& resolved = resolve(group);
-  const std::vector<Slice>& slices = resolved.slices;
-  const std::size_t count = slices.size();
-  const std::size_t index = &slice_at(clock, group, frames, position) - slices.data();
-  const auto is_own = [&](std::size_t slice) {
-    return edges_[slices[slice % count].edges.front()].name == here;
-  };
-  if (is_own(index)) return true;
-  if (resolved.frames != frames) return false;
-
-  const auto start = [&](std::size_t slice) { return slices[slice % count].start; };
-  const auto margin = [&](std::size_t slice) {
-    const Frame length = distance_ahead(start(slice), start(slice + 1), frames);
-    return std::clamp(length / kMarginsPerSlice, kLeastMargin, kBoundaryMargin);
-  };
-  const Frame phase = phase_of(position, clock, group.speed, frames);
-  const std::size_t before = index + count - 1;
-  return (is_own(before) && distance_ahead(start(index), phase, frames) < margin(before)) ||
-         (is_own(index + 1) &&
-          distance_ahead(phase, start(index + 1), frames) <= margin(index + 1));
+std::optional<wire::Route> Router::route_for_edge(const NodeInfo& here, Duration clock,
+                                                  GroupKey group, Frame frames) const {
+  if (edges_.empty()) return std::nullopt;
+  return shorten_for_edge(
+      whole_route(resolve(group), clock, group, frames, hash_name(here.name), find_edge(here.name)),
+      here.address);
 }
 
 const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupKey group,
@@ -208,15 +266,28 @@ const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupK
   const auto node = map_.nodes.find(here);
   if (node == map_.nodes.end() || edges_.empty()) return nullptr;
   if (node->second.draining) return refuge(here, clock, group, frames, position);
-  if (may_stay(here, clock, group, frames, position)) return nullptr;
-  const NodeInfo* target = owner(clock, group, frames, position);
-  return target->full ? nullptr : target;
+  const bool crowded = node->second.crowded;
+  const auto owner_at = [&](double at) -> const NodeInfo* {
+    const LiveBand& band = band_at(clock, group, frames, at);
+    const NodeInfo& owner = edges_[band.edges.front()];
+    return band.owners > 1 || owner.name == here ? nullptr : &owner;
+  };
+  const NodeInfo* owner = owner_at(position);
+  if (owner == nullptr || owner->full || owner->crowded) return nullptr;
+  if (crowded) return owner->heavy ? nullptr : owner;
+  const bool near_home =
+      owner_at(position - kNearby) == nullptr || owner_at(position + kNearby) == nullptr;
+  const Resolved& resolved = resolve(group);
+  const bool in_herd =
+      resolved.herd && resolved.frames == frames &&
+      is_in_herd(phase_of(position, clock, group.speed, frames), *resolved.herd, frames);
+  return near_home || in_herd ? nullptr : owner;
 }
 
 const NodeInfo* Router::refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                                double position) const {
   if (edges_.empty()) return nullptr;
-  const auto& on_route = slice_at(clock, group, frames, position).edges;
+  const auto& on_route = band_at(clock, group, frames, position).edges;
   // The reserve is used only when no edge has other room.
   for (const auto taken : {&NodeInfo::full, &NodeInfo::spent}) {
     const auto first_with_room = [&](const std::vector<std::size_t>& choices) -> const NodeInfo* {

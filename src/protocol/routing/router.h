@@ -14,47 +14,53 @@ namespace convoy {
 // is the cluster clock. It caches, so even const calls must stay on one thread.
 class Router {
  public:
-  // How far outside its edge's bands a stream may drift before it is handed over, at most.
-  static constexpr Frame kBoundaryMargin = 3 * kFramesPerSecond;
-
   explicit Router(ClusterMap map = {});
 
   const ClusterMap& map() const { return map_; }
   void apply(const MapDelta& delta);
   void replace(ClusterMap map);
 
-  // Nothing if the map has no edge.
-  std::optional<wire::Route> route(Duration clock, GroupKey group, Frame frames) const;
-  // The edge that serves `position`, or null if the map has none. Valid until the map changes.
-  const NodeInfo* owner(Duration clock, GroupKey group, Frame frames, double position) const;
-  // Where the edge `here` should hand a stream, or null if it should stay. Never a full edge.
+  // Both routes are at most kMaxRouteBytes, and are absent if the map has no edge.
+  // For a student who has no connection yet, and will probably start at `start`.
+  std::optional<wire::Route> route_for_page(const StudentId& student, Duration clock,
+                                            GroupKey group, Frame frames, Frame start) const;
+  // For the viewers of `here`.
+  std::optional<wire::Route> route_for_edge(const NodeInfo& here, Duration clock, GroupKey group,
+                                            Frame frames) const;
+  // Rises when the group's routes for edges change.
+  std::uint64_t route_revision(GroupKey group) const { return resolve(group).revision; }
+
+  // The edges that these return are valid until the map changes.
+  // Where a stream on `here` belongs, or null if it is at home or that edge has no room to spare.
+  // It is at home in a band of several owners. Unless its edge is crowded, it is also at home in a
+  // herd, and just outside its edge's bands.
   const NodeInfo* better_edge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                               double position) const;
   // Where `here` should hand a stream if it must get rid of it, or null if no edge has room.
   const NodeInfo* refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                          double position) const;
-  // Rises when the group's route changes.
-  std::uint64_t route_revision(GroupKey group) const { return resolve(group).revision; }
 
-  // A part of a band, with absent and draining edges left out.
-  struct Slice {
+  // A band as viewers use it, with absent and draining edges left out.
+  struct LiveBand {
     Frame start = 0;                 // A phase.
-    std::vector<std::size_t> edges;  // Indices into edges(): the owner, then its successors.
+    std::vector<std::size_t> edges;  // Indices into edges(): the owners, then their successors.
+    std::size_t owners = 1;
   };
   // Sorted by start. Empty if the map has no edge.
-  const std::vector<Slice>& slices(GroupKey group) const { return resolve(group).slices; }
+  const std::vector<LiveBand>& bands(GroupKey group) const { return resolve(group).bands; }
   // The edges that take viewers, by name. Draining ones count only if there is no other.
   const std::vector<NodeInfo>& edges() const { return edges_; }
   std::optional<std::size_t> find_edge(const NodeName& name) const;
 
  private:
-  // By a band's key, owner and number of heirs. Ranking them takes a pass over all the edges.
+  // By a ranking's key, the owner and the number of heirs. Each takes a pass over all the edges.
   using Heirs =
       std::map<std::tuple<std::uint64_t, NodeName, std::size_t>, std::vector<std::size_t>>;
   struct Resolved {
     Heirs heirs;
     std::uint64_t heirs_generation = 0;
-    std::vector<Slice> slices;
+    std::vector<LiveBand> bands;
+    std::optional<Frame> herd;
     Frame frames = 0;  // 0 for a hashed group.
     std::uint64_t fingerprint = 0;
     std::uint64_t revision = 0;
@@ -64,12 +70,14 @@ class Router {
   void index_edges();
   std::vector<std::size_t> ranking(std::uint64_t key, std::size_t count,
                                    const NodeName& excluded = {}) const;
-  std::vector<Slice> slice_bands(LectureId lecture, const GroupPlacement& placement,
-                                 Heirs& known) const;
+  LiveBand herd_band(LectureId lecture, Frame start, std::vector<std::size_t> owners) const;
+  void resolve_bands(LectureId lecture, const GroupPlacement& placement, Resolved& resolved) const;
   const Resolved& resolve(GroupKey group) const;
-  const Slice& slice_at(Duration clock, GroupKey group, Frame frames, double position) const;
-  bool may_stay(const NodeName& here, Duration clock, GroupKey group, Frame frames,
-                double position) const;
+  const LiveBand& band_at(Duration clock, GroupKey group, Frame frames, double position) const;
+  std::vector<Address> choices(const LiveBand& band, std::uint64_t hash,
+                               std::optional<std::size_t> present) const;
+  wire::Route whole_route(const Resolved& resolved, Duration clock, GroupKey group, Frame frames,
+                          std::uint64_t hash, std::optional<std::size_t> present) const;
 
   ClusterMap map_;
   std::vector<NodeInfo> edges_;

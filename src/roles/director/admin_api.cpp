@@ -63,6 +63,7 @@ json describe_busiest_groups(const Leader& leader) {
     for (const GroupLoad& load : report.groups) {
       Totals& sum = totals[load.group];
       for (const Crowd& crowd : load.crowds) sum.receiving += crowd.viewers;
+      for (const Crowd& crowd : load.classes) sum.receiving += crowd.viewers;
       sum.streams += load.streams;
       ++sum.edges;
     }

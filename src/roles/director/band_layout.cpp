@@ -1,157 +1,90 @@
 #include "roles/director/band_layout.h"
 
+#include "base/core/invariant.h"
+#include "protocol/routing/cluster_map.h"
+
 namespace convoy {
-namespace {
 
-Frame advance(Frame phase, Frame distance, Frame frames) {
-  return static_cast<Frame>((std::uint64_t{phase} + distance) % frames);
-}
-
-// Where to draw a boundary just before a point. A reported crowd reaches up to the next one, so the
-// line stays close to a present crowd. Arrivals go on filling the gap behind expected ones.
-Frame boundary_before(std::span<const PhaseLoad> demand, std::size_t index) {
-  const Frame half_gap = (demand[index].phase - demand[index - 1].phase) / 2;
-  const Frame lead = demand[index].present > 0 ? kFramesPerSecond : half_gap;
-  return demand[index].phase - std::min(half_gap, lead);
-}
-
-}  // namespace
-
-BandLayout::BandLayout(Frame frames, std::vector<Owned> bands, std::vector<PhaseLoad> demand)
+BandLayout::BandLayout(Frame frames, std::vector<Owned> bands, std::vector<Crowd> crowds)
     : frames_(frames), bands_(std::move(bands)), before_(1) {
-  join_neighbours();
-  std::ranges::stable_sort(demand, {}, &PhaseLoad::phase);
-  for (const PhaseLoad& point : demand) {
-    if (demand_.empty() || demand_.back().phase != point.phase) {
-      demand_.push_back({.phase = point.phase});
+  invariant(!bands_.empty() && bands_.back().start < frames_, "bands lie within their lecture");
+  std::ranges::sort(crowds, {}, &Crowd::phase);
+  for (const Crowd& crowd : crowds) {
+    if (crowds_.empty() || crowds_.back().phase != crowd.phase) {
+      crowds_.push_back({crowd.phase});
       before_.push_back(before_.back());
     }
-    for (PhaseLoad* sum : {&demand_.back(), &before_.back()}) {
-      sum->present += point.present;
-      sum->expected += point.expected;
-    }
+    crowds_.back().viewers += crowd.viewers;
+    before_.back() += crowd.viewers;
   }
 }
 
-void BandLayout::join_neighbours() {
-  std::ranges::sort(bands_, {}, &Owned::start);
-  const auto repeats = std::ranges::unique(bands_, {}, &Owned::edge);
-  bands_.erase(repeats.begin(), repeats.end());
-  if (size() > 1 && bands_.front().edge == bands_.back().edge) bands_.erase(bands_.begin());
+Frame BandLayout::length(std::size_t band) const {
+  return size() == 1 ? frames_ : distance_ahead(start(band), start(band + 1), frames_);
 }
 
-Stretch BandLayout::measure(Frame start, Frame length) const {
-  const auto sum_before = [this](Frame phase) {
-    return before_[std::ranges::lower_bound(demand_, phase, {}, &PhaseLoad::phase) -
-                   demand_.begin()];
+std::size_t BandLayout::band_at(Frame phase) const {
+  const auto after = std::ranges::upper_bound(bands_, phase, {}, &Owned::start);
+  return (after - bands_.begin() + size() - 1) % size();
+}
+
+Frame BandLayout::shift(Frame phase, std::int64_t distance) const {
+  return static_cast<Frame>((phase + distance % frames_ + frames_) % frames_);
+}
+
+double BandLayout::viewers_in(Frame start, Frame length) const {
+  if (length >= frames_) return viewers();
+  const auto before = [this](Frame phase) {
+    return before_[std::ranges::lower_bound(crowds_, phase, {}, &Crowd::phase) - crowds_.begin()];
   };
-  const Frame end = advance(start, length, frames_);
-  const PhaseLoad from = sum_before(start);
-  const PhaseLoad to = sum_before(end);
-  const PhaseLoad lap = length > 0 && end <= start ? before_.back() : PhaseLoad{};
-  return {start, length, lap.present + to.present - from.present,
-          lap.expected + to.expected - from.expected};
+  const Frame end = shift(start, length);
+  return before(end) - before(start) + (end < start ? viewers() : 0);
 }
 
-Stretch BandLayout::stretch(std::size_t band) const {
-  const Frame start = bands_[band % size()].start;
-  const Frame next = bands_[(band + 1) % size()].start;
-  return measure(start, size() == 1 ? frames_ : distance_ahead(start, next, frames_));
+void BandLayout::insert(Owned band) {
+  const auto after = std::ranges::upper_bound(bands_, band.start, {}, &Owned::start);
+  bands_.insert(after, std::move(band));
 }
 
-std::vector<PhaseLoad> BandLayout::demand_in(const Stretch& stretch) const {
-  const std::size_t first =
-      std::ranges::lower_bound(demand_, stretch.start, {}, &PhaseLoad::phase) - demand_.begin();
-  std::vector<PhaseLoad> inside;
-  for (std::size_t step = 0; step < demand_.size(); ++step) {
-    PhaseLoad point = demand_[(first + step) % demand_.size()];
-    point.phase = distance_ahead(stretch.start, point.phase, frames_);
-    if (point.phase >= stretch.length) break;
-    inside.push_back(point);
-  }
-  return inside;
-}
-
-Frame BandLayout::emptiest_phase() const {
-  Frame widest = 0;
-  Frame middle = 0;
-  for (std::size_t index = 0; index < demand_.size(); ++index) {
-    const Frame from = demand_[index].phase;
-    const Frame gap = distance_ahead(from, demand_[(index + 1) % demand_.size()].phase, frames_);
-    if (gap <= widest) continue;
-    widest = gap;
-    middle = advance(from, gap - gap / 2, frames_);
-  }
-  return middle;
-}
-
-std::vector<BandLayout::Piece> BandLayout::pieces(std::size_t band, double wanted,
-                                                  double limit) const {
-  // A whole circle has no ends, so it is opened where a boundary parts the fewest streams.
-  const Stretch whole = size() == 1 ? measure(emptiest_phase(), frames_) : stretch(band);
-  const std::vector<PhaseLoad> demand = demand_in(whole);
-  std::vector<Piece> found;
-  const auto add = [&](std::size_t first, std::size_t end) {
-    const Frame from = first == 0 ? 0 : boundary_before(demand, first);
-    const Frame to = end == demand.size() ? whole.length : boundary_before(demand, end);
-    found.push_back({measure(advance(whole.start, from, frames_), to - from), first == 0,
-                     end == demand.size()});
-  };
-  const auto takes = [&](double sum, const PhaseLoad& next) {
-    return sum < wanted && sum + next.expected <= limit;
-  };
-
-  double sum = 0;
-  for (std::size_t first = 0, end = 0; first < demand.size(); ++first) {
-    end = std::max(end, first);
-    while (end < demand.size() && takes(sum, demand[end])) sum += demand[end++].expected;
-    if (end == first) continue;
-    add(first, end);
-    sum -= demand[first].expected;
-  }
-  sum = 0;
-  std::size_t first = demand.size();
-  while (first > 0 && takes(sum, demand[first - 1])) sum += demand[--first].expected;
-  if (first < demand.size()) add(first, demand.size());
-  return found;
-}
-
-void BandLayout::give(const Stretch& stretch, std::size_t edge) {
-  const Frame end = advance(stretch.start, stretch.length, frames_);
-  const auto after = std::ranges::upper_bound(bands_, end, {}, &Owned::start);
-  const std::size_t edge_at_end = (after == bands_.begin() ? bands_.back() : *(after - 1)).edge;
+void BandLayout::draw(Frame start, Frame length, Owners owners) {
+  const Frame end = shift(start, length);
+  Owners at_end = this->owners(band_at(end));
   std::erase_if(bands_, [&](const Owned& band) {
-    return distance_ahead(stretch.start, band.start, frames_) <= stretch.length;
+    return distance_ahead(start, band.start, frames_) <= length;
   });
-  bands_.push_back({stretch.start, edge});
-  if (stretch.length < frames_) bands_.push_back({end, edge_at_end});
-  join_neighbours();
+  insert({start, std::move(owners)});
+  if (length < frames_) insert({end, std::move(at_end)});
 }
 
-std::vector<Frame> BandLayout::even_cuts(std::size_t band, std::size_t count) const {
-  const Stretch whole = stretch(band);
-  const std::vector<PhaseLoad> demand = demand_in(whole);
-  std::vector<Frame> cuts;
-  double sum = 0;
-  for (std::size_t index = 1; index < demand.size() && cuts.size() + 1 < count; ++index) {
-    sum += demand[index - 1].expected;
-    if (sum >= whole.expected * static_cast<double>(cuts.size() + 1) / static_cast<double>(count)) {
-      cuts.push_back(boundary_before(demand, index));
+// A reported crowd reaches up to the next one, so the cut goes just before a crowd. Streams could
+// hardly merge in a band of under a second.
+bool BandLayout::halve(std::size_t band) {
+  const double all = viewers(band);
+  std::optional<Frame> best;
+  double best_part = 0;
+  for (const Crowd& crowd : crowds_) {
+    const Frame offset = distance_ahead(start(band), crowd.phase, frames_);
+    if (offset < kFramesPerSecond || offset + kFramesPerSecond > length(band)) continue;
+    const double before = viewers_in(start(band), offset);
+    if (const double part = std::min(before, all - before); part > best_part) {
+      best_part = part;
+      best = crowd.phase;
     }
   }
-  return cuts;
+  // One large stream cannot be parted, and the few round it are not worth a band.
+  if (!best || best_part * 4 < all) return false;
+  // Companions reckon their phase a frame apart, and must still find the same successor.
+  const auto crowd = std::ranges::lower_bound(crowds_, *best, {}, &Crowd::phase);
+  const Frame before = (crowd == crowds_.begin() ? crowds_.back() : *(crowd - 1)).phase;
+  const Frame lead = std::min<Frame>(distance_ahead(before, *best, frames_), kFramesPerSecond) / 2;
+  insert({shift(*best, -std::int64_t{lead}), owners(band)});
+  return true;
 }
 
-double BandLayout::heaviest_slice(std::size_t band, std::span<const Frame> cuts) const {
-  const Stretch whole = stretch(band);
-  double heaviest = 0;
-  Frame from = 0;
-  for (std::size_t index = 0; index <= cuts.size(); ++index) {
-    const Frame to = index < cuts.size() ? cuts[index] : whole.length;
-    heaviest = std::max(heaviest, measure(advance(whole.start, from, frames_), to - from).expected);
-    from = to;
-  }
-  return heaviest;
+void BandLayout::join(std::size_t band, Owners owners) {
+  invariant(size() > 1, "a band is joined to another");
+  give(band, std::move(owners));
+  bands_.erase(bands_.begin() + static_cast<std::ptrdiff_t>((band + 1) % size()));
 }
 
 }  // namespace convoy

@@ -1,71 +1,59 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
-#include "protocol/routing/cluster_map.h"
+#include "protocol/routing/load_report.h"
 
 namespace convoy {
 
-// Viewers at one phase: those there now, and those expected there soon, the present ones included.
-struct PhaseLoad {
-  Frame phase = 0;
-  double present = 0;
-  double expected = 0;
-};
-
-// A stretch of phase, and the demand in it.
-struct Stretch {
-  Frame start = 0;
-  Frame length = 0;
-  double present = 0;
-  double expected = 0;
-};
-
-// One group's bands while they are being redrawn, laid over its audience.
+// One group's bands while they are being redrawn, laid over its audience. Indices of bands wrap
+// round, so `band + 1` and `band + size() - 1` are the neighbours.
 class BandLayout {
  public:
+  using Owners = std::vector<std::size_t>;  // Edges.
   struct Owned {
     Frame start = 0;
-    std::size_t edge = 0;
+    Owners owners;
   };
 
-  // A part of a band that could go to another edge.
-  struct Piece {
-    Stretch stretch;
-    bool at_start = false;  // It touches the band before.
-    bool at_end = false;    // It touches the band after.
-  };
-
-  // `bands` is not empty. Neighbours with one owner become one band.
-  BandLayout(Frame frames, std::vector<Owned> bands, std::vector<PhaseLoad> demand);
+  // `bands` is sorted and not empty.
+  BandLayout(Frame frames, std::vector<Owned> bands, std::vector<Crowd> crowds);
 
   Frame frames() const { return frames_; }
   std::size_t size() const { return bands_.size(); }
-  // Indices wrap round, so `band + 1` and `band + size() - 1` are the neighbours.
-  std::size_t edge(std::size_t band) const { return bands_[band % size()].edge; }
-  Stretch stretch(std::size_t band) const;
+  Frame start(std::size_t band) const { return bands_[band % size()].start; }
+  Frame length(std::size_t band) const;
+  const Owners& owners(std::size_t band) const { return bands_[band % size()].owners; }
+  // Nothing if it has several.
+  std::optional<std::size_t> owner(std::size_t band) const {
+    return owners(band).size() == 1 ? std::optional(owners(band).front()) : std::nullopt;
+  }
+  std::size_t band_at(Frame phase) const;
+  // The phase that lies `distance` ahead, or behind if that is negative.
+  Frame shift(Frame phase, std::int64_t distance) const;
 
-  // From each point of the band's demand, the shortest piece that expects `wanted` viewers, or else
-  // the longest that stays within `limit`. Then the same backwards from the band's end.
-  std::vector<Piece> pieces(std::size_t band, double wanted, double limit) const;
-  void give(const Stretch& stretch, std::size_t edge);
+  // Sorted, with one entry a phase.
+  const std::vector<Crowd>& crowds() const { return crowds_; }
+  double viewers() const { return before_.back(); }
+  double viewers(std::size_t band) const { return viewers_in(start(band), length(band)); }
+  double viewers_in(Frame start, Frame length) const;
 
-  // Offsets that cut the band into `count` slices of about equal demand.
-  std::vector<Frame> even_cuts(std::size_t band, std::size_t count) const;
-  double heaviest_slice(std::size_t band, std::span<const Frame> cuts) const;
+  void give(std::size_t band, Owners owners) { bands_[band % size()].owners = std::move(owners); }
+  // Makes one band of the stretch.
+  void draw(Frame start, Frame length, Owners owners);
+  // Cuts the band where half of its viewers are on each side. False if they cannot be parted.
+  bool halve(std::size_t band);
+  // The band takes in the next one.
+  void join(std::size_t band, Owners owners);
 
  private:
-  Stretch measure(Frame start, Frame length) const;
-  // With each phase as an offset from the stretch's start.
-  std::vector<PhaseLoad> demand_in(const Stretch& stretch) const;
-  Frame emptiest_phase() const;
-  void join_neighbours();
+  void insert(Owned band);
 
   Frame frames_;
-  std::vector<Owned> bands_;       // Sorted by start.
-  std::vector<PhaseLoad> demand_;  // Sorted, one entry a phase.
-  std::vector<PhaseLoad> before_;  // Sums of the entries before each index, and of all.
+  std::vector<Owned> bands_;  // Sorted by start.
+  std::vector<Crowd> crowds_;
+  std::vector<double> before_;  // The viewers before each crowd, and then all of them.
 };
 
 }  // namespace convoy

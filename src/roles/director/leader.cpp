@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/core/invariant.h"
 #include "protocol/routing/control_link.h"
 
 namespace convoy {
@@ -154,6 +155,8 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     standing.set_stranded(entry.stranded);
     if (peer.role == NodeRole::kEdge) {
       standing.set_store_reached_us(store_reached_.count());
+      standing.set_crowded_from(entry.crowded_from);
+      standing.set_surplus(entry.surplus);
       standing.set_reserve_share(1 - roster_.newcomer_level());
       for (const auto& [lecture, asked] : monitor_.watched())
         standing.add_watched_lectures(lecture);
@@ -180,6 +183,9 @@ void Leader::publish(const MapDelta& delta) {
   control::ToMember message;
   *message.mutable_delta() = control::encode(delta, router_.map());
   router_.apply(delta);
+  for (const auto& [name, node] : delta.nodes) {
+    invariant(roster_.entries().at(name).alive == node.has_value(), "the map shows the live nodes");
+  }
   encoded_map_.reset();
   const Bytes bytes = serialise(message);
   for (const auto& [link, peer] : peers_) {
@@ -210,6 +216,7 @@ void Leader::tick(Time now) {
   }
   roster_.strand(now, strandings_.decide(now, roster_.entries(), edge_reports_));
   roster_.review_room(now, reserve_nodes_);
+  roster_.review_shares();
   const MapDelta membership = roster_.changes_to(router_.map());
   for (const auto& [name, node] : membership.nodes) {
     if (!node) edge_reports_.erase(name);

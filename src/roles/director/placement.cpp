@@ -1,190 +1,372 @@
 #include "roles/director/placement.h"
 
 #include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "base/core/invariant.h"
+#include "roles/director/band_layout.h"
+#include "roles/director/share.h"
 
 namespace convoy {
 namespace {
 
-// Shares of an edge's capacity. A group may be moved from the first, and is pinned from the second,
-// so that a new edge does not draw it away. Below the third it goes back to hashing.
-constexpr double kMovableGroup = 0.03;
-constexpr double kBusyGroup = 0.05;
-constexpr double kQuietGroup = 0.01;
-// A slice is cut to the first share, and cut again past the second: the room kept on its heir.
-constexpr double kSliceSize = 0.15;
-constexpr double kSliceLimit = 0.20;
-constexpr double kUnevenSlices = 1.5;
+// In shares. A group is placed from the first size, until it has shrunk to a third of that.
+constexpr double kBusyGroup = 0.03;
+// An edge is given viewers up to this, so that no gift calls for another.
+constexpr double kTakersMark = share::kHeavy - kBusyGroup;
+// A larger band is halved, and two that hold half as much between them are joined.
+constexpr double kLargestBand = 0.25;
 
-// Of an edge's measured room, so that viewers are moved before the edge has to give up steering.
-constexpr double kPlannedRoom = 0.9;
+// Viewers who ask for one place are a rush from this many a second, and a herd from this many
+// shares a second.
+constexpr std::uint32_t kRush = 8;
+constexpr double kHerd = 0.1;
+// One owner takes half a share of them a second, and at most half of what a core can greet.
+constexpr double kMostGreeted = 1000;
+// The most and the least of a rush's phases that change hands at once.
+constexpr Frame kLongestTurn = 128 * kFramesPerSecond;
+constexpr Frame kShortestTurn = 8 * kFramesPerSecond;
+// By then a change has reached the players.
+constexpr Duration kNewsTakes = 2s;
+// Long enough for a failure's victims to be reported again.
+constexpr Duration kTidyEvery = 30s;
 
-constexpr std::size_t kMaxSlicesPerBand = 6;
-// Every viewer is sent the route, so one with many bands makes do with coarser slices.
-constexpr std::size_t kMaxSlicesPerGroup = 192;
+// One decision. It counts a placed group's viewers against the edge that owns their band, wherever
+// they are now. So a change shows at once, though viewers follow it only over minutes.
+class Round {
+ public:
+  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports);
 
-constexpr Duration kPatience = 30s;  // Before tidying up after an audience that has shrunk.
-constexpr Duration kHandoverTime = 5s;
+  void tidy();
+  void follow_rushes();
+  void halve_large_bands();
+  void even_out();
+  MapDelta changes() const;
 
-struct Audience {
-  Frame frames = 0;
-  double viewers = 0;
-  std::vector<Crowd> crowds;
-  std::vector<std::pair<std::size_t, double>> viewers_by_edge;
+ private:
+  struct Edge {
+    double share = 0;
+    double holds = 0;
+    double owns = 0;
+    double coming = 0;  // With a rush.
+    double owned_shares() const { return owns / share; }
+  };
+  struct Sighting {
+    std::optional<std::size_t> edge;  // None for one that drains.
+    const GroupLoad* load = nullptr;
+  };
+  struct Group {
+    BandLayout layout;
+    std::vector<Sighting> sightings;
+    Crowd rush;
+    std::optional<Frame> herd;
+    bool forgotten = false;
+  };
+
+  void consider(GroupKey key, Frame frames, std::vector<Sighting> sightings);
+  std::optional<Frame> find_herd(const BandLayout& all, const Crowd& rush,
+                                 std::optional<Frame> standing) const;
+  bool is_herds(const Crowd& rush) const { return rush.viewers >= kHerd * share_; }
+  bool is_rush(const Crowd& rush) const { return rush.viewers >= kRush || is_herds(rush); }
+  void count_owned();
+  static void own_where_it_is(Frame news, Group& group);
+  void pass_on(GroupKey key, Group& group);
+  bool give_away_a_band(std::size_t from, BandLayout& layout);
+
+  Duration clock_;
+  const Router& router_;
+  std::vector<Edge> edges_;
+  double share_ = 0;  // The mean.
+  std::map<GroupKey, Group> groups_;
 };
 
-// The groups that are placed, or large enough to be.
-std::map<GroupKey, Audience> find_audiences(const Router& router, double edge_capacity,
-                                            const std::map<NodeName, LoadReport>& reports) {
-  std::map<GroupKey, Audience> audiences;
+Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports)
+    : clock_(clock), router_(router) {
+  std::vector<Holding> holdings;
+  for (const NodeInfo& edge : router.edges()) {
+    const auto report = reports.find(edge.name);
+    const NodeLoad load = report != reports.end() ? report->second.load : NodeLoad{};
+    holdings.push_back(share::holding(load.used, capacity_of(load.room, edge.capacity)));
+  }
+  for (const double share : share::of(holdings)) {
+    edges_.push_back({share, holdings[edges_.size()].used});
+    share_ += share / static_cast<double>(holdings.size());
+  }
+
+  std::map<GroupKey, std::vector<Sighting>> seen;
+  for (const auto& [key, placement] : router.map().placements) seen[key];
   for (const auto& [name, report] : reports) {
     const auto edge = router.find_edge(name);
-    for (const GroupLoad& load : report.groups) {
-      Audience& audience = audiences[load.group];
-      if (audience.frames == 0) audience.frames = load.frames;
-      if (audience.frames != load.frames) continue;
-      double viewers = 0;
-      for (const Crowd& crowd : load.crowds) viewers += crowd.viewers;
-      audience.viewers += viewers;
-      audience.crowds.insert(audience.crowds.end(), load.crowds.begin(), load.crowds.end());
-      if (edge) audience.viewers_by_edge.emplace_back(*edge, viewers);
+    for (const GroupLoad& load : report.groups) seen[load.group].push_back({edge, &load});
+  }
+  for (auto& [key, sightings] : seen) {
+    const Frame frames =
+        sightings.empty() ? router.map().placements.at(key).frames : sightings.front().load->frames;
+    std::erase_if(sightings,
+                  [frames](const Sighting& each) { return each.load->frames != frames; });
+    consider(key, frames, std::move(sightings));
+  }
+}
+
+void Round::consider(GroupKey key, Frame frames, std::vector<Sighting> sightings) {
+  std::vector<Crowd> loose;
+  std::vector<Crowd> everyone;
+  std::vector<Crowd> rushes;
+  for (const Sighting& sighting : sightings) {
+    std::ranges::copy(sighting.load->crowds, std::back_inserter(loose));
+    std::ranges::copy(sighting.load->classes, std::back_inserter(everyone));
+    rushes.push_back(sighting.load->rush);
+  }
+  std::ranges::copy(loose, std::back_inserter(everyone));
+  const BandLayout all(frames, {{}}, std::move(everyone));
+  const auto standing = router_.map().placements.find(key);
+  const bool placed = standing != router_.map().placements.end();
+  // Until a lecture is placed its starts are spread, so the first few of a herd must not place it.
+  const double starting = all.viewers_in(phase_of(0, clock_, key.speed, frames), kNearby);
+  if (!placed && all.viewers() - starting < kBusyGroup * share_ && all.viewers() < share_) return;
+
+  std::vector<BandLayout::Owned> bands;
+  for (const Router::LiveBand& band : router_.bands(key)) {
+    const auto owners = std::span(band.edges).first(band.owners);
+    bands.push_back({band.start, {owners.begin(), owners.end()}});
+  }
+  const bool stands = placed && standing->second.frames == frames;
+  if (!stands) bands = {{0, bands.front().owners}};
+  const Crowd rush = densest(std::move(rushes), frames);
+  const auto herd = find_herd(all, rush, stands ? standing->second.herd : std::nullopt);
+  // A herd's classes are on many edges and stay there, so its bands are drawn for the others.
+  BandLayout layout(frames, std::move(bands), herd ? loose : all.crowds());
+  groups_.emplace(key, Group{std::move(layout), std::move(sightings), rush, herd});
+}
+
+std::optional<Frame> Round::find_herd(const BandLayout& all, const Crowd& rush,
+                                      std::optional<Frame> standing) const {
+  // It lasts while it holds a share of viewers.
+  const auto is_herd = [&](Frame phase) {
+    return all.viewers_in(all.shift(phase, -std::int64_t{kHerdRadius}), 2 * kHerdRadius) >= share_;
+  };
+  if (standing && !is_herd(*standing)) standing.reset();
+  if (!is_herds(rush) || !is_herd(rush.phase)) return standing;
+  // The last of a herd come some way behind its first.
+  const bool same =
+      standing && (is_in_herd(rush.phase, *standing, all.frames()) ||
+                   distance_ahead(rush.phase, *standing, all.frames()) < 3 * kHerdRadius);
+  return same ? standing : rush.phase;
+}
+
+void Round::tidy() {
+  for (auto& [key, group] : groups_) {
+    BandLayout& layout = group.layout;
+    group.forgotten = !group.herd && layout.viewers() * 3 < kBusyGroup * share_;
+    // A rush's next band is empty only because it is new.
+    if (is_rush(group.rush)) continue;
+    for (std::size_t band = 0; band < layout.size() && layout.size() > 1;) {
+      const double first = layout.viewers(band);
+      const double second = layout.viewers(band + 1);
+      if (2 * (first + second) < kLargestBand * share_) {
+        layout.join(band, layout.owners(first >= second ? band : band + 1));
+      } else {
+        ++band;
+      }
     }
   }
-  const auto& placements = router.map().placements;
-  std::erase_if(audiences, [&](const auto& entry) {
-    return entry.second.viewers < kMovableGroup * edge_capacity &&
-           !placements.contains(entry.first);
-  });
-  for (const auto& [group, placement] : placements) {
-    audiences.try_emplace(group, Audience{.frames = placement.frames});
+}
+
+void Round::halve_large_bands() {
+  for (auto& [key, group] : groups_) {
+    BandLayout& layout = group.layout;
+    for (std::size_t band = 0; band < layout.size();) {
+      const bool large = layout.owner(band) && layout.viewers(band) > kLargestBand * share_;
+      if (!large || !layout.halve(band)) ++band;
+    }
   }
-  return audiences;
 }
 
-const GroupPlacement* standing_placement(const Router& router, GroupKey group) {
-  const auto found = router.map().placements.find(group);
-  return found == router.map().placements.end() ? nullptr : &found->second;
-}
-
-// The bands as viewers now use them: a missing owner's slices belong to its heirs.
-std::vector<BandLayout::Owned> bands_in_force(const Router& router, GroupKey group, Frame frames) {
-  const auto& slices = router.slices(group);
-  const GroupPlacement* standing = standing_placement(router, group);
-  if (standing == nullptr || standing->frames != frames) return {{0, slices.front().edges.front()}};
-  if (standing->bands.size() == 1) {
-    const Band& band = standing->bands.front();
-    if (const auto owner = router.find_edge(band.owner)) return {{band.start, *owner}};
+void Round::count_owned() {
+  for (Edge& edge : edges_) edge.owns = edge.holds;
+  for (const auto& [key, group] : groups_) {
+    const auto count = [&layout = group.layout, this](const std::vector<Crowd>& crowds,
+                                                      std::optional<std::size_t> holder) {
+      for (const Crowd& crowd : crowds) {
+        const auto owner = layout.owner(layout.band_at(crowd.phase));
+        if (owner) edges_[*owner].owns += crowd.viewers;
+        if (owner && holder) edges_[*holder].owns -= crowd.viewers;
+      }
+    };
+    for (const Sighting& sighting : group.sightings) {
+      count(sighting.load->crowds, sighting.edge);
+      if (!group.herd) count(sighting.load->classes, sighting.edge);
+    }
   }
-  std::vector<BandLayout::Owned> bands;
-  bands.reserve(slices.size());
-  for (const Router::Slice& slice : slices) bands.push_back({slice.start, slice.edges.front()});
-  return bands;
 }
 
-// Keeps the standing cuts while they are good enough, as each change is sent to every viewer.
-std::vector<Frame> choose_cuts(const BandLayout& layout, std::size_t band, std::size_t heirs,
-                               double edge_capacity, const GroupPlacement* standing) {
-  const Stretch stretch = layout.stretch(band);
-  const std::size_t most = std::min({heirs, kMaxSlicesPerBand, kMaxSlicesPerGroup / layout.size()});
-  const auto needed =
-      static_cast<std::size_t>(std::ceil(stretch.expected / (kSliceSize * edge_capacity)));
-  const std::size_t count = std::max<std::size_t>(std::min(needed, most), 1);
-  std::vector<Frame> fresh = layout.even_cuts(band, count);
-  if (standing == nullptr) return fresh;
-
-  const auto same = std::ranges::find(standing->bands, stretch.start, &Band::start);
-  if (same == standing->bands.end()) return fresh;
-  std::vector<Frame> cuts = same->cuts;
-  std::erase_if(cuts, [&](Frame cut) { return cut >= stretch.length; });
-  const double limit =
-      std::max(kSliceLimit * edge_capacity, kUnevenSlices * layout.heaviest_slice(band, fresh));
-  return cuts.size() <= count + 1 && layout.heaviest_slice(band, cuts) <= limit ? cuts : fresh;
+void Round::follow_rushes() {
+  for (auto& [key, group] : groups_) {
+    BandLayout& layout = group.layout;
+    if (is_herds(group.rush)) {
+      own_where_it_is(frames_in(kNewsTakes, key.speed), group);
+      continue;
+    }
+    // Later requests are few, and merge best on one edge.
+    for (std::size_t band = 0; band < layout.size(); ++band) {
+      const auto holds = [this](std::size_t edge) { return edges_[edge].holds; };
+      layout.give(band, {std::ranges::min(layout.owners(band), {}, holds)});
+    }
+  }
+  count_owned();
+  for (auto& [key, group] : groups_) {
+    // Those who rewind from a herd look like a rush.
+    const bool at_start =
+        position_of(group.rush.phase, clock_, key.speed, group.layout.frames()) < kNearby;
+    if (group.herd && !at_start ? is_herds(group.rush) : is_rush(group.rush)) pass_on(key, group);
+  }
 }
 
-GroupPlacement write_placement(const BandLayout& layout, const Router& router, double edge_capacity,
-                               const GroupPlacement* standing) {
-  GroupPlacement placement{.frames = layout.frames()};
+// A herd comes before the map can say where it should go. So the edges that have it own it.
+void Round::own_where_it_is(Frame news, Group& group) {
+  BandLayout& layout = group.layout;
+  if (!layout.owner(layout.band_at(group.rush.phase))) return;
+  const Frame start = layout.shift(group.rush.phase, -std::int64_t{news});
+  const Frame length = std::min(news + kNearby, layout.frames());
+  BandLayout::Owners holders;
+  for (const Sighting& sighting : group.sightings) {
+    const Crowd& part = sighting.load->rush;
+    if (sighting.edge && part.viewers > 0 &&
+        distance_ahead(start, part.phase, layout.frames()) < length) {
+      holders.push_back(*sighting.edge);
+    }
+  }
+  // Two are a rush that is passing from one owner to the next.
+  if (holders.size() > 2) layout.draw(start, length, std::move(holders));
+}
+
+// Those who ask for one frame fill the phases behind one another. Nobody is there yet, so those
+// phases change hands for nothing.
+void Round::pass_on(GroupKey key, Group& group) {
+  BandLayout& layout = group.layout;
+  const double per_frame = group.rush.viewers / nominal_frames_per_second(key.speed);
+  Frame end = group.rush.phase;
+  for (Frame frame = frames_in(kNewsTakes, key.speed); frame > 0; --frame) {
+    end = layout.shift(end, -1);
+    const BandLayout::Owners& owners = layout.owners(layout.band_at(end));
+    for (const std::size_t edge : owners) {
+      edges_[edge].coming += per_frame / static_cast<double>(owners.size());
+    }
+  }
+  // The present owners go on until they are heavy, and then the lightest edges take over.
+  const BandLayout::Owners& present = layout.owners(layout.band_at(layout.shift(end, -1)));
+  const auto rank = [&](std::size_t index) {
+    const Edge& edge = edges_[index];
+    const double shares = (std::max(edge.holds, edge.owns) + edge.coming) / edge.share;
+    return std::pair(shares > kTakersMark || std::ranges::count(present, index) == 0, shares);
+  };
+  BandLayout::Owners owners(edges_.size());
+  std::iota(owners.begin(), owners.end(), 0);
+  std::ranges::stable_sort(owners, {}, rank);
+  const double needed = std::ceil(group.rush.viewers / std::min(share_ / 2, kMostGreeted));
+  owners.resize(std::min(static_cast<std::size_t>(needed), owners.size()));
+  if (std::ranges::is_permutation(owners, present)) return;
+
+  Frame length = std::min(owners.size() > 1 ? kShortestTurn : kLongestTurn, layout.frames() / 2);
+  const auto start = [&] { return layout.shift(end, -std::int64_t{length}); };
+  const auto is_empty = [&] {
+    return layout.viewers_in(start(), length) <= kBusyGroup * share_ + group.rush.viewers;
+  };
+  while (length > kShortestTurn && !is_empty()) length /= 2;
+  if (length > 0 && (is_empty() || is_herds(group.rush))) {
+    layout.draw(start(), length, std::move(owners));
+  }
+}
+
+// The least busy lectures go first: their viewers seldom share, so they soon ask anew and follow.
+void Round::even_out() {
+  count_owned();
+  std::vector<BandLayout*> layouts;
+  for (auto& [key, group] : groups_) {
+    if (!group.forgotten) layouts.push_back(&group.layout);
+  }
+  std::ranges::stable_sort(layouts, {}, [](const BandLayout* each) { return each->viewers(); });
+  for (std::size_t edge = 0; edge < edges_.size(); ++edge) {
+    for (auto layout = layouts.begin();
+         layout != layouts.end() && edges_[edge].owned_shares() > share::kHeavy;) {
+      if (!give_away_a_band(edge, **layout)) ++layout;
+    }
+  }
+}
+
+// The densest band, as that has the fewest streams for its viewers. It goes to a neighbour's owner
+// if it can, which adds no boundary, and otherwise to the lightest edge.
+bool Round::give_away_a_band(std::size_t from, BandLayout& layout) {
+  const std::size_t lightest =
+      std::ranges::min_element(edges_, {}, &Edge::owned_shares) - edges_.begin();
+  std::optional<std::size_t> best;
+  std::size_t taker = from;
   for (std::size_t band = 0; band < layout.size(); ++band) {
-    placement.bands.push_back(
-        {layout.stretch(band).start, router.edges()[layout.edge(band)].name,
-         choose_cuts(layout, band, router.edges().size() - 1, edge_capacity, standing)});
+    if (layout.owner(band) != from) continue;
+    const double viewers = layout.viewers(band);
+    if (viewers * 3 < kBusyGroup * share_) continue;
+    if (best && viewers / layout.length(band) <= layout.viewers(*best) / layout.length(*best)) {
+      continue;
+    }
+    for (const auto to : {layout.owner(band + layout.size() - 1), layout.owner(band + 1),
+                          std::optional(lightest)}) {
+      if (to && edges_[*to].owns + viewers <= kTakersMark * edges_[*to].share) {
+        best = band;
+        taker = *to;
+        break;
+      }
+    }
   }
-  return placement;
+  if (!best) return false;
+  invariant(taker != from, "a band is given to another edge");
+  edges_[from].owns -= layout.viewers(*best);
+  edges_[taker].owns += layout.viewers(*best);
+  layout.give(*best, {taker});
+  return true;
+}
+
+MapDelta Round::changes() const {
+  MapDelta delta;
+  for (const auto& [key, group] : groups_) {
+    const BandLayout& layout = group.layout;
+    GroupPlacement placement{.frames = layout.frames(), .herd = group.herd};
+    double viewers = 0;
+    for (std::size_t band = 0; band < layout.size(); ++band) {
+      Band& written = placement.bands.emplace_back(Band{layout.start(band)});
+      for (const auto edge : layout.owners(band)) {
+        written.owners.push_back(router_.edges().at(edge).name);
+      }
+      viewers += layout.viewers(band);
+    }
+    invariant(is_valid(placement), "bands have owners, and are in order within their lecture");
+    invariant(viewers == layout.viewers(), "each viewer is in exactly one band");
+    const auto standing = router_.map().placements.find(key);
+    const bool placed = standing != router_.map().placements.end();
+    if (group.forgotten) {
+      if (placed) delta.placements[key] = std::nullopt;
+    } else if (!placed || standing->second != placement) {
+      delta.placements[key] = std::move(placement);
+    }
+  }
+  return delta;
 }
 
 }  // namespace
 
-std::vector<Balancer::Edge> Placement::describe_edges(
-    const Router& router, const std::map<NodeName, LoadReport>& reports) const {
-  std::vector<Balancer::Edge> edges;
-  for (const NodeInfo& node : router.edges()) {
-    Balancer::Edge& edge = edges.emplace_back();
-    edge.capacity = node.capacity > 0 ? node.capacity : kUsualEdgeViewers;
-    const auto report = reports.find(node.name);
-    if (report == reports.end()) continue;
-    const NodeLoad& load = report->second.load;
-    edge.load = std::max(load.used, report->second.receiving);
-    if (load.room == 0) continue;
-    const double measured = kPlannedRoom * load.room;
-    edge.capacity = node.capacity > 0 ? std::min(edge.capacity, measured) : measured;
-  }
-  // While viewers are being handed over, both edges report them.
-  for (const Handover& handover : handovers_) {
-    if (const auto edge = router.find_edge(handover.to)) edges[*edge].tolerance += handover.viewers;
-  }
-  return edges;
-}
-
 MapDelta Placement::decide(Duration clock, const Router& router,
                            const std::map<NodeName, LoadReport>& reports) {
   if (router.edges().empty()) return {};
-  std::erase_if(handovers_, [clock](const Handover& handover) { return handover.ends <= clock; });
-  std::vector<Balancer::Edge> edges = describe_edges(router, reports);
-  double capacity = 0;
-  for (const auto& edge : edges) capacity += edge.capacity / static_cast<double>(edges.size());
-
-  // A busy group's viewers count against the edge that should have them, wherever they are now.
-  const auto audiences = find_audiences(router, capacity, reports);
-  std::erase_if(histories_, [&](const auto& entry) { return !audiences.contains(entry.first); });
-  std::map<GroupKey, Balancer::Group> groups;
-  std::vector<Balancer::Group*> movable;
-  for (const auto& [key, audience] : audiences) {
-    for (const auto& [edge, viewers] : audience.viewers_by_edge) edges[edge].load -= viewers;
-    History& history =
-        histories_.try_emplace(key, History{.last_busy = clock, .last_folded = clock})
-            .first->second;
-    if (audience.viewers >= kQuietGroup * capacity) history.last_busy = clock;
-    BandLayout layout(audience.frames, bands_in_force(router, key, audience.frames),
-                      history.forecast.update(clock, key.speed, audience.frames, audience.crowds));
-    movable.push_back(&groups.emplace(key, Balancer::Group{std::move(layout)}).first->second);
+  if (std::exchange(edges_, reports.size()) != reports.size()) next_tidy_ = clock + kTidyEvery;
+  Round round(clock, router, reports);
+  if (clock >= next_tidy_) {
+    next_tidy_ = clock + kTidyEvery;
+    round.tidy();
   }
-
-  Balancer balancer(std::move(edges), std::move(movable));
-  balancer.relieve_overloaded_edges();
-
-  MapDelta delta;
-  for (auto& [key, group] : groups) {
-    History& history = histories_.at(key);
-    if (clock - history.last_folded >= kPatience) {
-      history.last_folded = clock;
-      balancer.fold_small_bands(group);
-    }
-    if (group.moved > 0) history.forecast.distrust_until(clock + kHandoverTime);
-    const GroupPlacement* standing = standing_placement(router, key);
-    if (standing != nullptr && clock - history.last_busy >= kPatience) {
-      delta.placements[key] = std::nullopt;
-    } else if (standing != nullptr || group.changed ||
-               audiences.at(key).viewers >= kBusyGroup * capacity) {
-      GroupPlacement placement = write_placement(group.layout, router, capacity, standing);
-      if (standing == nullptr || placement != *standing)
-        delta.placements[key] = std::move(placement);
-    }
-  }
-  for (std::size_t edge = 0; edge < router.edges().size(); ++edge) {
-    const double viewers = balancer.edges()[edge].received;
-    if (viewers > 0)
-      handovers_.push_back({clock + kHandoverTime, router.edges()[edge].name, viewers});
-  }
-  return delta;
+  round.follow_rushes();
+  round.halve_large_bands();
+  round.even_out();
+  return round.changes();
 }
 
 }  // namespace convoy

@@ -7,6 +7,7 @@
 #include "base/core/promises.h"
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
+#include "roles/director/share.h"
 
 namespace convoy {
 namespace {
@@ -34,9 +35,7 @@ bool Roster::Entry::drained() const {
   return alive && info.draining && used == 0 && last_report > draining_since + kSuspectAfter;
 }
 
-std::uint32_t Roster::Entry::capacity() const {
-  return room > 0 && info.capacity > 0 ? std::min(room, info.capacity) : room + info.capacity;
-}
+std::uint32_t Roster::Entry::capacity() const { return capacity_of(room, info.capacity); }
 
 void Roster::expect(Time now, const NodeInfo& node) {
   Entry& entry = entries_[node.name];
@@ -60,7 +59,7 @@ std::map<NodeName, NodeInfo> Roster::record() const {
   for (const auto& [name, entry] : entries_) {
     NodeInfo& node = nodes[name] = entry.info;
     node.draining = entry.drain_ordered;
-    node.full = node.spent = false;
+    node.full = node.spent = node.heavy = node.crowded = false;
   }
   return nodes;
 }
@@ -121,6 +120,27 @@ void Roster::review_room(Time now, double reserve_nodes) {
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, newcomer_level_ * entry.room)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity));
+  }
+}
+
+void Roster::review_shares() {
+  std::vector<Entry*> edges;
+  std::vector<Holding> holdings;
+  for (auto& [name, entry] : entries_) {
+    if (entry.info.role != NodeRole::kEdge || !entry.alive || entry.info.draining) continue;
+    edges.push_back(&entry);
+    holdings.push_back(share::holding(entry.used, entry.capacity()));
+  }
+  const std::vector<double> shares = share::of(holdings);
+  for (std::size_t edge = 0; edge < edges.size(); ++edge) {
+    Entry& entry = *edges[edge];
+    entry.crowded_from = static_cast<std::uint32_t>(share::kCrowded * shares[edge]) + 1;
+    entry.info.heavy =
+        entry.used > share::kHeavy * shares[edge] * (entry.info.heavy ? kFullFrom : 1);
+    entry.info.crowded = entry.used >= entry.crowded_from;
+    const auto keeps =
+        static_cast<std::uint32_t>((share::kHeavy + share::kCrowded) / 2 * shares[edge]);
+    entry.surplus = entry.info.crowded ? entry.used - keeps : 0;
   }
 }
 

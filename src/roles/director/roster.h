@@ -30,6 +30,10 @@ class Roster {
     wire::Shortage tightest = wire::Shortage::kNone;
     std::uint32_t victims = 0;  // What it carried when it died.
     Time last_report{};
+    // For an edge: the viewers that make it crowded, or 0 if unknown, and those it should hand
+    // over.
+    std::uint32_t crowded_from = 0;
+    std::uint32_t surplus = 0;
 
     bool drained() const;
     // The less of its measured room and its setting, or 0 if it has neither.
@@ -60,6 +64,8 @@ class Roster {
   std::vector<LinkId> expire(Time now);
   // Shares the reserve out among the edges, and marks those that are full.
   void review_room(Time now, double reserve_nodes);
+  // Marks the edges that are heavy or crowded.
+  void review_shares();
   double newcomer_level() const { return newcomer_level_; }
   // What would make `map` show the live nodes.
   MapDelta changes_to(const ClusterMap& map) const;

@@ -44,7 +44,7 @@ std::vector<StreamSample> Edge::sample_streams(Time now) const {
     const double position = stream.running() ? stream.schedule().position(now) : stream.next();
     samples.push_back({stream.group().routed(), stream.lecture().frames, id,
                        std::max(position, 0.0), stream.schedule().drift,
-                       static_cast<std::uint32_t>(stream.audience_size())});
+                       static_cast<std::uint32_t>(stream.audience_size()), now - stream.created});
   }
   return samples;
 }

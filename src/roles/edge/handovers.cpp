@@ -6,7 +6,6 @@ namespace {
 using namespace edge_rules;
 
 constexpr Duration kIdleOfferEvery = 3s;
-constexpr Duration kOfferLife = kHandoverNotice + kHandoverRound;
 
 bool ends_too_soon(Time now, const SharedStream& stream) {
   return stream.schedule().position(now + kHandoverNotice + 1s) >= stream.lecture().frames;
@@ -16,30 +15,53 @@ bool ends_too_soon(Time now, const SharedStream& stream) {
 
 Time Handovers::poll(Time now) {
   if (now < next_round_) return next_round_;
-  std::erase_if(offers_, [now](const auto& offer) { return now - offer.second >= kOfferLife; });
-  std::size_t offered = 0;
+  settle_offers(now);
+  mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
   // A stream that is handed over takes a second slot for a while. In a full cluster that comes out
-  // of the reserve, and a better route can wait.
-  const bool full =
+  // of the reserve, so one goes at a time.
+  const bool short_of_slots =
       !directory_.draining() && !table_.sources().links().has_room(1000, Demand::kNew);
   for (const auto& [id, stream] : table_.streams()) {
-    if (offered >= kHandoversPerRound) break;
-    if (stream.members().empty() || !(stream.planned || must_leave(now, stream))) continue;
-    if (now - stream.created < kYoungestToMove && !directory_.draining()) continue;
-    const std::optional<Address> edge = directory_.better_edge(
-        now, stream.group().routed(), stream.lecture().frames, stream.schedule().position(now));
+    if (!may_offer(now, stream)) continue;
+    const GroupKey group = stream.group().routed();
+    const std::vector<Viewer*>& members = stream.members();
+    const std::size_t count =
+        mover_.viewers_to_offer({.viewers = members.size(),
+                                 .age = now - stream.created,
+                                 .placed = directory_.is_placed(group),
+                                 .moved_here = stream.start_time > stream.created});
+    if (count == 0) continue;
+    const std::optional<Address> edge = directory_.better_edge(now, group, stream.lecture().frames,
+                                                               stream.schedule().position(now));
     if (!edge || ends_too_soon(now, stream)) continue;
-    offered += stream.members().size();
-    offer(now, *table_.find(id), stream.members(), *edge);
-    if (full) break;
+    mover_.on_offer(count);
+    offer(now, *table_.find(id),
+          {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
+    if (short_of_slots) break;
   }
-  return next_round_ = now + kHandoverRound;
+  return next_round_ = now + Mover::kRound;
 }
 
-// Its viewers go unsaved here, so it does not wait to settle after its start or a failed offer.
-bool Handovers::must_leave(Time now, const SharedStream& stream) const {
-  return directory_.stranded() && stream.running() && now - stream.created >= kOfferLife &&
-         !offers_.contains(stream.id());
+// A stream is steered by nobody while it is on offer, so it merges with no other.
+void Handovers::settle_offers(Time now) {
+  std::size_t offered = 0;
+  std::size_t went = 0;
+  std::erase_if(offers_, [&](const auto& entry) {
+    const auto& [id, offer] = entry;
+    if (now - offer.made < Mover::kOfferLife) return false;
+    const SharedStream* stream = table_.find(id);
+    offered += offer.offered;
+    went += offer.members - std::min(offer.members, stream ? stream->members().size() : 0);
+    return true;
+  });
+  if (offered > 0) mover_.on_outcome(now, 2 * went >= offered);
+}
+
+bool Handovers::may_offer(Time now, const SharedStream& stream) const {
+  if (stream.members().empty() || offers_.contains(stream.id())) return false;
+  // A stranded edge's streams do not wait to settle.
+  return stream.planned ||
+         (directory_.stranded() && stream.running() && now >= stream.start_time + Mover::kRound);
 }
 
 bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers) {
@@ -56,7 +78,7 @@ void Handovers::offer(Time now, SharedStream& stream, const std::vector<Viewer*>
   table_.hold_steady(now, stream, now + kHandoverNotice + kSettlingTime);
   const auto frame = static_cast<Frame>(stream.schedule().position(now + kHandoverNotice));
   stream.cut_before(frame);
-  offers_[stream.id()] = now;
+  offers_[stream.id()] = {now, stream.members().size(), viewers.size()};
   sender_.tell_all(now, viewers,
                    wire::Handover{edge, stream.id(), frame, stream.schedule().due(frame) - now});
   sender_.stats().handovers_offered += viewers.size();

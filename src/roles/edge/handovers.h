@@ -1,11 +1,11 @@
 #pragma once
 
+#include "roles/edge/mover.h"
 #include "roles/edge/plays.h"
 
 namespace convoy {
 
-// Offers viewers to other edges: all of them when this edge drains, and otherwise those whose
-// stream lies in another edge's band.
+// Offers viewers to other edges: those whom the Mover picks, and those who are shed.
 class Handovers {
  public:
   Handovers(StreamTable& table, Plays& plays, Sender& sender, const EdgeDirectory& directory)
@@ -18,7 +18,15 @@ class Handovers {
   Time poll(Time now);
 
  private:
-  bool must_leave(Time now, const SharedStream& stream) const;
+  // One that players may still take up.
+  struct Offer {
+    Time made;
+    std::size_t members = 0;  // The stream's, when it was made.
+    std::size_t offered = 0;
+  };
+
+  void settle_offers(Time now);
+  bool may_offer(Time now, const SharedStream& stream) const;
   void offer(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers,
              const Address& edge);
 
@@ -26,7 +34,8 @@ class Handovers {
   Plays& plays_;
   Sender& sender_;
   const EdgeDirectory& directory_;
-  std::map<StreamId, Time> offers_;  // Those that players may still take up.
+  Mover mover_;
+  std::map<StreamId, Offer> offers_;
   Time next_round_;
 };
 

@@ -28,8 +28,15 @@ void RouteNotices::send_if_owed(Time now, Viewer& viewer) {
   const bool has_one = viewer.told.route_ && viewer.told.route_->first == group.speed;
   if (has_one && !is_due(viewer, notice)) return;
   if (now >= notice.text_expires) write(now, viewer, notice);
-  viewer.told.route_ = {group.speed, revision};
-  sender_.send(now, viewer, Encoding::kText, notice.text);
+  const auto send = [&](Viewer& to) {
+    const std::pair version{group.speed, revision};
+    if (std::exchange(to.told.route_, version) == version) return;
+    sender_.send(now, to, Encoding::kText, notice.text);
+  };
+  send(viewer);
+  if (const SharedStream* stream = viewer.seat.stream(); has_one && stream != nullptr) {
+    for (Viewer* companion : stream->members()) send(*companion);
+  }
 }
 
 void RouteNotices::begin_sweep() {

@@ -9,8 +9,8 @@ namespace convoy {
 
 // Keeps viewers' routes fresh. A small route is announced in the next sweep over the viewers, which
 // takes a second. A rushed lecture's route is large and changes often, so its streams take turns:
-// the larger it is, the more sweeps it is spread over. A stream's viewers hear in the same sweep,
-// as they must choose the same successor.
+// the larger it is, the more sweeps it is spread over. A stream's viewers hear at once, as
+// they must choose the same successor.
 class RouteNotices {
  public:
   RouteNotices(const EdgeDirectory& directory, Sender& sender)

@@ -70,7 +70,11 @@ class Swarm::Viewer final : public PlayerHost {
     checker_.finish(now);
   }
 
-  wire::Route route(Time now, GroupKey group) override { return swarm_.page_.route(now, group); }
+  wire::Route route(Time now, GroupKey group) override { return route_from(now, group, 0); }
+
+  wire::Route route_from(Time now, GroupKey group, Frame frame) override {
+    return swarm_.page_.route(now, group, student(), frame);
+  }
 
   std::string token(Time /*now*/) override {
     if (token_.empty()) token_ = swarm_.page_.token(student());

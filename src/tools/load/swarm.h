@@ -16,7 +16,7 @@ namespace convoy::load {
 class Page {
  public:
   virtual ~Page() = default;
-  virtual wire::Route route(Time now, GroupKey group) = 0;
+  virtual wire::Route route(Time now, GroupKey group, const StudentId& student, Frame start) = 0;
   virtual std::string token(const StudentId& student) = 0;
 };
 

@@ -88,10 +88,11 @@ void Worker::wind_down(Time when) {
   loop_.post([this, when] { swarm_.wind_down(when); });
 }
 
-wire::Route Worker::route(Time now, GroupKey group) {
+wire::Route Worker::route(Time now, GroupKey group, const StudentId& student, Frame start) {
   // MapFollower passes on no map without an edge.
   return router_
-      .route(now.time_since_epoch() + clock_offset_, group, trace_.frames_of(group.lecture))
+      .route_for_page(student, now.time_since_epoch() + clock_offset_, group,
+                      trace_.frames_of(group.lecture), start)
       .value_or(wire::Route{});
 }
 

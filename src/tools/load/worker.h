@@ -42,7 +42,7 @@ class Worker final : Page, Actor {
   void add_results(Measurement& total, const Config& config);
 
  private:
-  wire::Route route(Time now, GroupKey group) override;
+  wire::Route route(Time now, GroupKey group, const StudentId& student, Frame start) override;
   std::string token(const StudentId& student) override { return mint_.issue(student); }
   Time poll(Time now) override;
   void close_second(Time now);

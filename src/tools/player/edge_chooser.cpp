@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/routing/short_route.h"
-
 namespace convoy::player {
 namespace {
 // A long route names fewer for each band, and two dead edges and a full one would use them up.
@@ -19,13 +17,19 @@ EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
 
 std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent speed,
                                             const EdgeLink* present) {
-  const wire::Route hosts = context_.host.route(now, {lecture_, speed});
-  if (!trusted_ || route_.speed != speed) learn(now, shorten_around(hosts, frame));
+  const wire::Route hosts = context_.host.route_from(now, {lecture_, speed}, frame);
+  if (!trusted_ || route_.speed != speed) learn(now, hosts);
   std::vector<Address> edges;
   const auto add = [&edges](const Address& edge) {
     if (std::ranges::find(edges, edge) == edges.end()) edges.push_back(edge);
   };
-  if (!route_.bands.empty()) std::ranges::for_each(route_.edges_for(frame, now - received_), add);
+  if (!route_.bands.empty()) {
+    const std::vector<Address>& routed = route_.edges_for(frame, now - received_);
+    // If the owner is slow or declines, an open connection is the quickest rival.
+    add(routed.front());
+    if (present != nullptr) add(present->address());
+    std::ranges::for_each(routed, add);
+  }
   if (!hosts.bands.empty()) std::ranges::for_each(hosts.edges_for(frame, 0s), add);
   for (const wire::Route::Band& band : route_.bands) {
     if (edges.size() >= kLeastChoices) break;

@@ -12,7 +12,7 @@ class EdgeChooser {
   EdgeChooser(Context& context, Time now, LectureId lecture);
 
   Frame lecture_frames() const { return route_.frames; }
-  // Any edge will serve, so the list goes on with the host's choice and the `present` edge.
+  // The owner, then the `present` edge, the successors and the host's choices. Any edge will serve.
   std::vector<Address> edges_for(Time now, Frame frame, SpeedPercent speed,
                                  const EdgeLink* present);
 

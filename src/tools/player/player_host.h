@@ -15,8 +15,12 @@ namespace convoy {
 class PlayerHost {
  public:
   virtual ~PlayerHost() = default;
-  // The route as of `now`. Asked at each request. With no bands, no edge is known.
+  // The route as of `now`. With no bands, no edge is known.
   virtual wire::Route route(Time now, GroupKey group) = 0;
+  // The same, for a page that expects the viewer to start at `frame`. Asked at each request.
+  virtual wire::Route route_from(Time now, GroupKey group, Frame /*frame*/) {
+    return route(now, group);
+  }
   // Asked at each dial, so that an expired token can be replaced.
   virtual std::string token(Time now) = 0;
   // An action or a link event needs Player::poll sooner than the player last said. For an owner of

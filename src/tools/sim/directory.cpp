@@ -5,11 +5,16 @@
 namespace convoy::sim {
 namespace {
 
+// A report waits up to a second for the director, and a change as long for the next route or page.
+// This is half way from the mean of the two to their worst.
+constexpr Duration kNewsTakes = 1500ms;
+
 ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity) {
   ClusterMap map;
   for (std::uint32_t edge = 0; edge < edges; ++edge) {
+    // Names as long as real addresses, since a route's size decides how much of it is sent.
     const NodeName name = fmt::format("edge-{}", edge);
-    map.nodes[name] = {.name = name, .address = name, .capacity = capacity};
+    map.nodes[name] = {.name = name, .address = name + ".example:7400", .capacity = capacity};
   }
   return map;
 }
@@ -17,30 +22,67 @@ ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity) {
 }  // namespace
 
 Directory::Directory(std::uint32_t edges, std::uint32_t edge_capacity)
-    : router_(map_of(edges, edge_capacity)) {}
+    : capacity_(edge_capacity), decided_(map_of(edges, edge_capacity)), known_(decided_.map()) {
+  for (const NodeInfo& edge : known_.edges()) roster_.expect({}, edge);
+}
 
-EdgeIndex Directory::owner(Time now, GroupKey group, Frame frames, double position) const {
-  if (edges() == 1) return 0;
-  return index_of(*router_.owner(now.time_since_epoch(), group, frames, position));
+std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
+                                          std::optional<EdgeIndex> present, GroupKey group,
+                                          Frame frames, double position) {
+  const Duration clock = now.time_since_epoch();
+  const auto frame = static_cast<Frame>(position);
+  SentRoute of_page{.sent = now};
+  SentRoute& held = present ? routes_[{group, *present}] : of_page;
+  if (const std::uint64_t revision = known_.route_revision(group); held.revision != revision) {
+    const auto route = present
+                           ? known_.route_for_edge(known_.edges()[*present], clock, group, frames)
+                           : known_.route_for_page(student, clock, group, frames, frame);
+    held = {revision, now, route.value_or(wire::Route{})};
+  }
+  std::vector<EdgeIndex> choices;
+  for (const Address& address : held.route.edges_for(frame, now - held.sent)) {
+    choices.push_back(known_.find_edge(address.substr(0, address.find('.'))).value_or(0));
+  }
+  if (present && choices.front() != *present) {
+    std::erase(choices, *present);
+    choices.insert(choices.begin() + 1, *present);
+  }
+  return choices;
 }
 
 std::optional<EdgeIndex> Directory::better_edge(Time now, EdgeIndex here,
                                                 const StreamSample& stream) const {
-  const NodeInfo* better =
-      router_.better_edge(router_.edges()[here].name, now.time_since_epoch(), stream.group,
-                          stream.lecture_frames, stream.position);
-  return better != nullptr ? std::optional(index_of(*better)) : std::nullopt;
+  const NodeInfo* better = known_.better_edge(known_.edges()[here].name, now.time_since_epoch(),
+                                              stream.group, stream.lecture_frames, stream.position);
+  return better != nullptr ? std::optional<EdgeIndex>(better - known_.edges().data())
+                           : std::nullopt;
 }
 
 void Directory::report(Time now, EdgeIndex edge, std::uint32_t viewers,
                        std::span<const StreamSample> streams) {
-  reports_[router_.edges()[edge].name] =
-      summarise_load(now.time_since_epoch(), {.used = viewers}, streams);
+  const NodeName& name = known_.edges()[edge].name;
+  const NodeLoad load{.used = viewers, .room = capacity_};
+  roster_.note_load(now, name, load);
+  reports_[name] = summarise_load(now.time_since_epoch(), load, streams);
 }
 
 void Directory::decide(Time now) {
-  const MapDelta delta = placement_.decide(now.time_since_epoch(), router_, reports_);
-  if (!delta.empty()) router_.apply(delta);
+  roster_.review_room(now, /*reserve_nodes=*/1);
+  roster_.review_shares();
+  publish(now, roster_.changes_to(decided_.map()));
+  publish(now, placement_.decide(now.time_since_epoch(), decided_, reports_));
+}
+
+void Directory::publish(Time now, MapDelta delta) {
+  if (delta.empty()) return;
+  decided_.apply(delta);
+  news_.emplace_back(now + kNewsTakes, std::move(delta));
+}
+
+void Directory::spread_news(Time now) {
+  for (; !news_.empty() && news_.front().first <= now; news_.pop_front()) {
+    known_.apply(news_.front().second);
+  }
 }
 
 }  // namespace convoy::sim

@@ -31,14 +31,13 @@ Edges::Edges(PlannerSettings settings, Directory directory, const Trace& trace, 
       trace_(trace),
       listener_(listener),
       sockets_(trace.students.size()),
-      edge_of_(trace.students.size()),
-      connected_(directory_.edges()),
+      doors_(directory_.edges(), trace.students.size()),
+      movers_(directory_.edges()),
       next_round_(directory_.edges() > 1 ? Time{} : kNever) {}
 
 void Edges::request(Time now, ViewerId viewer, GroupKey key, double position, Duration patience) {
   halt(now, viewer);
-  const EdgeIndex edge = directory_.owner(now, key, trace_.frames_of(key.lecture), position);
-  connect(viewer, edge);
+  const EdgeIndex edge = choose_edge(now, viewer, key, position);
   sockets_[viewer] = {.state = Socket::kWaiting,
                       .group = &group_on(edge, key),
                       .first_position = position,
@@ -68,7 +67,7 @@ void Edges::halt(Time now, ViewerId viewer) {
 
 void Edges::disconnect(Time now, ViewerId viewer) {
   halt(now, viewer);
-  connect(viewer, std::nullopt);
+  doors_.leave(viewer);
 }
 
 double Edges::position(Time now, ViewerId viewer) const {

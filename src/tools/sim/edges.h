@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "merging/planner/merge_group.h"
+#include "roles/edge/mover.h"
 #include "tools/sim/alarms.h"
 #include "tools/sim/directory.h"
+#include "tools/sim/doors.h"
 #include "tools/sim/floor.h"
 #include "tools/sim/meter.h"
 #include "tools/trace/trace.h"
@@ -18,7 +20,7 @@ namespace convoy::sim {
 using ViewerId = std::uint32_t;
 
 // The edges and stream servers, without frames: a stream is a position that moves as its
-// MergeGroup orders. Nothing fails, nothing is refused and messages take no time.
+// MergeGroup orders. Nothing fails, and messages take no time.
 class Edges {
  public:
   class Listener {
@@ -51,6 +53,13 @@ class Edges {
   Meter& meter(LectureId lecture) { return meters_[lecture]; }
   const std::map<LectureId, Meter>& meters() const { return meters_; }
   std::size_t streams() const { return open_streams_; }
+  // The fullest edge's viewers and the mean, once a second.
+  struct Fill {
+    Time time;
+    std::uint32_t fullest = 0;
+    double mean = 0;
+  };
+  const std::vector<Fill>& fills() const { return fills_; }
   // How many edges have a stream of the lecture.
   std::size_t edges_serving(LectureId lecture) const;
   std::map<GroupKey, std::vector<Reach>> reaches(Time now) const;
@@ -81,6 +90,7 @@ class Edges {
     double drift = 0;
     int batch = 1;
     Time rejoins_plan = kNever;  // Set while it is being handed over.
+    bool moved_here = false;
     std::vector<ViewerId> receivers;
     std::vector<ViewerId> waiters;
   };
@@ -110,9 +120,11 @@ class Edges {
   void obey(Time now, const Merge& order);
 
   void follow_map(Time now);
+  EdgeIndex choose_edge(Time now, ViewerId viewer, GroupKey key, double position);
+  void report(Time now, const std::vector<std::vector<StreamSample>>& samples);
+  Stream& split(Time now, Stream& stream, std::size_t viewers);
   void hand_over(Time now, Stream& stream, Group& to);
   void rejoin_plan(Time now, Stream& stream);
-  void connect(ViewerId viewer, std::optional<EdgeIndex> edge);
 
   PlannerSettings settings_;
   Directory directory_;
@@ -125,8 +137,9 @@ class Edges {
   std::vector<StreamId> unused_ids_;
   std::size_t open_streams_ = 0;
   std::vector<Socket> sockets_;
-  std::vector<std::optional<EdgeIndex>> edge_of_;
-  std::vector<std::uint32_t> connected_;  // Viewers on each edge.
+  Doors doors_;
+  std::vector<Mover> movers_;
+  std::vector<Fill> fills_;
   Time next_round_;
   Time next_report_;
   Alarms group_alarms_;

@@ -11,38 +11,76 @@ constexpr Duration kUnsteered = kHandoverNotice + kSettlingTime;
 
 }  // namespace
 
+EdgeIndex Edges::choose_edge(Time now, ViewerId viewer, GroupKey key, double position) {
+  Meter& counts = meter(key.lecture);
+  // One edge stands for a cluster that has no limits.
+  if (directory_.edges() == 1) {
+    if (!doors_.edge_of(viewer)) counts.add(kConnections, 1);
+    doors_.move(now, viewer, 0);
+    return 0;
+  }
+  const std::vector<EdgeIndex> choices =
+      directory_.choices(now, trace_.students[viewer], doors_.edge_of(viewer), key,
+                         trace_.frames_of(key.lecture), position);
+  const Doors::Outcome outcome = doors_.ask(now, viewer, choices, directory_);
+  counts.add(kConnections, outcome.dialled);
+  counts.add(kOverflows, outcome.overflowed ? 1 : 0);
+  counts.add(kRefusals, outcome.refused ? 1 : 0);
+  return outcome.edge;
+}
+
 void Edges::follow_map(Time now) {
-  next_round_ = now + kHandoverRound;
+  next_round_ = now + Mover::kRound;
+  directory_.spread_news(now);
   std::vector<std::vector<StreamSample>> samples(directory_.edges());
   for (Stream& stream : streams_) {
     if (stream.group == nullptr) continue;
-    samples[stream.group->edge].push_back({stream.group->key, stream.group->frames, stream.id,
-                                           stream.position_at(now), stream.drift,
-                                           static_cast<std::uint32_t>(stream.receivers.size())});
+    samples[stream.group->edge].push_back(
+        {stream.group->key, stream.group->frames, stream.id, stream.position_at(now), stream.drift,
+         static_cast<std::uint32_t>(stream.receivers.size()), now - stream.opened});
   }
-  if (now >= next_report_) {
-    next_report_ = now + Directory::kDecideEvery;
-    for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
-      directory_.report(now, edge, connected_[edge], samples[edge]);
-    }
-    directory_.decide(now);
-  }
+  if (now >= next_report_) report(now, samples);
 
   for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
-    std::size_t moved = 0;
+    movers_[edge].begin_round(now, {.surplus = directory_.standing(edge).surplus});
     for (const StreamSample& sample : samples[edge]) {
       Stream& stream = stream_with(sample.stream);
       if (stream.rejoins_plan <= now) rejoin_plan(now, stream);
-      if (stream.rejoins_plan != kNever || moved >= kHandoversPerRound ||
-          now - stream.opened < kYoungestToMove) {
-        continue;
-      }
-      if (const auto better = directory_.better_edge(now, edge, sample)) {
-        moved += sample.viewers;
-        hand_over(now, stream, group_on(*better, sample.group));
-      }
+      if (stream.rejoins_plan != kNever) continue;
+      const std::size_t count = movers_[edge].viewers_to_offer(
+          {sample.viewers, sample.age, directory_.is_placed(sample.group), stream.moved_here});
+      const auto better = count > 0 ? directory_.better_edge(now, edge, sample) : std::nullopt;
+      if (!better) continue;
+      movers_[edge].on_offer(count);
+      hand_over(now, split(now, stream, count), group_on(*better, sample.group));
     }
   }
+}
+
+void Edges::report(Time now, const std::vector<std::vector<StreamSample>>& samples) {
+  next_report_ = now + Directory::kDecideEvery;
+  Fill& fill = fills_.emplace_back(Fill{now});
+  for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
+    directory_.report(now, edge, doors_.viewers(edge), samples[edge]);
+    fill.fullest = std::max(fill.fullest, doors_.viewers(edge));
+    fill.mean += doors_.viewers(edge) / static_cast<double>(samples.size());
+  }
+  directory_.decide(now);
+}
+
+// Gives that many of the receivers a stream of their own, unless they are all.
+Edges::Stream& Edges::split(Time now, Stream& stream, std::size_t viewers) {
+  if (viewers == stream.receivers.size()) return stream;
+  Stream& part = open(now, *stream.group, stream.position_at(now));
+  for (; viewers > 0; --viewers) {
+    listener_.before_rate_change(now, stream.receivers.back());
+    count_last_hop(now, stream, -1);
+    count_last_hop(now, part, 1);
+    seat(stream.receivers.back(), part);
+    stream.receivers.pop_back();
+  }
+  stream.group->plan.set_viewers(stream.id, stream.receivers.size());
+  return part;
 }
 
 void Edges::hand_over(Time now, Stream& stream, Group& to) {
@@ -50,8 +88,12 @@ void Edges::hand_over(Time now, Stream& stream, Group& to) {
   obey(now, Steer{stream.id, now, stream.position_at(now)});
   waste_server_lead(now, stream);
   stream.opened = now;
-  to.meter.add(kHandovers, 1);
-  for (const ViewerId viewer : stream.receivers) connect(viewer, to.edge);
+  stream.moved_here = true;
+  for (const ViewerId viewer : stream.receivers) {
+    doors_.move(now, viewer, to.edge);
+    to.meter.add(kHandovers, 1);
+    to.meter.add(kConnections, 1);
+  }
   stream.group = &to;
   stream.rejoins_plan = now + kUnsteered;
 }
@@ -60,11 +102,6 @@ void Edges::rejoin_plan(Time now, Stream& stream) {
   stream.rejoins_plan = kNever;
   stream.group->plan.add(now, stream.id, stream.position_at(now), stream.receivers.size());
   group_alarms_.ring_by(stream.group->index, now);
-}
-
-void Edges::connect(ViewerId viewer, std::optional<EdgeIndex> edge) {
-  if (const auto old = std::exchange(edge_of_[viewer], edge)) --connected_[*old];
-  if (edge) ++connected_[*edge];
 }
 
 }  // namespace convoy::sim

@@ -38,7 +38,7 @@ std::vector<Line> lines_of(const Figures& figures, Duration span) {
       {"playing_viewers", "Playing viewers", false, playing / seconds},
       {"streams", "Streams", false, t[kStreamSeconds] / seconds},
       {"splits_per_second", "Streams opened a second", false, t[kSplits] / seconds},
-      {"handovers_per_second", "Handovers a second", false, t[kHandovers] / seconds},
+      {"handovers_per_second", "Viewers handed over a second", false, t[kHandovers] / seconds},
       {"rate_changes_per_stream_minute", "Rate changes per stream-minute", false,
        ratio(t[kRateChanges], t[kStreamSeconds] / 60)},
       {"writes_per_viewer_second", "Writes per receiving viewer-second", false,
@@ -69,7 +69,17 @@ Json to_json(const Report& report, const Options& options) {
             {"to", to_seconds(report.to)}};
   add_lines(json, report.cluster, report.to - report.from);
   json["peak_streams"] = report.peak_streams;
-  json["refused"] = 0;  // Simulated servers have no cap.
+  const Totals& whole = report.whole_run;
+  const auto count = [&whole](Quantity quantity) { return std::llround(whole[quantity]); };
+  json["refused"] = count(kRefusals);
+  json["overflowed"] = count(kOverflows);
+  json["viewer_hours"] = whole[kViewerSeconds] / 3600;
+  json["handovers"] = {{"offered", count(kHandovers)}, {"completed", count(kHandovers)}};
+  json["connections_opened"] = count(kConnections);
+  if (options.edges > 1) {
+    json["fullest_edge"] = {{"viewers", report.fullest_edge_viewers},
+                            {"over_mean", report.fullest_edge_over_mean}};
+  }
 
   Json top{{"lecture", report.top_lecture}, {"edges", report.top_edges}};
   add_lines(top, report.top, report.to - report.from);
@@ -99,7 +109,19 @@ std::string to_table(const Report& report, const Options& options) {
   for (std::size_t i = 0; i < cluster.size(); ++i) {
     add_row(cluster[i].label, cell(cluster[i]), cell(top[i]));
   }
-  add_row("Peak streams in the whole run", fmt::format("{} ", report.peak_streams), "");
+  const auto add_total = [&](std::string_view label, double value, int decimals) {
+    add_row(label, fmt::format("{:.{}f} ", value, decimals), "");
+  };
+  add_total("Peak streams in the whole run", static_cast<double>(report.peak_streams), 0);
+  if (options.edges > 1) {
+    const Totals& whole = report.whole_run;
+    const double hours = whole[kViewerSeconds] / 3600;
+    add_total("  handovers a viewer-hour", ratio(whole[kHandovers], hours), 3);
+    add_total("  connections a viewer-hour", ratio(whole[kConnections], hours), 2);
+    add_total("  requests that overflowed", whole[kOverflows], 0);
+    add_total("  refusals", whole[kRefusals], 0);
+    add_total("  the fullest edge over the mean", report.fullest_edge_over_mean, 2);
+  }
   return table + "\nStreams leave the stream servers. The last hop is from the edges to viewers.\n";
 }
 

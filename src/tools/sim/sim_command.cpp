@@ -97,6 +97,9 @@ Command::Action define(CLI::App& app) {
   app.add_option("--edges", options.edges, "Spread the viewers over this many edges")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
+  app.add_option("--edge-capacity", options.edge_capacity,
+                 "Viewers an edge. By default, as for convoy bench")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--json", arguments->json, "Print one JSON object");
   return [arguments] { return run(*arguments); };
 }

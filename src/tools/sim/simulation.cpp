@@ -13,11 +13,11 @@ namespace {
 constexpr int kFloorSamples = 60;
 constexpr Duration kMinute = 60s;
 
-// The edges have the capacity that `convoy bench` would give them.
-Directory directory_for(const Trace& trace, std::uint32_t edges) {
+Directory directory_for(const Trace& trace, const Options& options) {
+  if (options.edge_capacity) return {options.edges, *options.edge_capacity};
   const local::Demand demand{.viewers = load::forecast_audience(trace, trace.end()).peak_viewers,
-                             .edges = edges};
-  return {edges, local::size_cluster(demand, /*cores=*/1).edge_capacity};
+                             .edges = options.edges};
+  return {options.edges, local::size_cluster(demand, /*cores=*/1).edge_capacity};
 }
 
 class Simulation {
@@ -27,7 +27,7 @@ class Simulation {
         options_(options),
         from_(options.from),
         to_(to),
-        audience_(options.planner, options.buffer, directory_for(trace, options.edges), trace),
+        audience_(options.planner, options.buffer, directory_for(trace, options), trace),
         edges_(audience_.edges()) {}
 
   Report run() {
@@ -104,6 +104,22 @@ class Simulation {
     }
   }
 
+  void describe_whole_run(Report& report) const {
+    for (const auto& [id, meter] : edges_.meters()) {
+      for (std::size_t i = 0; i < kQuantities; ++i) {
+        report.whole_run[i] += meter.total(to_, static_cast<Quantity>(i));
+      }
+    }
+    double peak = 0;
+    for (const Edges::Fill& fill : edges_.fills()) peak = std::max(peak, fill.mean);
+    for (const Edges::Fill& fill : edges_.fills()) {
+      report.fullest_edge_viewers = std::max(report.fullest_edge_viewers, fill.fullest);
+      if (2 * fill.mean <= peak) continue;
+      report.fullest_edge_over_mean =
+          std::max(report.fullest_edge_over_mean, fill.fullest / fill.mean);
+    }
+  }
+
   Report report() {
     Report report{.from = from_.time_since_epoch(),
                   .to = to_.time_since_epoch(),
@@ -116,6 +132,7 @@ class Simulation {
       report.top_lecture = id;
       report.top = figures;
     }
+    describe_whole_run(report);
     report.top_edges = edges_.edges_serving(report.top_lecture);
     const std::vector<Minute>& totals = lectures_[report.top_lecture].running_totals;
     for (std::size_t i = 1; i < totals.size(); ++i) {

@@ -19,6 +19,8 @@ struct Options {
   std::optional<Duration> to;
   // With more than one, the director places lectures and bands as it does in a cluster.
   std::uint32_t edges = 1;
+  // In viewers. By default, what `convoy bench` would give them.
+  std::optional<std::uint32_t> edge_capacity;
   std::function<void(Duration done, Duration whole)> on_progress;
 };
 
@@ -38,7 +40,12 @@ struct Report {
   Duration to{};
   Figures cluster;
   std::size_t peak_streams = 0;  // Over the whole run.
-  LectureId top_lecture = 0;     // The one that was played most in the span.
+  // The next three are over the whole run too. The fullest edge is given over the mean, while at
+  // least half of the largest audience is present.
+  Totals whole_run{};
+  std::uint32_t fullest_edge_viewers = 0;
+  double fullest_edge_over_mean = 1;
+  LectureId top_lecture = 0;  // The one that was played most in the span.
   Figures top;
   std::size_t top_edges = 0;        // Those that serve it at the end.
   std::vector<Minute> top_minutes;  // Each whole minute of the span.

@@ -44,6 +44,21 @@ TEST(LoadReport, KeepsEveryViewerOfABusyGroupOverTheLink) {
   EXPECT_EQ(heard.groups[0].crowds.back().phase, sent.groups[0].crowds.back().phase);
 }
 
+TEST(LoadReport, NamesClassesAndTheNewestCrowdOverTheLink) {
+  std::vector<StreamSample> streams = scattered(100, 1);
+  for (const auto& [position, age] :
+       {std::pair{89'990.0, 900ms}, {5, 100ms}, {9, 1000ms}, {900, 0ms}}) {
+    streams.push_back(
+        {.lecture_frames = kFrames, .position = position, .viewers = kSmallestClass, .age = age});
+  }
+  const LoadReport heard =
+      control::decode(control::encode(summarise_load(0s, {}, streams))).value_or(LoadReport{});
+  ASSERT_EQ(heard.groups.size(), 1);
+  EXPECT_EQ(heard.groups[0].classes.size(), 4);
+  EXPECT_EQ(heard.groups[0].rush.phase, 89'990);
+  EXPECT_EQ(heard.groups[0].rush.viewers, 2 * kSmallestClass);
+}
+
 TEST(LoadReport, IsRefusedWithACrowdOutsideTheLecture) {
   control::Report message = control::encode(summarise_load(5s, {}, scattered(10, 1)));
   message.mutable_groups(0)->set_phase_steps(3, kFrames);

@@ -28,13 +28,33 @@ ClusterMap cluster(int edges, int servers = 0) {
 
 ClusterMap banded(int edges) {
   ClusterMap map = cluster(edges);
-  map.placements[kGroup] = {kFrames,
-                            {{10'000, "e0", {5000, 10'000, 15'000}}, {50'000, "e1", {45'000}}}};
+  map.placements[kGroup] = {
+      kFrames,
+      {{10'000, {"e0"}}, {15'000, {"e0"}}, {20'000, {"e0"}}, {25'000, {"e0"}}, {50'000, {"e1"}}}};
   return map;
 }
 
+wire::Route route_of(const Router& router, const NodeName& here, GroupKey group = kGroup,
+                     Duration clock = kClock, Frame frames = kFrames) {
+  return router.route_for_edge({.name = here, .address = here}, clock, group, frames)
+      .value_or(wire::Route{});
+}
+
 std::vector<Address> edges_for(const Router& router, GroupKey group, Frame frame) {
-  return router.route(kClock, group, kFrames).value_or(wire::Route{}).edges_for(frame, 0s);
+  return route_of(router, "e0", group).edges_for(frame, 0s);
+}
+
+// How many of 900 students' pages name each edge first.
+std::map<Address, int> first_choices(const Router& router, Frame start) {
+  std::map<Address, int> students;
+  for (int student = 0; student < 900; ++student) {
+    const auto route =
+        router.route_for_page(std::to_string(student), kClock, kGroup, kFrames, start);
+    const std::vector<Address> edges = route.value_or(wire::Route{}).edges_for(start, 0s);
+    EXPECT_EQ(std::set(edges.begin(), edges.end()).size(), edges.size());
+    ++students[edges.front()];
+  }
+  return students;
 }
 
 NodeName better(const Router& router, const NodeName& here, double position) {
@@ -44,8 +64,8 @@ NodeName better(const Router& router, const NodeName& here, double position) {
 
 TEST(Router, HasNoRouteWithoutEdges) {
   const Router router(cluster(0, 3));
-  EXPECT_FALSE(router.route(kClock, kGroup, kFrames));
-  EXPECT_EQ(router.owner(kClock, kGroup, kFrames, 0), nullptr);
+  EXPECT_FALSE(router.route_for_page("student", kClock, kGroup, kFrames, 0));
+  EXPECT_FALSE(router.route_for_edge({}, kClock, kGroup, kFrames));
 }
 
 TEST(Router, HashesLecturesInProportionToCapacity) {
@@ -72,14 +92,14 @@ TEST(Router, GivesADeadEdgesLecturesToTheirFirstSuccessorsAndMovesNoOthers) {
   EXPECT_EQ(heirs.size(), 19);
 }
 
-TEST(Router, SpreadsADeadOwnersSlicesOverTheSuccessorsThatTheRouteNamed) {
+TEST(Router, SpreadsADeadOwnersBandsOverTheSuccessorsThatTheRouteNamed) {
   const Router before(banded(20));
   Router after(banded(20));
   after.apply({.nodes = {{"e0", std::nullopt}}});
   std::set<Address> heirs;
   for (const Frame frame : {10'000, 15'000, 20'000, 49'999}) {
     const auto old = edges_for(before, kGroup, frame);
-    ASSERT_EQ(std::set(old.begin(), old.end()).size(), 4);
+    ASSERT_EQ(std::set(old.begin(), old.end()).size(), 3);
     EXPECT_EQ(old[0], "e0");
     EXPECT_EQ(edges_for(after, kGroup, frame)[0], old[1]);
     heirs.insert(old[1]);
@@ -92,33 +112,74 @@ TEST(Router, AgreesWithAPlayerWhoseRouteIsOld) {
   const GroupKey fast{7, 175};
   map.placements[fast] = map.placements[kGroup];
   const Router router(map);
-  const auto route = router.route(kClock + 8s, fast, kFrames).value_or(wire::Route{});
+  const auto route = route_of(router, "e0", fast, kClock + 8s);
   for (const Duration age : {0s, 100s, 3000s}) {
     for (Frame frame = 3; frame < kFrames; frame += 997) {
       ASSERT_EQ(route.edges_for(frame, age)[0],
-                router.owner(kClock + 8s + age, fast, kFrames, frame)->address);
+                route_of(router, "e0", fast, kClock + 8s + age).edges_for(frame, 0s)[0]);
     }
   }
 }
 
 TEST(Router, IgnoresBandsCutForAnotherLengthOfTheLecture) {
-  EXPECT_EQ(Router(banded(4)).route(kClock, kGroup, 500).value_or(wire::Route{}).bands.size(), 1);
+  EXPECT_EQ(route_of(Router(banded(4)), "e0", kGroup, kClock, 500).bands.size(), 1);
 }
 
 TEST(Router, LeavesAStreamNearABoundaryOnEitherSide) {
   const Router router(banded(4));
-  EXPECT_EQ(better(router, "e0", 50'000 + Router::kBoundaryMargin - 1), "stay");
-  EXPECT_EQ(better(router, "e1", 50'000 - Router::kBoundaryMargin), "stay");
-  EXPECT_EQ(better(router, "e0", 50'000 + Router::kBoundaryMargin), "e1");
-  EXPECT_EQ(better(router, "e1", 50'000 - Router::kBoundaryMargin - 1), "e0");
+  EXPECT_EQ(better(router, "e0", 50'000 + kNearby - 1), "stay");
+  EXPECT_EQ(better(router, "e1", 50'000 - kNearby), "stay");
+  EXPECT_EQ(better(router, "e0", 50'000 + kNearby), "e1");
+  EXPECT_EQ(better(router, "e1", 50'000 - kNearby - 1), "e0");
   EXPECT_EQ(better(router, "e2", 50'000), "e1");
 }
 
-TEST(Router, KeepsANarrowMarginRoundANarrowBand) {
-  ClusterMap map = cluster(2);
-  map.placements[kGroup] = {kFrames, {{1000, "e0"}, {1040, "e1"}}};
-  EXPECT_EQ(better(Router(map), "e0", 1044), "stay");
-  EXPECT_EQ(better(Router(map), "e0", 1045), "e1");
+TEST(Router, GivesACrowdedEdgeNoMarginAndOnlyLightEdgesToHandTo) {
+  ClusterMap map = banded(4);
+  map.nodes["e0"].crowded = true;
+  EXPECT_EQ(better(Router(map), "e0", 50'000), "e1");
+  EXPECT_EQ(better(Router(map), "e2", 20'000), "stay");
+  map.nodes["e1"].heavy = true;
+  EXPECT_EQ(better(Router(map), "e0", 70'000), "stay");
+  EXPECT_EQ(better(Router(map), "e2", 70'000), "e1");
+}
+
+TEST(Router, SpreadsTheStartOfALectureUntilItIsPlaced) {
+  Router router(cluster(9));
+  const auto spread = first_choices(router, 0);
+  EXPECT_EQ(spread.size(), 6);
+  for (const auto& [edge, students] : spread) EXPECT_NEAR(students, 150, 40) << edge;
+  EXPECT_EQ(first_choices(router, kNearby).size(), 1);
+  router.apply({.placements = {{kGroup, GroupPlacement{kFrames, {{0, {"e4"}}}}}}});
+  EXPECT_THAT(first_choices(router, 0), testing::ElementsAre(std::pair<Address, int>("e4", 900)));
+}
+
+TEST(Router, SharesABandOfSeveralOwnersAndLeavesItsViewersWhereTheyAre) {
+  ClusterMap map = cluster(9);
+  map.placements[kGroup] = {kFrames, {{0, {"e0"}}, {5000, {"e1", "e2", "e3"}}, {6000, {"e0"}}}};
+  const Router router(map);
+  const auto spread = first_choices(router, 5500);
+  ASSERT_EQ(spread.size(), 3);
+  std::set<Address> successors;
+  for (const char* owner : {"e1", "e2", "e3"}) {
+    EXPECT_NEAR(spread.at(owner), 300, 60);
+    const std::vector<Address> edges = route_of(router, owner).edges_for(5500, 0s);
+    EXPECT_EQ(edges[0], owner);
+    EXPECT_FALSE(spread.contains(edges[1]));
+    successors.insert(edges[1]);
+  }
+  EXPECT_EQ(successors.size(), 3);
+  EXPECT_EQ(better(router, "e7", 5500), "stay");
+}
+
+TEST(Router, ServesAHerdsLongJumpsWhereItsViewersAre) {
+  ClusterMap map = banded(9);
+  map.placements[kGroup].herd = 12'000;
+  const wire::Route route = route_of(Router(map), "e5");
+  for (const Frame near : {12'000, 26'999}) EXPECT_EQ(route.edges_for(near, 0s)[0], "e0");
+  EXPECT_EQ(route.edges_for(87'000, 0s)[0], "e1");
+  EXPECT_THAT(route.edges_for(27'000, 0s), testing::ElementsAre("e5", "e0"));
+  EXPECT_THAT(route.edges_for(86'999, 0s), testing::ElementsAre("e5", "e1"));
 }
 
 TEST(Router, HandsNothingToAFullEdge) {
@@ -157,9 +218,9 @@ TEST(Router, RaisesARoutesRevisionOnlyWhenItChanges) {
     return std::ranges::count(edges, edge.address) == 0;
   });
   router.apply({.nodes = {{bystander->name, std::nullopt}}});
-  router.apply({.placements = {{kGroup, GroupPlacement{kFrames, {{0, edges[0]}}}}}});
+  router.apply({.placements = {{kGroup, GroupPlacement{kFrames, {{0, {edges[0]}}}}}}});
   EXPECT_EQ(router.route_revision(kGroup), first);
-  router.apply({.placements = {{kGroup, GroupPlacement{kFrames, {{0, edges[1]}}}}}});
+  router.apply({.placements = {{kGroup, GroupPlacement{kFrames, {{0, {edges[1]}}}}}}});
   EXPECT_GT(router.route_revision(kGroup), first);
 }
 
@@ -180,10 +241,11 @@ TEST(PublishedMap, RefusesMalformedText) {
   EXPECT_FALSE(map_from_json("{"));
   EXPECT_FALSE(map_from_json(R"({"version":"one"})"));
   EXPECT_FALSE(map_from_json(R"({"version":1,"clock_us":2e51,"edges":[],"placements":[]})"));
-  for (const GroupPlacement& bad : std::vector<GroupPlacement>{{kFrames, {}},
-                                                               {0, {{0, "e0"}}},
-                                                               {kFrames, {{9, "e0"}, {9, "e1"}}},
-                                                               {kFrames, {{9, "e0", {kFrames}}}}}) {
+  for (const GroupPlacement& bad :
+       std::vector<GroupPlacement>{{kFrames, {}},
+                                   {0, {{0, {"e0"}}}},
+                                   {kFrames, {{9, {"e0"}}, {9, {"e1"}}}},
+                                   {kFrames, {{9, {}}}}}) {
     EXPECT_FALSE(map_from_json(map_to_json({.placements = {{kGroup, bad}}}, kClock)));
   }
 }

@@ -183,7 +183,9 @@ TEST_F(Membership, DrainsANodeAndSaysWhenItIsEmpty) {
   plane.world.run_for(3s);
   EXPECT_TRUE(plane.member("e0").draining());
   EXPECT_EQ(state("e0"), "draining");
-  for (const Band& band : plane.map("e5").placements.at({7}).bands) EXPECT_NE(band.owner, "e0");
+  for (const Band& band : plane.map("e5").placements.at({7}).bands) {
+    EXPECT_THAT(band.owners, ::testing::Not(::testing::Contains("e0")));
+  }
   plane.give_audience("e0", 0);
   plane.world.run_for(2s);
   EXPECT_EQ(state("e0"), "drained");

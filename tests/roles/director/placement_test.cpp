@@ -25,22 +25,32 @@ AudienceModel settled_lecture(int edges, double viewers) {
 }
 
 TEST(Placement, LeavesSmallLecturesToHashing) {
-  EXPECT_TRUE(settled_lecture(5, 100).router().map().placements.empty());
+  EXPECT_TRUE(settled_lecture(5, 5).router().map().placements.empty());
 }
 
-TEST(Placement, KeepsALectureOnOneEdgeUntilItOutgrowsIt) {
+TEST(Placement, KeepsALectureOnOneEdgeWhileThatIsLight) {
   AudienceModel model(10, kCapacity, kParty, 1);
-  arrive(model, 2000, 400, false);
-  EXPECT_EQ(model.bands(kLecture), 1);
+  arrive(model, 280, 100, false);
+  EXPECT_DOUBLE_EQ(model.fullest_over_mean(), 10);
   EXPECT_EQ(model.totals.handed_over, 0);
 }
 
-TEST(Placement, CutsAheadOfARushSoThatFewViewersMove) {
+TEST(Placement, SpreadsAClusterThatHasFarMoreRoomThanViewers) {
+  AudienceModel model(16, 10 * kCapacity, kParty, 1);
+  for (int second = 0; second < 200; ++second) {
+    if (second == 100) model.totals = {};
+    model.add_catalogue(200);
+    model.step();
+  }
+  EXPECT_LT(model.totals.peak_over_mean, 1.35);
+}
+
+TEST(Placement, PassesARushOnSoThatFewViewersMove) {
   AudienceModel model(12, kCapacity, kParty, 1);
   arrive(model, 20'000, 600, true);
   EXPECT_LT(model.totals.peak_fill, 0.85);
+  EXPECT_LT(model.fullest_over_mean(), 1.35);
   EXPECT_LT(model.totals.handed_over, 2000);
-  EXPECT_LT(model.bands(kLecture), 30);
 }
 
 TEST(Placement, KeepsUpWithAThousandArrivalsASecond) {
@@ -52,6 +62,21 @@ TEST(Placement, KeepsUpWithAThousandArrivalsASecond) {
   EXPECT_LT(model.totals.handed_over, 5000);
 }
 
+TEST(Placement, GivesAHerdSeveralOwnersOnlyWhileItArrives) {
+  AudienceModel model(12, kCapacity, kParty, 1);
+  const auto most_owners = [&model] {
+    std::size_t most = 0;
+    for (const auto& band : model.router().bands({kLecture})) most = std::max(most, band.owners);
+    return most;
+  };
+  arrive(model, 15'000, 5, true);
+  EXPECT_GE(most_owners(), 3);
+  EXPECT_TRUE(model.router().map().placements.at({kLecture}).herd);
+  EXPECT_LT(model.totals.peak_fill, 0.8);
+  model.run(2);
+  EXPECT_EQ(most_owners(), 1);
+}
+
 TEST(Placement, HoldsStillUnderASteadyAudience) {
   AudienceModel model = settled_lecture(12, 20'000);
   model.run(600);
@@ -60,9 +85,12 @@ TEST(Placement, HoldsStillUnderASteadyAudience) {
 
 TEST(Placement, CarriesOnFromAStandingMap) {
   AudienceModel model = settled_lecture(12, 20'000);
+  AudienceModel unbroken = settled_lecture(12, 20'000);
   model.forget_history();
-  model.run(60);
-  EXPECT_EQ(model.totals.handed_over, 0);
+  model.run(9);
+  unbroken.run(9);
+  EXPECT_EQ(model.router().map(), unbroken.router().map());
+  EXPECT_EQ(model.totals.handed_over, unbroken.totals.handed_over);
 }
 
 TEST(Placement, IsNotMisledByViewersWhomTwoEdgesReport) {
@@ -87,8 +115,12 @@ TEST(Placement, LeavesRoomForAnyEdgesViewers) {
 
 TEST(Placement, GathersAShrinkingAudienceAndThenForgetsIt) {
   AudienceModel model = settled_lecture(12, 20'000);
+  const std::size_t bands = model.bands(kLecture);
   model.thin(0.98);
   model.run(61);
+  EXPECT_LT(model.bands(kLecture), bands / 4);
+  model.thin(0.95);
+  model.run(30);
   EXPECT_EQ(model.bands(kLecture), 1);
   model.thin(1);
   model.run(31);
@@ -102,8 +134,8 @@ TEST(Placement, HoldsReleaseNightOnFortyEdges) {
     model.step();
   }
   arrive(model, 20'000, 600, true);
-  EXPECT_LT(model.totals.peak_fill, 0.9);
-  EXPECT_LT(model.totals.handed_over, 18'000);
+  EXPECT_LT(model.totals.peak_fill, 0.96);
+  EXPECT_LT(model.totals.handed_over, 9000);
 }
 
 TEST(Placement, SharesOutARushThatFillsAnEdgesRoomEverySecond) {

@@ -155,9 +155,10 @@ void Simulation::fetch_map() {
   world_.at(world_.now() + 1s, [this] { fetch_map(); });
 }
 
-wire::Route Simulation::route(Time now, GroupKey group) {
+wire::Route Simulation::route(Time now, GroupKey group, const StudentId& student, Frame start) {
   return router_
-      .route(now.time_since_epoch() + clock_offset_, group, cluster_.shape().lecture_frames)
+      .route_for_page(student, now.time_since_epoch() + clock_offset_, group,
+                      cluster_.shape().lecture_frames, start)
       .value_or(wire::Route{});
 }
 

@@ -53,7 +53,7 @@ class Simulation : private load::Page {
     std::unique_ptr<load::Swarm> swarm;
   };
 
-  wire::Route route(Time now, GroupKey group) override;
+  wire::Route route(Time now, GroupKey group, const StudentId& student, Frame start) override;
   std::string token(const StudentId& student) override;
   void fetch_map();
   void watch_slots();

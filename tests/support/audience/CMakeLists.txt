@@ -1,2 +1,2 @@
-convoy_library(audience_model convoy_director)
+convoy_library(audience_model convoy_director convoy_edge)
 target_include_directories(convoy_audience_model PUBLIC ${PROJECT_SOURCE_DIR}/tests)

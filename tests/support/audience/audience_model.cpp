@@ -8,7 +8,6 @@
 
 #include "base/core/synthetic_library.h"
 #include "protocol/routing/control_link.h"
-#include "protocol/routing/short_route.h"
 
 namespace convoy::testing {
 namespace {
@@ -38,7 +37,7 @@ Duration time_of(const std::function<void()>& work) {
 
 AudienceModel::AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party,
                              std::uint64_t seed)
-    : capacity_(capacity), party_(party), random_(seed) {
+    : capacity_(capacity), party_(party), random_(seed), movers_(edges) {
   MapDelta delta;
   for (int index = 0; index < edges; ++index) {
     const NodeName name = "edge-" + std::to_string(index);
@@ -47,14 +46,33 @@ AudienceModel::AudienceModel(int edges, std::uint32_t capacity, std::uint32_t pa
   }
   for (const auto& [name, node] : delta.nodes) names_.push_back(name);
   router_.apply(delta);
+  for (const NodeInfo& edge : router_.edges()) roster_.expect({}, edge);
 }
 
 const NodeName* AudienceModel::intern(const NodeInfo& edge) const {
   return &*std::ranges::lower_bound(names_, edge.name);
 }
 
-void AudienceModel::route(Party& party) const {
-  party.edge = intern(*router_.owner(clock_, {party.lecture}, kSyntheticFrames, party.position));
+// A page's route takes long to make, so it is used only where it differs from the map's bands.
+void AudienceModel::route(Party& party) {
+  const GroupKey group{party.lecture};
+  party.age = {};
+  party.moved_here = false;
+  if (party.edge == nullptr && !router_.map().placements.contains(group)) {
+    const Address address = router_
+                                .route_for_page(std::to_string(random_()), clock_, group,
+                                                kSyntheticFrames, party.position)
+                                .value_or(wire::Route())
+                                .edges_for(party.position, 0s)
+                                .front();
+    party.edge = intern({.name = address.substr(0, address.find('.'))});
+    return;
+  }
+  const auto& bands = router_.bands(group);
+  const Frame phase = phase_of(party.position, clock_, group.speed, kSyntheticFrames);
+  const auto after = std::ranges::upper_bound(bands, phase, {}, &Router::LiveBand::start);
+  const Router::LiveBand& band = after == bands.begin() ? bands.back() : *(after - 1);
+  party.edge = intern(router_.edges()[band.edges[random_below(random_, band.owners)]]);
 }
 
 void AudienceModel::add(LectureId lecture, double viewers, bool at_start) {
@@ -78,6 +96,8 @@ void AudienceModel::thin(double probability) {
 
 void AudienceModel::kill_edge(const NodeName& name) {
   router_.apply({.nodes = {{name, std::nullopt}}});
+  roster_ = {};
+  for (const NodeInfo& edge : router_.edges()) roster_.expect({}, edge);
   for (Party& party : parties_) {
     if (*party.edge == name) route(party);
     party.overlap_left = 0;
@@ -89,23 +109,35 @@ void AudienceModel::move_on(Party& party) {
   party.overlap_left = std::max(party.overlap_left - 1, 0);
   if (happens(random_, 18.0 / 3600)) {
     party.position = skip_from(party.position, random_);
-    route(party);
-  } else if (const NodeInfo* better = router_.better_edge(*party.edge, clock_, {party.lecture},
-                                                          kSyntheticFrames, party.position)) {
+    return route(party);
+  }
+  const GroupKey group{party.lecture};
+  Mover& mover = movers_[party.edge - names_.data()];
+  // Each of a party is alone on a stream.
+  if (mover.viewers_to_offer({1, party.age, /*placed=*/true, party.moved_here}) == 0 ||
+      !router_.map().placements.contains(group)) {
+    return;
+  }
+  if (const NodeInfo* better =
+          router_.better_edge(*party.edge, clock_, group, kSyntheticFrames, party.position)) {
+    mover.on_offer(party_);
     party.former_edge = party.edge;
     party.overlap_left = handover_seconds;
     party.edge = intern(*better);
+    party.moved_here = true;
     totals.handed_over += party_;
   }
 }
 
 std::map<NodeName, LoadReport> AudienceModel::reports() {
   std::vector<std::vector<StreamSample>> streams(names_.size());
-  for (const Party& party : parties_) {
+  for (Party& party : parties_) {
     const StreamSample sample{.group = {party.lecture},
                               .lecture_frames = kSyntheticFrames,
                               .position = static_cast<double>(party.position),
-                              .viewers = party_};
+                              .viewers = party_,
+                              .age = party.age};
+    party.age += 1s;
     streams[party.edge - names_.data()].push_back(sample);
     if (party.overlap_left > 0) streams[party.former_edge - names_.data()].push_back(sample);
   }
@@ -128,10 +160,18 @@ std::map<NodeName, LoadReport> AudienceModel::reports() {
 
 void AudienceModel::step() {
   clock_ += 1s;
+  for (const auto& [name, entry] : roster_.entries()) {
+    movers_[intern(entry.info) - names_.data()].begin_round(Time(clock_),
+                                                            {.surplus = entry.surplus});
+  }
   for (Party& party : parties_) move_on(party);
+  totals.peak_over_mean = std::max(totals.peak_over_mean, fullest_over_mean());
   totals.peak_fill = std::max(totals.peak_fill, fullest_edge());
 
   const auto heard = reports();
+  for (const auto& [name, report] : heard) roster_.note_load({}, name, report.load);
+  roster_.review_shares();
+  if (const MapDelta marks = roster_.changes_to(router_.map()); !marks.empty()) publish(marks);
   MapDelta delta;
   decision_time_ = time_of([&] { delta = placement_.decide(clock_, router_, heard); });
   if (!delta.empty()) publish(delta);
@@ -147,7 +187,7 @@ void AudienceModel::publish(const MapDelta& delta) {
                    throw std::logic_error("a placement is invalid, or changed on its way");
                  }
                  router_.apply(*decoded);
-                 for (const auto& [group, placement] : delta.placements) router_.slices(group);
+                 for (const auto& [group, placement] : delta.placements) router_.bands(group);
                }));
   totals.changes += delta.placements.size();
   totals.delta_bytes += message.ByteSizeLong();
@@ -166,12 +206,11 @@ AudienceModel::RouteQuality AudienceModel::route_quality(LectureId lecture) cons
   const auto size = [](const wire::Route& route) {
     return wire::encode(wire::EdgeMessage(route)).size();
   };
-  const wire::Route whole =
-      router_.route(clock_, {lecture}, kSyntheticFrames).value_or(wire::Route());
-  RouteQuality quality{.whole_bytes = size(whole)};
+  RouteQuality quality;
   std::map<NodeName, wire::Route> sent;
   for (const NodeInfo& edge : router_.edges()) {
-    sent[edge.name] = shorten_for_edge(whole, edge.address);
+    sent[edge.name] =
+        router_.route_for_edge(edge, clock_, {lecture}, kSyntheticFrames).value_or(wire::Route());
     quality.most_bytes = std::max(quality.most_bytes, size(sent[edge.name]));
   }
   Random random = random_;
@@ -182,8 +221,11 @@ AudienceModel::RouteQuality AudienceModel::route_quality(LectureId lecture) cons
     const Frame target = skip_from(party.position, random);
     const bool forwards = target > party.position;
     ++skips[forwards];
-    missed[forwards] +=
-        sent.at(*party.edge).edges_for(target, 0s)[0] != whole.edges_for(target, 0s)[0];
+    const Address& asked = sent.at(*party.edge).edges_for(target, 0s)[0];
+    missed[forwards] += router_.better_edge(asked.substr(0, asked.find('.')), clock_, {lecture},
+                                            kSyntheticFrames, target) != nullptr
+                            ? 1
+                            : 0;
   }
   quality.missed_backwards = missed[0] / std::max(skips[0], 1.0);
   quality.missed_forwards = missed[1] / std::max(skips[1], 1.0);
@@ -194,6 +236,11 @@ double AudienceModel::fullest_edge() const {
   std::vector<std::uint32_t> viewers(names_.size());
   for (const Party& party : parties_) viewers[party.edge - names_.data()] += party_;
   return static_cast<double>(std::ranges::max(viewers)) / capacity_;
+}
+
+double AudienceModel::fullest_over_mean() const {
+  const auto viewers = static_cast<double>(std::max<std::size_t>(parties_.size(), 1) * party_);
+  return fullest_edge() * capacity_ * static_cast<double>(router_.edges().size()) / viewers;
 }
 
 }  // namespace convoy::testing

@@ -4,12 +4,14 @@
 
 #include "base/core/random.h"
 #include "roles/director/placement.h"
+#include "roles/director/roster.h"
+#include "roles/edge/mover.h"
 
 namespace convoy::testing {
 
-// Viewers on edges, a second at a time, under the real Placement and Router. Nothing merges, and an
-// edge takes whoever is sent to it, so that overload shows. Viewers come in parties that act as
-// one.
+// Viewers on edges, a second at a time, under the real Placement, Router and Mover. Nothing merges,
+// and an edge takes whoever is sent to it, so that overload shows. Viewers come in parties that act
+// as one.
 class AudienceModel {
  public:
   struct Totals {
@@ -21,6 +23,7 @@ class AudienceModel {
     Duration reading{};
     Duration longest_following{};
     double peak_fill = 0;  // The largest share of its capacity that any edge has held.
+    double peak_over_mean = 0;
   };
 
   AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party, std::uint64_t seed);
@@ -42,9 +45,9 @@ class AudienceModel {
 
   const Router& router() const { return router_; }
   std::size_t bands(LectureId lecture) const;
-  double fullest_edge() const;
+  double fullest_edge() const;  // Over its capacity.
+  double fullest_over_mean() const;
   struct RouteQuality {
-    std::size_t whole_bytes = 0;
     std::size_t most_bytes = 0;  // That any edge sends its viewers.
     // The shares of skips for which that names another edge than the owner.
     double missed_forwards = 0;
@@ -65,10 +68,12 @@ class AudienceModel {
     const NodeName* edge = nullptr;
     const NodeName* former_edge = nullptr;
     int overlap_left = 0;
+    Duration age{};  // Of its stream.
+    bool moved_here = false;
   };
 
   const NodeName* intern(const NodeInfo& edge) const;
-  void route(Party& party) const;
+  void route(Party& party);
   void move_on(Party& party);
   std::map<NodeName, LoadReport> reports();
   void publish(const MapDelta& delta);
@@ -78,7 +83,9 @@ class AudienceModel {
   Random random_;
   std::vector<NodeName> names_;  // Sorted, and never changed.
   Router router_;
+  Roster roster_;
   Placement placement_;
+  std::vector<Mover> movers_;  // In the order of the names.
   std::vector<Party> parties_;
   Duration clock_ = 1'800'000'123s;
   Duration decision_time_{};

@@ -16,7 +16,7 @@ using ::testing::HasSubstr;
 // Real players, one real edge and real stream servers, in virtual time.
 class SwarmTest : public testing::EdgeBench, public Page {
  protected:
-  wire::Route route(Time now, GroupKey group) override {
+  wire::Route route(Time now, GroupKey group, const StudentId&, Frame) override {
     return directory.route(now, group, kSyntheticFrames);
   }
   std::string token(const StudentId& student) override { return student; }

@@ -58,14 +58,17 @@ export class Routes {
     return Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
   }
 
-  /** Any edge serves, so another speed's route will do, then the `present` edge and former ones. */
+  /**
+   * The owner, then the `present` edge, which is its quickest rival, the successors and former edges.
+   * Any edge serves, so another speed's route will do.
+   */
   choose(frame: number, speed: number, present?: string): string[] {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     const routed = edgesFor(route, frame, now - received);
     const choices = [...new Set([...routed, ...this.all()])];
     choices.splice(Math.max(routed.length, LEAST_CHOICES));
-    const edges = [...new Set(choices.concat(present ?? [], this.former))];
+    const edges = [...new Set(choices.slice(0, 1).concat(present ?? [], choices, this.former))];
     return edges.sort((one, other) => this.suspicion(one, now) - this.suspicion(other, now));
   }
 

@@ -1,0 +1,35 @@
+#include "roles/director/share.h"
+
+#include <algorithm>
+
+namespace convoy::share {
+namespace {
+
+// An edge this light is no risk, and cutting its lectures would only cost streams. So no share is
+// less than this many viewers, or this part of the room if that is less.
+constexpr double kLeastViewers = 250;
+constexpr double kLeastOfRoom = 0.4;
+// The heavy mark stays this far above the mean even in a full cluster.
+constexpr double kLeastSlack = 1.05;
+
+}  // namespace
+
+std::vector<double> of(std::span<const Holding> edges) {
+  Holding all;
+  for (const Holding& edge : edges) {
+    all.used += edge.used;
+    all.room += edge.room;
+  }
+  std::vector<double> shares;
+  shares.reserve(edges.size());
+  for (const Holding& edge : edges) {
+    const double part = all.used * edge.room / all.room;
+    // In a cluster that is filling up, an edge is heavy half way from its part to being full.
+    const double most = std::max((part + edge.room) / 2, part * kLeastSlack) / kHeavy;
+    shares.push_back(
+        std::clamp(std::min(kLeastViewers, kLeastOfRoom * edge.room), std::min(part, most), most));
+  }
+  return shares;
+}
+
+}  // namespace convoy::share

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/routing/cluster_map.h"
+#include "protocol/routing/reserve.h"
+
+// An edge's share is its part of the cluster's viewers, in proportion to its room. Every rule of
+// placement is stated in shares.
+
+namespace convoy::share {
+
+// Above this many shares, an edge is given no more of a rush, and gives bands away.
+inline constexpr double kHeavy = 1.2;
+// Above this, it takes no viewer from another edge, and hands over those who belong elsewhere.
+inline constexpr double kCrowded = 1.3;
+
+// `capacity` is 0 if it is unknown.
+constexpr Holding holding(double viewers, std::uint32_t capacity) {
+  return {viewers, static_cast<double>(capacity > 0 ? capacity : kUsualEdgeViewers)};
+}
+
+// In the order of `edges`, each of which has room.
+std::vector<double> of(std::span<const Holding> edges);
+
+}  // namespace convoy::share

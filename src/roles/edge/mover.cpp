@@ -1,0 +1,55 @@
+#include "roles/edge/mover.h"
+
+#include <algorithm>
+
+#include "protocol/routing/load_report.h"
+
+namespace convoy {
+namespace {
+
+// Each move costs the other edge a handshake, and both edges a slot until the switch.
+constexpr std::size_t kDrainedPerSecond = 500;
+constexpr std::size_t kMovedPerSecond = 100;
+// By then the map shows a crash or a herd that put a stream where it is.
+constexpr Duration kYoungestToMove = 3s;
+// Later it is on the wrong edge only because the map has changed.
+constexpr Duration kOldestStray = 15s;
+constexpr Duration kLongestBackOff = 60s;
+
+}  // namespace
+
+void Mover::begin_round(Time now, const Orders& orders) {
+  const std::size_t left = std::min(orders_.surplus, orders.surplus);
+  round_ = now;
+  orders_ = orders;
+  // The director's figure still counts those who are on offer.
+  if (now < surplus_known_from_) orders_.surplus = left;
+}
+
+std::size_t Mover::viewers_to_offer(const Candidate& stream) const {
+  if (orders_.stranded) return stream.viewers;
+  if (paced_until_ >= round_ + kRound) return 0;
+  if (orders_.draining) return stream.viewers;
+  if (round_ < backed_off_until_ || stream.age < kYoungestToMove) return 0;
+  // One who is alone in a quiet lecture has nobody to meet, and goes home at their next request.
+  const bool stray = stream.age < kOldestStray && !stream.moved_here &&
+                     stream.viewers < kSmallestClass && (stream.placed || stream.viewers > 1);
+  return stray ? stream.viewers : std::min({stream.viewers, orders_.surplus, kMovedPerSecond});
+}
+
+void Mover::on_offer(std::size_t viewers) {
+  if (orders_.stranded) return;
+  if (orders_.surplus > 0 && round_ >= surplus_known_from_)
+    surplus_known_from_ = round_ + 2 * kOfferLife;
+  orders_.surplus -= std::min(orders_.surplus, viewers);
+  const std::size_t rate = orders_.draining ? kDrainedPerSecond : kMovedPerSecond;
+  paced_until_ = std::max(paced_until_, round_) +
+                 from_seconds(static_cast<double>(viewers) / static_cast<double>(rate));
+}
+
+void Mover::on_outcome(Time now, bool went) {
+  back_off_ = went ? 0s : std::clamp(2 * back_off_, kOfferLife, kLongestBackOff);
+  backed_off_until_ = now + back_off_;
+}
+
+}  // namespace convoy

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+
+#include "roles/edge/edge_rules.h"
+
+namespace convoy {
+
+// Decides which of an edge's streams are offered to a better edge, and how fast. `convoy sim` uses
+// it too. The rules are those of "Moves" in docs/routing.md.
+class Mover {
+ public:
+  static constexpr Duration kRound = 500ms;
+  // Players take an offer up within this time, or not at all.
+  static constexpr Duration kOfferLife = edge_rules::kHandoverNotice + kRound;
+
+  // What the director says of this edge.
+  struct Orders {
+    bool draining = false;
+    // Its viewers go unsaved, so they leave as fast as the other edges will take them.
+    bool stranded = false;
+    std::size_t surplus = 0;
+  };
+  struct Candidate {
+    std::size_t viewers = 0;
+    Duration age{};
+    bool placed = false;      // Its group is.
+    bool moved_here = false;  // It began with a handover.
+  };
+
+  void begin_round(Time now, const Orders& orders);
+  // How many of its viewers to offer in this round, if it has a better edge.
+  std::size_t viewers_to_offer(const Candidate& stream) const;
+  void on_offer(std::size_t viewers);
+  // The outcome of the offers of an earlier round: whether most of their viewers went.
+  void on_outcome(Time now, bool went);
+
+ private:
+  Time round_;
+  Orders orders_;  // With what is left of the surplus.
+  Time surplus_known_from_;
+  Time paced_until_;
+  Duration back_off_{};
+  Time backed_off_until_;
+};
+
+}  // namespace convoy

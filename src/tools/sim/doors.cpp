@@ -1,0 +1,60 @@
+#include "tools/sim/doors.h"
+
+#include <utility>
+
+#include "base/core/promises.h"
+#include "tools/player/timing.h"
+
+namespace convoy::sim {
+namespace {
+
+// What one core makes beside its viewers, with TLS.
+constexpr int kHandshakesPerSecond = 2000;
+
+}  // namespace
+
+Doors::Outcome Doors::ask(Time now, std::uint32_t viewer, std::span<const EdgeIndex> choices,
+                          const Directory& directory) {
+  Outcome outcome;
+  for (const EdgeIndex edge : choices) {
+    outcome.edge = edge;
+    if (edge == edge_of_[viewer]) return outcome;
+    ++outcome.dialled;
+    double limit = directory.newcomer_limit();
+    if (edge_of_[viewer]) limit = std::min<double>(limit, directory.standing(edge).crowded_from);
+    if (greet(now, edge) <= player::timing::kHedge && edges_[edge].viewers < limit) {
+      seat(viewer, edge);
+      return outcome;
+    }
+    outcome.overflowed = true;
+  }
+  outcome.refused = true;
+  outcome.edge = std::ranges::min_element(edges_, {}, &Edge::viewers) - edges_.begin();
+  seat(viewer, outcome.edge);
+  return outcome;
+}
+
+void Doors::move(Time now, std::uint32_t viewer, EdgeIndex edge) {
+  greet(now, edge);
+  seat(viewer, edge);
+}
+
+void Doors::leave(std::uint32_t viewer) {
+  if (const auto old = std::exchange(edge_of_[viewer], std::nullopt)) --edges_[*old].viewers;
+}
+
+// A caller has hung up by the end of the start promise, so the queue grows no longer than that.
+Duration Doors::greet(Time now, EdgeIndex edge) {
+  Time& until = edges_[edge].greeting_until;
+  until =
+      std::min(std::max(until, now) + Duration(1s) / kHandshakesPerSecond, now + promise::kStart);
+  return until - now;
+}
+
+void Doors::seat(std::uint32_t viewer, EdgeIndex edge) {
+  leave(viewer);
+  edge_of_[viewer] = edge;
+  ++edges_[edge].viewers;
+}
+
+}  // namespace convoy::sim

@@ -1,0 +1,70 @@
+#include "roles/edge/mover.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/routing/load_report.h"
+
+namespace convoy {
+namespace {
+
+constexpr Time kStart(100s);
+constexpr Mover::Candidate kOldClass{.viewers = 400, .age = 1h, .placed = true};
+
+TEST(Mover, SendsHomeOnlyYoungSmallStreamsThatCouldMerge) {
+  const auto offered = [](const Mover::Candidate& stream) {
+    Mover mover;
+    mover.begin_round(kStart, {});
+    return mover.viewers_to_offer(stream);
+  };
+  EXPECT_EQ(offered({1, 5s, true}), 1);
+  EXPECT_EQ(offered({2, 5s, false}), 2);
+  EXPECT_EQ(offered({1, 5s, false}), 0);
+  EXPECT_EQ(offered({1, 1s, true}), 0);
+  EXPECT_EQ(offered({1, 20s, true}), 0);
+  EXPECT_EQ(offered({kSmallestClass, 5s, true}), 0);
+  EXPECT_EQ(offered({1, 5s, true, /*moved_here=*/true}), 0);
+}
+
+std::size_t offered_in(Duration time, const Mover::Orders& orders) {
+  Mover mover;
+  std::size_t offered = 0;
+  for (Time now = kStart; now < kStart + time; now += Mover::kRound) {
+    mover.begin_round(now, orders);
+    while (const std::size_t count = mover.viewers_to_offer(kOldClass)) {
+      mover.on_offer(count);
+      offered += count;
+    }
+  }
+  return offered;
+}
+
+TEST(Mover, PacesACrowdedEdgeAndADrain) {
+  EXPECT_NEAR(offered_in(60s, {.surplus = 5000}), 6000, 100);
+  EXPECT_NEAR(offered_in(60s, {.draining = true}), 30'000, 500);
+}
+
+TEST(Mover, OffersASurplusOnceBeforeItCouldHaveHeardOfTheOutcome) {
+  EXPECT_EQ(offered_in(2 * Mover::kOfferLife, {.surplus = 30}), 30);
+}
+
+TEST(Mover, BacksOffWhileViewersStayButNeverHoldsUpADrain) {
+  Mover mover;
+  const auto offered = [&mover](Time now, const Mover::Orders& orders) {
+    mover.begin_round(now, orders);
+    return mover.viewers_to_offer(kOldClass);
+  };
+  Time now = kStart;
+  for (const Duration pause : {2s, 4s, 8s, 16s, 32s, 60s, 60s}) {
+    mover.on_outcome(now, /*went=*/false);
+    EXPECT_EQ(offered(now, {.draining = true}), 400);
+    now += pause;
+    EXPECT_EQ(offered(now - 1ms, {.surplus = 9}), 0);
+    EXPECT_EQ(offered(now, {.surplus = 9}), 9);
+  }
+  mover.on_outcome(now, /*went=*/true);
+  mover.on_outcome(now, /*went=*/false);
+  EXPECT_EQ(offered(now + 2s, {.surplus = 9}), 9);
+}
+
+}  // namespace
+}  // namespace convoy
