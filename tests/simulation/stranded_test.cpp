@@ -68,6 +68,17 @@ TEST(Stranded, NobodyGoesBackHoweverSoonAfterTheCutTheStreamServerFails) {
   }
 }
 
+TEST(Stranded, AnEdgeKnowsItInLittleOverTwoSeconds) {
+  for (int trial = 0; trial < 8; ++trial) {
+    Simulation simulation(kSeed + trial, {});
+    Cluster& cluster = simulation.cluster();
+    simulation.run_until(3s + trial * 130ms);
+    cut_from_two_replicas(cluster, cluster.edges[0]);
+    simulation.run_until(cluster.elapsed() + 2400ms);
+    EXPECT_TRUE(cluster.edges[0]->member.stranded()) << trial;
+  }
+}
+
 TEST(Stranded, NoEdgeIsDrainedWhenTheStoreGoesOrComesBackForAll) {
   Simulation simulation(kSeed, {});
   Cluster& cluster = simulation.cluster();

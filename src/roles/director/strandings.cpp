@@ -2,14 +2,12 @@
 
 #include <utility>
 
-#include "protocol/routing/control_link.h"
-
 namespace convoy {
 namespace {
 
-// Edges report every second beat, each at its own time. So when a shard goes or comes back for all
-// of them, they disagree for up to a report and a greeting of the store.
-constexpr Duration kLongestDisagreement = 4 * control::kBeatInterval;
+// Edges report a change at once, but each probes the store at its own time. So when a shard goes or
+// comes back for all of them, they disagree for up to half of this.
+constexpr Duration kLongestDisagreement = 1s;
 // Of the other edges' capacity. It leaves them short of counting as full.
 constexpr double kUsableShare = 0.9;
 

@@ -19,7 +19,7 @@ constexpr Duration kRetryPeriod = 20ms;
 constexpr Duration kDeadlineGrain = 4ms;
 // Keeps the links warm and the layout fresh, and shows which replicas are in reach.
 constexpr Duration kGreetingPeriod = 500ms;
-constexpr Duration kOutOfReach = 3 * kGreetingPeriod;
+constexpr Duration kOutOfReach = 2 * kGreetingPeriod;
 constexpr Duration kPatience = 2s;
 
 // A replica stops itself before it gives an answer that fails this. Should one come all the same,

@@ -33,8 +33,8 @@ class StrandedEdges : public ::testing::Test {
 TEST_F(StrandedEdges, LackAShardThatOthersHaveReachedForAWhile) {
   edge("a", 0b011, 10);
   edge("b", 0b001, 10);
-  EXPECT_THAT(after(1s), IsEmpty());
-  EXPECT_THAT(after(1s), ElementsAre("b"));
+  EXPECT_THAT(after(600ms), IsEmpty());
+  EXPECT_THAT(after(400ms), ElementsAre("b"));
   edge("a", 0b001, 10);
   EXPECT_THAT(after({}), IsEmpty());
 }

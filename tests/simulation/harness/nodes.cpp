@@ -49,7 +49,8 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
              {.load = [this](Time now) { return edge.report(store.shards_reached(now)); },
               .streams = [this](Time now) { return edge.sample_streams(now); },
               .store_reached = [this] { return store.last_reached(); },
-              .probe_store = [this] { store.probe_soon(); }}),
+              .probe_store = [this] { store.probe_soon(); },
+              .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
       edge(host, store, member, setting.library, edge_settings(setting, host),
            setting.world.random()()) {
   host.listen_for_viewers(edge);
