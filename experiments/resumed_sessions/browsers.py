@@ -2,6 +2,7 @@
 """Shows to which edges a browser offers a TLS ticket, when all of them would accept it.
 
 Run it in a network namespace of its own: unshare --net browsers.py chromium|firefox-esr
+It needs Debian's libnss3-tools.
 """
 
 import base64
@@ -55,12 +56,14 @@ def shell(script: str, folder: Path) -> None:
 
 def main() -> None:
     folder = Path(tempfile.mkdtemp())
-    database = ".pki/nssdb" if sys.argv[1] == "chromium" else "."
+    chromium = sys.argv[1] == "chromium"
+    database = ".pki/nssdb" if chromium else "."
     new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
     shell(
         f"""ip link set lo up && {new} -keyout ca.key -out ca.crt -subj /CN=authority &&
         {new} -keyout key -out crt -subj /CN=edge -CA ca.crt -CAkey ca.key \
-          -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:a.localhost,DNS:b.localhost &&
+          -addext basicConstraints=CA:FALSE \
+          -addext subjectAltName=DNS:a.localhost,DNS:b.localhost &&
         mkdir -p {database} && certutil -d sql:{database} -N --empty-password &&
         certutil -d sql:{database} -A -n authority -t C,, -i ca.crt""",
         folder,
@@ -72,7 +75,7 @@ def main() -> None:
         if port != 7400:
             server.socket = shared.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-    options = ["--no-sandbox", "--remote-debugging-port=0"] if database != "." else ["--profile", "."]
+    options = ["--no-sandbox", "--remote-debugging-port=0"] if chromium else ["--profile", "."]
     with subprocess.Popen(
         [sys.argv[1], "--headless", *options, "http://localhost:7400/"],
         cwd=folder,

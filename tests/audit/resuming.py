@@ -146,7 +146,7 @@ def expiring_token(stage: Stage, edge: str, failure: float) -> str:
     cluster, other = stage.cluster, another_edge(stage, edge)
     token = cluster.token("expiring", lasts=failure - 1 - stage.now())
     with closing(Viewer(cluster, "expiring", edge, token=token)) as old:
-        viewing = old.play(frame=40000)["viewing"]
+        admitted = old.play(frame=40000)
         epoch = require_saved(old, 1, 40000)["epoch"]
         with suppress(ConnectionError):
             old.expect("closed", within=10)
@@ -157,7 +157,8 @@ def expiring_token(stage: Stage, edge: str, failure: float) -> str:
     began = time.monotonic()
     with closing(Viewer(cluster, "expiring", other)) as new:
         save = {"sequence": 2, "position": old.due, "epoch": epoch}
-        same = {"viewing": viewing, "stream": old.stream, "save": save}
+        same = {name: admitted[name] for name in ("viewing", "pass")}
+        same |= {"stream": old.stream, "save": save}
         require(new.play(frame=old.due, reason="recover", **same)["frame"] == old.due, "a skip")
         new.expect("frames", within=3)
         took = time.monotonic() - began
