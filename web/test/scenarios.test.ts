@@ -22,6 +22,7 @@ class ScriptedEdge {
   hurry = 0;
   handshakes = 0;
   beats = 0;
+  queue = 0;
   losses = 0;
   told = new Map<number, number>();
   /** As of the last play. */
@@ -89,7 +90,7 @@ class Stage implements Environment {
       case "admits":
         edge.next = frame;
         edge.dueAt = undefined;
-        return this.say(edge, admission(request, frame, this.time));
+        return this.say(edge, admission(request, frame, this.time - edge.queue));
       case "refuses": {
         const reason = first as RefusalReason;
         const [retry_ms, everywhere] = [Number(rest[0] ?? 1000), rest[1] === "everywhere"];
@@ -110,10 +111,12 @@ class Stage implements Environment {
         for (let left = Number(first), period = Number(rest[0] ?? 40); left > 0; left--) {
           const stamp = Math.min(edge.dueAt ?? this.time, this.time);
           edge.dueAt = stamp + period;
-          this.say(edge, encodeFrames(1, edge.next++, 1, period, stamp, edge.shared));
+          this.say(edge, encodeFrames(1, edge.next++, 1, period, stamp - edge.queue, edge.shared));
           if (verb === "streams") this.wait(period);
         }
         return;
+      case "queues":
+        return void (edge.queue = Number(first));
       case "batches":
         this.say(edge, encodeFrames(1, edge.next, Number(first), 40, this.time));
         return void (edge.next += Number(first));

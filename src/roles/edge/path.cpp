@@ -47,9 +47,8 @@ void Path::brake_late_frames(Time now, const wire::Late& late, Frame next, const
   for (std::size_t i = 0; i < late.frames.size(); ++i) {
     if (late.frames[i] >= next || next - late.frames[i] > window) continue;
     const Frame frame = late.frames[i] + window;
-    const Time left = std::min(wire::time_of_stamp(late.stamps[i]), now);
-    if (left - schedule.due(late.frames[i]) > promise::kLongestLag) continue;
-    const Time until = left + promise::kRateWindow + promise::kQuickestPathDoubt;
+    const Time until = std::min(wire::time_of_stamp(late.stamps[i]), now) + promise::kRateWindow +
+                       promise::kQuickestPathDoubt;
     brake_.hold(frame, until);
     if (until - schedule.due(frame) > kTolerableLag) lagging_until_ = until + promise::kRateWindow;
   }

@@ -16,6 +16,7 @@ void Arrivals::on_admitted(Time now, const wire::Admitted& admitted, bool goes_o
   unjudged_ = std::ranges::count_if(
       recent_, [this](const Arrival& arrival) { return arrival.at >= holds_taken_at_; });
   judge_at_ = now + timing::kReportEvery;
+  judged_by_ = Duration::min();
   first_report_ = true;
 }
 
@@ -63,11 +64,16 @@ std::vector<wire::Late> Arrivals::take_reports(Time now) {
   const Duration quickest = std::min(quickest_, quickest_before_) - timing::kDoubtOfOne / transits_;
   Duration worst{};
   Time burst_began = Time::min();
-  for (auto each = recent_.end() - std::exchange(unjudged_, 0); each != recent_.end(); ++each) {
+  // A queue that has drained hid how late the earlier ones were, so they are judged again.
+  const bool drained = quickest + promise::kQuickestPathDoubt < judged_by_;
+  judged_by_ = drained ? quickest : std::max(judged_by_, quickest);
+  const auto fresh = recent_.end() - std::exchange(unjudged_, 0);
+  for (auto each = drained ? recent_.begin() : fresh; each != recent_.end(); ++each) {
     if (each->transit) {
       if (*each->transit - quickest <= promise::kLateFrame) continue;
-      worst = std::max(worst, *each->transit - quickest);
+      if (each >= fresh) worst = std::max(worst, *each->transit - quickest);
     }
+    if (each->past_mending) continue;
     const wire::Stamp stamp = wire::stamp_of(std::max(each->at - quickest, Time{})) + 1;
     if (each->at - timing::kBurst <= burst_began) {
       reports.back().stamps.back() = stamp;
@@ -80,6 +86,7 @@ std::vector<wire::Late> Arrivals::take_reports(Time now) {
     reports.back().frames.push_back(each->first);
     reports.back().stamps.push_back(stamp);
   }
+  if (reports.empty() && worst > 0s) reports.push_back({.request = request_});
   if (!reports.empty()) reports.front().worst = worst;
   std::erase_if(losses_, [now](Time loss) { return loss < now - 2 * wire::kRoughSpell; });
   if (std::exchange(first_report_, false) && !losses_.empty()) {

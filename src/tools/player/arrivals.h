@@ -39,6 +39,7 @@ class Arrivals {
   // The least that this player's clock has been ahead of a stamp, in this spell and the last.
   Duration quickest_ = Duration::max();
   Duration quickest_before_ = Duration::max();
+  Duration judged_by_ = Duration::min();  // The slowest that they have been taken to be.
   Time spell_end_;
   int transits_ = 0;
   Time holds_taken_at_;

@@ -38,6 +38,10 @@ class Feed {
   bool owns(LinkId link) const { return find(link) != nullptr; }
   bool connected() const { return trusted_link() != nullptr; }
   bool flowing() const { return flow_ == Flow::kFlowing; }
+  // The present edge is doubted, and may yet bring its frames. Another admission would end that.
+  bool may_revive(Time now) const {
+    return flow_ == Flow::kSuspended && now < link_->silent_at(timing::kGiveUp);
+  }
   bool asking() const { return requester_.asking(); }
   // If so, admission ends the present frames whether or not the request is still wanted.
   bool asked_present_edge() const { return requester_.has_asked(link_.get()); }

@@ -229,7 +229,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
   if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
     back_off(now, retry);
-    if (lost_ && reason) save_alone(now);
+    if (lost_ && reason && !feed_.may_revive(now)) save_alone(now);
     return;
   }
   const Time retry_at = jump_backoff_.after_failure(now, retry, context_.random);

@@ -65,23 +65,6 @@ TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   EXPECT_EQ(streams_served(), 1);
 }
 
-TEST_F(Braking, ADelayThatIsPastMendingIsNotRepeated) {
-  start();
-  Client& mended = reporting(0);
-  Client& unmended = reporting(0);
-  world.run_for(11s);
-  const auto report = [&](Client& client, Duration delay) {
-    const Client::Received& late = client.frames.at(200);
-    const Time left = edge_host.now() - (world.now() - late.at) + delay;
-    client.send(wire::Late{1, {late.frame}, {wire::stamp_of(left)}});
-  };
-  report(mended, 650ms);
-  report(unmended, 1300ms);
-  world.run_for(20s);
-  EXPECT_GT(mended.longest_gap(), 220ms);
-  EXPECT_LE(unmended.longest_gap(), 205ms);
-}
-
 TEST_F(Braking, AReportFromBeforeASkipDoesNotHoldBackTheNewRun) {
   start();
   Client& client = reporting(0);

@@ -28,7 +28,7 @@ class ScriptedEdge : public ViewerLinkHandler {
                        .frames = kLectureFrames,
                        .viewing = 77,
                        .due_in = plays.back().due_in,
-                       .stamp = wire::stamp_of(host.now())});
+                       .stamp = wire::stamp_of(host.now() - queue)});
   }
   void refuse(wire::RefusalReason reason, Duration retry = 1s) {
     say(wire::Refused{plays.back().request, reason, retry});
@@ -78,6 +78,7 @@ class ScriptedEdge : public ViewerLinkHandler {
   std::size_t losses = 0;
   std::map<Frame, Duration> holds;  // As of the last play.
   Duration hurry{};
+  Duration queue{};
   std::vector<Frame> late_frames;
   Frame next = 0;
   Frame saved_position = 0;

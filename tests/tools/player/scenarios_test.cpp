@@ -97,6 +97,8 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
         edge.say(wire::Beat{});
         wait(1s);
       }
+    } else if (verb == "queues") {
+      edge.queue = take<int>(line) * 1ms;
     } else if (verb == "batches") {
       edge.send_frames(take<int>(line));
     } else if (verb == "leads") {
@@ -145,7 +147,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     for (int sent = 0; sent < count; ++sent) {
       const Time due = std::min(progress_[&edge].due, edge.host.now());
       progress_[&edge].due = due + period;
-      edge.send_frames(1, period, wire::stamp_of(due));
+      edge.send_frames(1, period, wire::stamp_of(due - edge.queue));
       if (paced) wait(period);
     }
   }

@@ -4,6 +4,7 @@ import {
   DOUBT_OF_ONE_MS,
   LATE_FRAME_MS,
   LONGEST_LAG_MS,
+  QUICKEST_PATH_DOUBT_MS,
   RATE_WINDOW_MS,
   REPORT_EVERY_MS,
 } from "./timing.js";
@@ -27,6 +28,8 @@ export class Arrivals {
   private judgeAt = Infinity;
   /** The least that this player's clock has been ahead of a stamp, in this window and the last. */
   private quickest = [Infinity, Infinity];
+  /** The slowest that they have been taken to be. */
+  private judgedBy = -Infinity;
   private windowEnd = -Infinity;
   private transits = 0;
   private holdsTakenAt = 0;
@@ -41,6 +44,7 @@ export class Arrivals {
     this.transits = 0;
     this.recent = goesOn ? this.recent.map((each) => ({ ...each, transit: undefined })) : [];
     this.unjudged = this.recent.filter(({ at }) => at >= this.holdsTakenAt).length;
+    this.judgedBy = -Infinity;
     this.firstReport = true;
     this.judgeAt = stamp === undefined ? Infinity : now + REPORT_EVERY_MS;
     if (stamp !== undefined) this.noteTransit(now, stamp);
@@ -63,9 +67,15 @@ export class Arrivals {
     const quickest = Math.min(...this.quickest) - DOUBT_OF_ONE_MS / this.transits;
     const reports: Late[] = [];
     let [worst, burstBegan] = [0, -Infinity];
-    for (const { at, first, transit } of this.recent.slice(this.recent.length - this.unjudged)) {
+    // A queue that has drained hid how late the earlier ones were, so they are judged again.
+    const drained = quickest + QUICKEST_PATH_DOUBT_MS < this.judgedBy;
+    this.judgedBy = drained ? quickest : Math.max(this.judgedBy, quickest);
+    const fresh = this.recent.length - this.unjudged;
+    for (let index = drained ? 0 : fresh; index < this.recent.length; index++) {
+      const { at, first, transit, delay = 0 } = this.recent[index]!;
       if (transit !== undefined && transit - quickest <= LATE_FRAME_MS) continue;
-      worst = Math.max(worst, (transit ?? quickest) - quickest);
+      if (index >= fresh) worst = Math.max(worst, (transit ?? quickest) - quickest);
+      if (delay > LONGEST_LAG_MS) continue;
       if (at - BURST_MS <= burstBegan) {
         reports.at(-1)!.stamps.pop();
       } else {
@@ -77,6 +87,7 @@ export class Arrivals {
       }
       reports.at(-1)!.stamps.push(Math.floor(Math.max(at - quickest, 0)) + 1);
     }
+    if (worst > 0) reports[0] ??= this.emptyReport();
     if (reports[0]) reports[0].worst_ms = Math.floor(worst);
     this.losses = this.losses.filter((at) => at >= now - 2 * ROUGH_SPELL_MS);
     if (this.firstReport && this.losses.length > 0) {

@@ -6,6 +6,7 @@ import { Reception } from "./reception.js";
 import { type Refusal, type Refused, Requester } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Splice, type StreamNews } from "./splice.js";
+import { GIVE_UP_MS } from "./timing.js";
 
 export type Notice = Message<"saved" | "unsaved" | "ticket" | "interrupted" | "rewound">;
 
@@ -70,6 +71,11 @@ export class Feed implements LinkEvents {
 
   get flowing(): boolean {
     return this.flow === "flowing";
+  }
+
+  /** The present edge is doubted, and may yet bring its frames. Another admission would end that. */
+  get mayRevive(): boolean {
+    return this.flow === "suspended" && !this.link?.silence.exceeds(GIVE_UP_MS);
   }
 
   get asking(): boolean {

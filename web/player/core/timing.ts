@@ -7,6 +7,7 @@ export const RECOVERY_MS = 3000;
 export const SAVE_INTERVAL_MS = 5000;
 export const RATE_WINDOW_MS = 10_000;
 export const LATE_FRAME_MS = 20;
+export const QUICKEST_PATH_DOUBT_MS = 8;
 export const LONGEST_LAG_MS = 700;
 
 // Start

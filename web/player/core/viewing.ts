@@ -290,7 +290,7 @@ export class Viewing implements FeedListener {
     if (!this.jump || !this.awaitsAnswer) {
       this.patient = false;
       this.waitUntil(retryAt);
-      if (this.lost && reason !== "unreachable") this.saveAlone();
+      if (this.lost && reason !== "unreachable" && !this.feed.mayRevive) this.saveAlone();
     } else if (this.paused && this.id !== 0) {
       // The place must still be saved. While slots are short, the picture can wait for the resume.
       this.waitUntil(retryAt);
