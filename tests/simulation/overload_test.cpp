@@ -65,7 +65,7 @@ TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {
 // No stream ever passes frame 0, so these can share only by starting together.
 TEST(Overload, AClassThatStartsTogetherFitsIntoAFewSlots) {
   constexpr int kViewers = 2000;
-  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 1, .slots = 16});
+  Simulation simulation(kSeed, {.stream_servers = 1, .slots = 16});
   TraceBuilder builder(kSeed);
   for (int viewer = 0; viewer < kViewers; ++viewer) builder.add_cohort(1, viewer * 1500us, 0, 0);
   const std::size_t audience = simulation.add({builder.build(), 21s});

@@ -216,6 +216,7 @@ void Leader::tick(Time now) {
   }
   roster_.strand(now, strandings_.decide(now, roster_.entries(), edge_reports_));
   roster_.review_room(now, reserve_nodes_);
+  roster_.review_slots(reserve_nodes_);
   roster_.review_shares();
   const MapDelta membership = roster_.changes_to(router_.map());
   for (const auto& [name, node] : membership.nodes) {
@@ -231,7 +232,7 @@ void Leader::tick(Time now) {
     if (mute) network_.close(entry.first);
     return mute;
   });
-  publish(placement_.decide(clock(now), router_, edge_reports_));
+  publish(placement_.decide(clock(now), router_, edge_reports_, roster_.short_of_slots()));
   monitor_.record_moment(clock(now), edge_reports_);
 }
 

@@ -36,7 +36,7 @@ constexpr Duration kTidyEvery = 30s;
 // they are now. So a change shows at once, though viewers follow it only over minutes.
 class Round {
  public:
-  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports);
+  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports, bool short_of_slots);
 
   void tidy();
   void follow_rushes();
@@ -81,7 +81,7 @@ class Round {
   std::map<GroupKey, Group> groups_;
 };
 
-Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports)
+Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports, bool short_of_slots)
     : clock_(clock), router_(router) {
   std::vector<Holding> holdings;
   for (const NodeInfo& edge : router.edges()) {
@@ -89,7 +89,7 @@ Round::Round(Duration clock, const Router& router, const std::map<NodeName, Load
     const NodeLoad load = report != reports.end() ? report->second.load : NodeLoad{};
     holdings.push_back(share::holding(load.used, capacity_of(load.room, edge.capacity)));
   }
-  for (const double share : share::of(holdings)) {
+  for (const double share : share::of(holdings, short_of_slots)) {
     edges_.push_back({share, holdings[edges_.size()].used});
     share_ += share / static_cast<double>(holdings.size());
   }
@@ -355,10 +355,10 @@ MapDelta Round::changes() const {
 }  // namespace
 
 MapDelta Placement::decide(Duration clock, const Router& router,
-                           const std::map<NodeName, LoadReport>& reports) {
+                           const std::map<NodeName, LoadReport>& reports, bool short_of_slots) {
   if (router.edges().empty()) return {};
   if (std::exchange(edges_, reports.size()) != reports.size()) next_tidy_ = clock + kTidyEvery;
-  Round round(clock, router, reports);
+  Round round(clock, router, reports, short_of_slots);
   if (clock >= next_tidy_) {
     next_tidy_ = clock + kTidyEvery;
     round.tidy();

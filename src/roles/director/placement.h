@@ -13,7 +13,7 @@ namespace convoy {
 class Placement {
  public:
   MapDelta decide(Duration clock, const Router& router,
-                  const std::map<NodeName, LoadReport>& reports);
+                  const std::map<NodeName, LoadReport>& reports, bool short_of_slots = false);
 
  private:
   std::size_t edges_ = 0;  // That reported last time.

@@ -123,6 +123,22 @@ void Roster::review_room(Time now, double reserve_nodes) {
   }
 }
 
+void Roster::review_slots(double reserve_nodes) {
+  std::vector<Holding> pool;
+  double edges = 0;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.alive || entry.info.draining) continue;
+    if (entry.info.role == NodeRole::kEdge) ++edges;
+    if (entry.info.role != NodeRole::kStream) continue;
+    pool.push_back({static_cast<double>(entry.used), static_cast<double>(entry.capacity())});
+  }
+  const double level = convoy::newcomer_level(pool, reserve_nodes);
+  double free = 0;
+  for (const Holding& server : pool) free += std::max(level * server.room - server.used, 0.0);
+  // Slots come and go by the second, so a shortage ends only at twice the mark.
+  short_of_slots_ = !pool.empty() && free < (short_of_slots_ ? 2 : 1) * edges * kFramesPerSecond;
+}
+
 void Roster::review_shares() {
   std::vector<Entry*> edges;
   std::vector<Holding> holdings;
@@ -131,7 +147,7 @@ void Roster::review_shares() {
     edges.push_back(&entry);
     holdings.push_back(share::holding(entry.used, entry.capacity()));
   }
-  const std::vector<double> shares = share::of(holdings);
+  const std::vector<double> shares = share::of(holdings, short_of_slots_);
   for (std::size_t edge = 0; edge < edges.size(); ++edge) {
     Entry& entry = *edges[edge];
     entry.crowded_from = static_cast<std::uint32_t>(share::kCrowded * shares[edge]) + 1;

@@ -64,6 +64,9 @@ class Roster {
   std::vector<LinkId> expire(Time now);
   // Shares the reserve out among the edges, and marks those that are full.
   void review_room(Time now, double reserve_nodes);
+  // Slots are short if one second of a herd could not have a stream for each frame on every edge.
+  void review_slots(double reserve_nodes);
+  bool short_of_slots() const { return short_of_slots_; }
   // Marks the edges that are heavy or crowded.
   void review_shares();
   double newcomer_level() const { return newcomer_level_; }
@@ -77,6 +80,7 @@ class Roster {
 
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;
+  bool short_of_slots_ = false;
   Time last_check_{};
   Time cut_off_since_ = kNever;
   Time hold_until_{};  // Nobody is declared dead before then.

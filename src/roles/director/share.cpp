@@ -14,7 +14,7 @@ constexpr double kLeastSlack = 1.05;
 
 }  // namespace
 
-std::vector<double> of(std::span<const Holding> edges) {
+std::vector<double> of(std::span<const Holding> edges, bool short_of_slots) {
   Holding all;
   for (const Holding& edge : edges) {
     all.used += edge.used;
@@ -26,8 +26,9 @@ std::vector<double> of(std::span<const Holding> edges) {
     const double part = all.used * edge.room / all.room;
     // In a cluster that is filling up, an edge is heavy half way from its part to being full.
     const double most = std::max((part + edge.room) / 2, part * kLeastSlack) / kHeavy;
-    shares.push_back(
-        std::clamp(std::min(kLeastViewers, kLeastOfRoom * edge.room), std::min(part, most), most));
+    const double least = std::min(kLeastViewers, kLeastOfRoom * edge.room);
+    const double share = std::min(std::max(part, least), most);
+    shares.push_back(short_of_slots ? std::max(share, edge.room / kHeavy) : share);
   }
   return shares;
 }

@@ -21,7 +21,8 @@ constexpr Holding holding(double viewers, std::uint32_t capacity) {
   return {viewers, static_cast<double>(capacity > 0 ? capacity : kUsualEdgeViewers)};
 }
 
-// In the order of `edges`, each of which has room.
-std::vector<double> of(std::span<const Holding> edges);
+// In the order of `edges`, each of which has room. Spreading a lecture costs streams, so while the
+// stream servers are `short_of_slots`, an edge's share is all that it has room for.
+std::vector<double> of(std::span<const Holding> edges, bool short_of_slots);
 
 }  // namespace convoy::share
