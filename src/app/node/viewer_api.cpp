@@ -4,6 +4,7 @@
 
 #include "app/node/numbers.h"
 #include "app/site/token_refusal.h"
+#include "protocol/routing/short_route.h"
 
 namespace convoy::node {
 namespace {
@@ -63,10 +64,11 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
   store_.read(now, {grant.student, lecture}, now + wire::kLongestAnswer,
               [this, reply, student = grant.student, group = GroupKey{lecture, speed},
                frames = info->frames](Time answered, const PositionStore::Result& result) {
-                const auto own =
-                    member_.router().route_for_page(student, member_.cluster_clock(answered), group,
-                                                    frames, result.place().value_or(0));
-                const wire::EdgeMessage route = own ? *own : member_.route(answered, group, frames);
+                const Frame frame = result.place().value_or(0);
+                const auto whole = member_.router().route_for_page(
+                    student, member_.cluster_clock(answered), group, frames, frame);
+                const wire::EdgeMessage route =
+                    whole ? shorten_around(*whole, frame) : member_.route(answered, group, frames);
                 nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
                                      {"position", nullptr}};
                 if (const auto place = result.place()) start["position"] = *place;

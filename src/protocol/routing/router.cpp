@@ -250,7 +250,7 @@ std::optional<wire::Route> Router::route_for_page(const StudentId& student, Dura
         herd_band(group.lecture, 0, ranking(group.lecture, edges_.size() * 2 / 3));
     return wire::Route{group.speed, frames, {{.edges = choices(band, hash, {})}}};
   }
-  return shorten_around(whole_route(resolve(group), clock, group, frames, hash, {}), start);
+  return whole_route(resolve(group), clock, group, frames, hash, {});
 }
 
 std::optional<wire::Route> Router::route_for_edge(const NodeInfo& here, Duration clock,

@@ -20,11 +20,11 @@ class Router {
   void apply(const MapDelta& delta);
   void replace(ClusterMap map);
 
-  // Both routes are at most kMaxRouteBytes, and are absent if the map has no edge.
-  // For a student who has no connection yet, and will probably start at `start`.
+  // Both routes are absent if the map has no edge. This one is for a student who has no connection
+  // yet, and will probably start at `start`. Shorten it round that frame before it is sent.
   std::optional<wire::Route> route_for_page(const StudentId& student, Duration clock,
                                             GroupKey group, Frame frames, Frame start) const;
-  // For the viewers of `here`.
+  // For the viewers of `here`. It is at most kMaxRouteBytes.
   std::optional<wire::Route> route_for_edge(const NodeInfo& here, Duration clock, GroupKey group,
                                             Frame frames) const;
   // Rises when the group's routes for edges change.

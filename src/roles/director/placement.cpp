@@ -36,7 +36,8 @@ constexpr Duration kTidyEvery = 30s;
 // they are now. So a change shows at once, though viewers follow it only over minutes.
 class Round {
  public:
-  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports, bool short_of_slots);
+  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports,
+        bool short_of_slots);
 
   void tidy();
   void follow_rushes();
@@ -81,7 +82,8 @@ class Round {
   std::map<GroupKey, Group> groups_;
 };
 
-Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports, bool short_of_slots)
+Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports,
+             bool short_of_slots)
     : clock_(clock), router_(router) {
   std::vector<Holding> holdings;
   for (const NodeInfo& edge : router.edges()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/routing/short_route.h"
+
 namespace convoy::player {
 namespace {
 // A long route names fewer for each band, and two dead edges and a full one would use them up.
@@ -18,7 +20,7 @@ EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
 std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent speed,
                                             const EdgeLink* present) {
   const wire::Route hosts = context_.host.route_from(now, {lecture_, speed}, frame);
-  if (!trusted_ || route_.speed != speed) learn(now, hosts);
+  if (!trusted_ || route_.speed != speed) learn(now, shorten_around(hosts, frame));
   std::vector<Address> edges;
   const auto add = [&edges](const Address& edge) {
     if (std::ranges::find(edges, edge) == edges.end()) edges.push_back(edge);
