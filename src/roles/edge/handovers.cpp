@@ -60,7 +60,7 @@ void Handovers::settle_offers(Time now) {
 bool Handovers::may_offer(Time now, const SharedStream& stream) const {
   if (stream.members().empty() || offers_.contains(stream.id())) return false;
   // A stranded edge's streams do not wait to settle.
-  return stream.planned ||
+  return stream.planned() ||
          (directory_.stranded() && stream.running() && now >= stream.start_time + Mover::kRound);
 }
 

@@ -47,28 +47,30 @@ void Plays::apply(Time now, Viewer& viewer) {
   const bool can_share = stream != nullptr && stream->next() == frame &&
                          (handover || stream->start_time <= request.deadline());
   if (can_share && stream->running()) return admit_onto(now, viewer, *stream);
-  if (!can_share || stream->applicants.empty()) {
+  if (!can_share || !stream->has_applicants()) {
     stream = &open_for_request(now, viewer, /*popular=*/shared != 0);
     shared = stream->id();
   }
   request.stream = stream;
-  stream->applicants.push_back(&viewer);
+  stream->add_applicant(viewer);
 }
 
 SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popular) {
   const Viewer::Request& request = *viewer.request;
   const bool handover = request.play.reason == wire::PlayReason::kHandover;
   const Time deadline = std::max(request.deadline(), now + wire::kShortestAnswer);
-  SharedStream& stream = table_.create(now, request.group(), viewer.lecture, *request.play.frame);
+  Time start;
   Time queue_until;
   if (handover) {
-    stream.start_time = request.arrived + std::min(request.play.due_in, kLongestHandover);
-    stream.plan_from = stream.start_time + edge_rules::kSettlingTime;
+    start = request.arrived + std::min(request.play.due_in, kLongestHandover);
   } else if (popular && now < short_of_slots_until_) {
     // A scarce slot should go to all who want this frame, not to the next one to ask.
-    stream.start_time = deadline - wire::kShortestAnswer;
-    queue_until = std::min(now + promise::kLongestQueue, stream.start_time);
+    start = deadline - wire::kShortestAnswer;
+    queue_until = std::min(now + promise::kLongestQueue, start);
   }
+  SharedStream& stream =
+      table_.create(now, request.group(), viewer.lecture, *request.play.frame, start);
+  if (handover) StreamTable::start_steady(stream, start + edge_rules::kSettlingTime);
   table_.open_source(now, stream, !handover, request.demand, deadline, queue_until);
   return stream;
 }
@@ -82,7 +84,7 @@ void Plays::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
 
 void Plays::withdraw_request(Viewer& viewer) {
   if (viewer.request && viewer.request->stream != nullptr) {
-    std::erase(viewer.request->stream->applicants, &viewer);
+    viewer.request->stream->remove_applicant(viewer);
     table_.review(*viewer.request->stream);
   }
   viewer.request.reset();
@@ -177,14 +179,14 @@ std::uint64_t Plays::millislots_promised(Time now) const {
 }
 
 void Plays::on_running(Time now, SharedStream& stream) {
-  for (Viewer* viewer : std::exchange(stream.applicants, {})) admit_onto(now, *viewer, stream);
+  for (Viewer* viewer : stream.take_applicants()) admit_onto(now, *viewer, stream);
 }
 
 void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
   const bool unreadable = short_of == wire::Shortage::kMedia;
   if (!unreadable) short_of_slots_until_ = now + kShortage;
   table_.review(stream);
-  for (Viewer* viewer : std::exchange(stream.applicants, {})) {
+  for (Viewer* viewer : stream.take_applicants()) {
     if (!join_passing_stream(now, *viewer)) {
       answers_.refuse(now, *viewer,
                       unreadable ? wire::RefusalReason::kNoMedia : wire::RefusalReason::kNoSlot,

@@ -3,7 +3,7 @@
 namespace convoy {
 namespace {
 
-using Step = Viewer::Standing::Step;
+using Step = Viewer::Victim::Step;
 
 constexpr Duration kRound = 5ms;
 // By then the store has answered, unless this edge is overloaded. Only its answer rewinds anyone.
@@ -28,8 +28,8 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
       plays_.wait_for(now, *viewer, next);
       continue;
     }
-    viewer->standing.step_ = Step::kAsked;
-    viewer->standing.interrupted_at_ = missing;
+    viewer->victim.step_ = viewer->victim.superseded_ ? Step::kSettled : Step::kAsked;
+    viewer->victim.interrupted_at_ = missing;
     victims.push_back(viewer);
   }
   sender_.tell_all(now, victims, wire::Interrupted{missing});
@@ -70,34 +70,36 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
       std::min(now + promise::kGatheringQuiet, gathering.began + promise::kLongestGathering);
   gathering.last_asked = now;
   table_.seat(now, viewer, *stream, frame);
-  viewer.standing.interrupted_at_.reset();
-  viewer.standing.step_ = play.save ? Step::kAsked : Step::kSettled;
+  viewer.victim.interrupted_at_.reset();
+  viewer.victim.step_ = play.save ? Step::kAsked : Step::kSettled;
   ++sender_.stats().recovered;
   next_round_ = std::min(next_round_, now + kRound);
 }
 
 void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
-  if (viewer.standing.step_ == Step::kSettled) return;
+  viewer.victim.superseded_ = false;
+  if (viewer.victim.step_ == Step::kSettled) return;
   // A save that crossed `interrupted` on the way says nothing of where the viewer stands now.
-  if (viewer.standing.step_ == Step::kAsked && viewer.standing.interrupted_at_ &&
-      save.interrupted != viewer.standing.interrupted_at_) {
+  if (viewer.victim.step_ == Step::kAsked && viewer.victim.interrupted_at_ &&
+      save.interrupted != viewer.victim.interrupted_at_) {
     return;
   }
   // A retry must not hide that the store has refused: the gathering would end before its answer.
-  if (viewer.standing.step_ != Step::kUnsaved) viewer.standing.step_ = Step::kSaving;
-  viewer.standing.place_ = save;
+  if (viewer.victim.step_ != Step::kUnsaved) viewer.victim.step_ = Step::kSaving;
+  viewer.victim.place_ = save;
 }
 
 void Recovery::on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer) {
-  if (viewer.standing.step_ != Step::kSaving && viewer.standing.step_ != Step::kUnsaved) return;
-  if (const auto* saved = std::get_if<wire::Saved>(&answer)) {
-    const bool is_place = saved->sequence >= viewer.standing.place_.sequence;
-    viewer.standing.step_ = is_place ? Step::kSettled : Step::kSaving;
+  Viewer::Victim& victim = viewer.victim;
+  const auto* saved = std::get_if<wire::Saved>(&answer);
+  victim.superseded_ = saved == nullptr &&
+                       std::get<wire::Unsaved>(answer).reason == wire::UnsavedReason::kSuperseded;
+  if (victim.step_ != Step::kSaving && victim.step_ != Step::kUnsaved) return;
+  if (saved != nullptr) {
+    victim.step_ = saved->sequence >= victim.place_.sequence ? Step::kSettled : Step::kSaving;
   } else {
     // Also for an earlier save: the place's own waits behind it, and would fail too late.
-    const auto reason = std::get<wire::Unsaved>(answer).reason;
-    viewer.standing.step_ =
-        reason == wire::UnsavedReason::kSuperseded ? Step::kSettled : Step::kUnsaved;
+    victim.step_ = victim.superseded_ ? Step::kSettled : Step::kUnsaved;
   }
 }
 
@@ -124,22 +126,22 @@ bool Recovery::is_complete(Time now, Time read_until, const Gathering& gathering
   if (waited > kSaveWithin) return true;
   const bool asking = waited < promise::kPlaceAnswer;
   return std::ranges::none_of(stream.audience(), [&](const Viewer* viewer) {
-    return viewer->standing.step_ == Step::kSaving ||
-           (asking && viewer->standing.step_ == Step::kAsked);
+    return viewer->victim.step_ == Step::kSaving ||
+           (asking && viewer->victim.step_ == Step::kAsked);
   });
 }
 
 // Here they could only go back. They meet again on an edge that can save their places.
 void Recovery::send_elsewhere(Time now, Viewer& viewer) {
   plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
-  viewer.standing.sent_away_ = true;
+  viewer.victim.sent_away_ = true;
 }
 
 void Recovery::restart(Time now, const Gathering& gathering, SharedStream& stream) {
   // No frame may reach a viewer whose place is not saved, and the others cannot wait for them.
   const bool others_can_save = directory_.others_can_save(now);
   for (Viewer* viewer : stream.audience()) {
-    const Step step = viewer->standing.step_;
+    const Step step = viewer->victim.step_;
     if (others_can_save && (step == Step::kUnsaved || step == Step::kSaving)) {
       send_elsewhere(now, *viewer);
     } else if (step == Step::kAsked || step == Step::kSaving) {
@@ -148,7 +150,7 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
   }
   rewind_unsaved(now, stream);
   if (stream.audience_size() == 0) return;
-  for (Viewer* viewer : stream.audience()) viewer->standing.step_ = Step::kSettled;
+  for (Viewer* viewer : stream.audience()) viewer->victim.step_ = Step::kSettled;
   if (gathering.place) stream.move_to(stream.earliest_needed());
   const bool lead_in = gathering.place && gathering.place->old_stream == 0;
   table_.open_source(now, stream, lead_in, stream.demand(), now + promise::kTimeToFindSlot);
@@ -159,24 +161,23 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
 void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::vector<Viewer*> stalled = stream.audience();
   std::erase_if(stalled, [&](const Viewer* viewer) {
-    const Frame stands_at = viewer->standing.place_.position;
+    const Frame stands_at = viewer->victim.place_.position;
     const Frame lacks =
-        std::max(stream.next_for(*viewer), viewer->standing.interrupted_at_.value_or(0));
-    return viewer->standing.step_ != Step::kUnsaved || stands_at < lacks ||
+        std::max(stream.next_for(*viewer), viewer->victim.interrupted_at_.value_or(0));
+    return viewer->victim.step_ != Step::kUnsaved || stands_at < lacks ||
            viewer->acknowledged >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
+  // The brakes count by frame number, so they cannot look across a step back. A rest as long as a
+  // window's allowance does as well.
+  const Time start =
+      stream.scheduled() ? stream.schedule().due(stream.next()) + kWindowAllowance : Time{};
   SharedStream* shared = nullptr;
   for (Viewer* viewer : stalled) {
     const Frame acknowledged = viewer->acknowledged;
     if (acknowledged >= stream.lecture().frames) continue;
     if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
-      shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged);
-      // The brakes count by frame number, so they cannot look across a step back. A rest as long as
-      // a window's allowance does as well.
-      if (stream.scheduled()) {
-        shared->start_time = stream.schedule().due(stream.next()) + kWindowAllowance;
-      }
+      shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged, start);
       table_.open_source(now, *shared, true, viewer->place.demand(),
                          now + promise::kTimeToFindSlot);
     }

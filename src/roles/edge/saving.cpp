@@ -39,7 +39,7 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
           on_save_answered(then, link, id, answer);
         });
   }
-  viewer.standing.on_admitted();
+  viewer.victim.on_admitted();
   viewer.writer->on_admitted(now, play, request.highest_epoch);
   return id;
 }
@@ -61,7 +61,7 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
   Viewer* viewer = listener_.find(link);
   if (viewer == nullptr || viewer->writer->viewing() != viewing) return;
   // Its player would take that for an outage of the store, and go back by itself.
-  if (no_quorum && viewer->standing.sent_away()) return;
+  if (no_quorum && viewer->victim.sent_away()) return;
   if (saved != nullptr) viewer->acknowledged = saved->position;
   // After a ticket the player sends the save again.
   if (saved != nullptr || unsaved != nullptr) Recovery::on_save_answered(*viewer, answer);

@@ -17,8 +17,11 @@ constexpr std::size_t kViewerBytesForAFrame = 64;
 
 }  // namespace
 
-SharedStream::SharedStream(StreamId id, GroupKey group, const LectureInfo& lecture, Frame first)
-    : id_(id),
+SharedStream::SharedStream(Time now, StreamId id, GroupKey group, const LectureInfo& lecture,
+                           Frame first, Time start)
+    : created(now),
+      start_time(start),
+      id_(id),
       group_(group),
       lecture_(lecture),
       schedule_{.nominal_rate = nominal_frames_per_second(group.speed)},

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "roles/edge/held_frames.h"
 #include "roles/edge/last_hop.h"
@@ -17,7 +18,8 @@ namespace convoy {
 // meeting again after a crash and handing over all come down to seating a waiter.
 class SharedStream {
  public:
-  SharedStream(StreamId id, GroupKey group, const LectureInfo& lecture, Frame first);
+  SharedStream(Time now, StreamId id, GroupKey group, const LectureInfo& lecture, Frame first,
+               Time start);
 
   StreamId id() const { return id_; }
   GroupKey group() const { return group_; }
@@ -31,6 +33,8 @@ class SharedStream {
   bool running() const { return running_; }
   // From that same moment, for good.
   bool scheduled() const { return scheduled_; }
+  // It is in its merge group.
+  bool planned() const { return upkeep_.planned; }
 
   const std::vector<Viewer*>& members() const { return members_; }
   std::size_t audience_size() const { return members_.size() + waiters_.size(); }
@@ -46,6 +50,12 @@ class SharedStream {
   // Whether a viewer who needs `frame` can safely be seated: it has not gone by, and the source
   // is keeping up.
   bool can_serve(Time now, Frame frame) const;
+
+  // Applicants have requests that wait for its first frames.
+  bool has_applicants() const { return !applicants_.empty(); }
+  void add_applicant(Viewer& viewer) { applicants_.push_back(&viewer); }
+  void remove_applicant(Viewer& viewer) { std::erase(applicants_, &viewer); }
+  std::vector<Viewer*> take_applicants() { return std::exchange(applicants_, {}); }
 
   void seat(Viewer& viewer, Frame first);
   // For a viewer who has been getting frames from a stream that this one has absorbed.
@@ -82,18 +92,22 @@ class SharedStream {
   void prefetch_parts() const;
   void prefetch_members() const;
 
-  // The stream table's notes on this stream.
-  std::vector<Viewer*> applicants;
-  std::string server;
-  Time created;
-  Time wake = kNever;
-  Time plan_from;   // Until then it runs at nominal, outside its merge group.
-  Time start_time;  // To go on with an old edge's schedule, or to wait for more viewers.
-  Time paced;
-  Time next_care;
-  bool planned = false;
+  const Time created;
+  // It starts no sooner: to go on with an old edge's schedule, or to wait for more viewers.
+  const Time start_time;
 
  private:
+  // The stream table's notes. They lie here, as it reads them with each release.
+  struct Upkeep {
+    std::string server;
+    Time wake = kNever;
+    Time plan_from;  // Until then it runs at nominal, outside its merge group.
+    Time paced;
+    Time next_care;
+    bool planned = false;
+  };
+  friend class StreamTable;
+
   wire::Frames message(Frame first, Frame end, Time stamp) const;
   void admit_waiters(Time now, Frame up_to, LastHop& hop);
   void send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop);
@@ -107,6 +121,8 @@ class SharedStream {
   void bring_into_step(Viewer& viewer);
   void leave_behind(Viewer& viewer);
 
+  Upkeep upkeep_;
+  std::vector<Viewer*> applicants_;
   StreamId id_;
   GroupKey group_;
   LectureInfo lecture_;

@@ -36,11 +36,11 @@ StreamTable::StreamTable(Network& network, const EdgeDirectory& directory,
       sources_(network, directory, random, *this),
       next_id_(1 + random_below(random, StreamId{1} << 52)) {}
 
-SharedStream& StreamTable::create(Time now, GroupKey group, const LectureInfo& lecture,
-                                  Frame first) {
+SharedStream& StreamTable::create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,
+                                  Time start_time) {
   const StreamId id = next_id_++;
-  SharedStream& stream = streams_.try_emplace(id, id, group, lecture, first).first->second;
-  stream.created = now;
+  SharedStream& stream =
+      streams_.try_emplace(id, now, id, group, lecture, first, start_time).first->second;
   index_.emplace(id, &stream);
   review(stream);
   return stream;
@@ -81,11 +81,11 @@ void StreamTable::unseat(Viewer& viewer) {
   review(*viewer.seat.stream());
   last_hop_.leave(viewer, viewer.seat.stream()->next_for(viewer));
   viewer.seat.stream()->unseat(viewer);
-  viewer.standing.settle();
+  viewer.victim.settle();
 }
 
 void StreamTable::name_server(Time now, Viewer& viewer) {
-  const std::string& server = viewer.seat.stream()->server;
+  const std::string& server = viewer.seat.stream()->upkeep_.server;
   if (server.empty() || server == viewer.told.server_) return;
   viewer.told.server_ = server;
   sender_.tell(now, viewer, wire::Source{server});
@@ -93,7 +93,7 @@ void StreamTable::name_server(Time now, Viewer& viewer) {
 
 void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
   unplan(now, stream);
-  stream.plan_from = until;
+  stream.upkeep_.plan_from = until;
   // It goes on batching. Streams are held when the edge is busiest, and five times the writes would
   // then make more of them slip.
   stream.steer(now, stream.schedule().position(now), 0, steady_batch(now, stream));
@@ -118,7 +118,7 @@ void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
 
 void StreamTable::on_source(Time now, StreamId id, const std::string& server) {
   SharedStream& stream = *find(id);
-  stream.server = server;
+  stream.upkeep_.server = server;
   for (Viewer* viewer : stream.audience()) name_server(now, *viewer);
 }
 
@@ -130,7 +130,7 @@ void StreamTable::on_frames_done(Time now, StreamId id) {
   SharedStream& stream = *find(id);
   if (!stream.running()) {
     stream.start(std::max(now, stream.start_time),
-                 now < stream.plan_from ? steady_batch(now, stream) : 1);
+                 now < stream.upkeep_.plan_from ? steady_batch(now, stream) : 1);
     pace(now, stream);
     listener_.on_running(now, stream);
   }
@@ -145,7 +145,7 @@ void StreamTable::on_source_lost(Time now, StreamId id) {
   SharedStream& stream = *find(id);
   hold_steady(now, stream, now + kSettlingTime);
   stream.lose_source();
-  stream.server.clear();
+  stream.upkeep_.server.clear();
   if (listener_.stalled(now)) return;
   // The next `source` marks the end of the interruption, even if it names the same server.
   for (Viewer* viewer : stream.audience()) viewer->told.forget_server();
@@ -170,7 +170,7 @@ Time StreamTable::poll(Time now) {
 }
 
 void StreamTable::schedule_release(SharedStream& stream) {
-  stream_wakes_.bring_forward(stream.wake, stream.next_release(), stream.id());
+  stream_wakes_.bring_forward(stream.upkeep_.wake, stream.next_release(), stream.id());
 }
 
 void StreamTable::release_due(Time now) {
@@ -194,8 +194,8 @@ bool StreamTable::gather_due(Time now) {
   due_.clear();
   for (const auto& [when, id] : wakes) {
     SharedStream* stream = find(id);
-    if (stream == nullptr || stream->wake != when) continue;
-    stream->wake = kNever;
+    if (stream == nullptr || stream->upkeep_.wake != when) continue;
+    stream->upkeep_.wake = kNever;
     stream->prefetch_parts();
     due_.push_back(stream);
   }
@@ -220,9 +220,9 @@ void StreamTable::release(Time now, SharedStream& stream) {
     sender_.tell_all(now, leaving, wire::Ended{});
     for (Viewer* viewer : leaving) unseat(*viewer);
   } else if (stream.running()) {
-    if (!stream.planned && now >= stream.plan_from) plan(now, stream);
-    if (now >= stream.next_care) care_for(now, stream);
-    if (now - stream.paced > kPaceRefresh) pace(now, stream);
+    if (!stream.upkeep_.planned && now >= stream.upkeep_.plan_from) plan(now, stream);
+    if (now >= stream.upkeep_.next_care) care_for(now, stream);
+    if (now - stream.upkeep_.paced > kPaceRefresh) pace(now, stream);
   }
 }
 
@@ -283,7 +283,7 @@ void StreamTable::review_audiences(Time now) {
     SharedStream* stream = find(to_review_.back());
     to_review_.pop_back();
     if (stream == nullptr) continue;
-    if (stream->audience_size() == 0 && stream->applicants.empty()) {
+    if (stream->audience_size() == 0 && !stream->has_applicants()) {
       const StreamId id = stream->id();
       unplan(now, *stream);
       sources_.close(id);
@@ -294,7 +294,7 @@ void StreamTable::review_audiences(Time now) {
                    stream->next() + stream->schedule().rate() * to_seconds(kDesertedBeyond)) {
       listener_.on_deserted(now, *stream);
       invariant(stream->audience_size() == 0, "a deserted stream is emptied");
-    } else if (stream->planned) {
+    } else if (stream->upkeep_.planned) {
       groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->audience_size());
     }
   }
@@ -310,12 +310,12 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                     needs_of(now, stream));
   stream.steer(now, position, 0, 1);
   ++group.streams;
-  stream.planned = true;
+  stream.upkeep_.planned = true;
   group_wakes_.bring_forward(group.wake, now, stream.group());
 }
 
 void StreamTable::unplan(Time now, SharedStream& stream) {
-  if (!std::exchange(stream.planned, false)) return;
+  if (!std::exchange(stream.upkeep_.planned, false)) return;
   Group& group = groups_.at(stream.group());
   group.planner.remove(now, stream.id());
   --group.streams;
@@ -329,12 +329,12 @@ Needs StreamTable::needs_of(Time now, const SharedStream& stream) const {
 }
 
 void StreamTable::care_for(Time now, SharedStream& stream) {
-  stream.next_care = now + kCareEvery;
+  stream.upkeep_.next_care = now + kCareEvery;
   const Needs needs = needs_of(now, stream);
   // Those who lag have their own brakes.
   stream.set_spacing(
       Budget(planner_settings_, stream.group().speed).spacing({.unbraked = needs.unbraked}));
-  if (!stream.planned) return;
+  if (!stream.upkeep_.planned) return;
   Group& group = groups_.at(stream.group());
   if (group.planner.set_needs(now, stream.id(), needs)) {
     group_wakes_.bring_forward(group.wake, now, stream.group());
@@ -342,7 +342,7 @@ void StreamTable::care_for(Time now, SharedStream& stream) {
 }
 
 void StreamTable::pace(Time now, SharedStream& stream) {
-  stream.paced = now;
+  stream.upkeep_.paced = now;
   sources_.pace(stream.id(), stream.schedule());
 }
 

@@ -32,7 +32,8 @@ class StreamTable : SourcePool::Listener {
               Sender& sender, LastHop& last_hop, Random& random, Listener& listener);
 
   // The stream has no source yet. Seat someone or add an applicant before the next poll.
-  SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first);
+  SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,
+                       Time start_time = {});
   void open_source(Time now, SharedStream& stream, bool lead_in, Demand demand, Time deadline,
                    Time queue_until = {});
   SharedStream* find(StreamId id);
@@ -46,6 +47,8 @@ class StreamTable : SourcePool::Listener {
   void review(const SharedStream& stream) { to_review_.push_back(stream.id()); }
   // Runs the stream at nominal rate, outside its merge group, until `until`.
   void hold_steady(Time now, SharedStream& stream, Time until);
+  // The same for a stream that has not started.
+  static void start_steady(SharedStream& stream, Time until) { stream.upkeep_.plan_from = until; }
 
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of the streams that may go in small messages. The rest steer only in full batches.

@@ -9,7 +9,7 @@
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/edge_stats.h"
 #include "roles/edge/passes.h"
-#include "roles/edge/path.h"
+#include "roles/edge/path_reports.h"
 #include "roles/edge/position_writer.h"
 #include "roles/room/work.h"
 
@@ -84,18 +84,19 @@ struct Viewer {
   };
 
   // Where a victim of a failure is in saving the place where they stand.
-  class Standing {
+  class Victim {
    public:
     enum class Step : std::uint8_t { kSettled, kAsked, kSaving, kUnsaved };
     void settle() { step_ = Step::kSettled; }
     // Told to recover on an edge that can save, and not admitted here since.
     bool sent_away() const { return sent_away_; }
-    void on_admitted() { sent_away_ = false; }
+    void on_admitted() { sent_away_ = superseded_ = false; }
 
    private:
     friend class Recovery;
     Step step_ = Step::kSettled;
     bool sent_away_ = false;
+    bool superseded_ = false;              // As last told. Such a viewing has no place to save.
     std::optional<Frame> interrupted_at_;  // As last told.
     wire::Save place_;
   };
@@ -155,11 +156,11 @@ struct Viewer {
 
   LinkId link = 0;
   Time last_sent;  // Sender's.
-  Path path;
+  PathReports path;
   Listening listening;
   Seat seat;
   Patience patience;
-  Standing standing;
+  Victim victim;
   Told told;
   Conduct conduct;
   Place place;

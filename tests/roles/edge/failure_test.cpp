@@ -57,6 +57,30 @@ TEST_F(Failure, AFrozenServerCostsUnderASecondEvenWithASilentCompanion) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Failure, ASupersededViewerOwesNoAnswerAndGoesOn) {
+  start();
+  Client& laptop = play(0, "ana");
+  world.run_for(100ms);
+  laptop.save(2);
+  world.run_for(100ms);
+  Client& phone = play(5000, "ana");
+  world.run_for(100ms);
+  phone.send(wire::Save{.sequence = 1, .position = 5002, .claim = true});
+  world.run_for(100ms);
+  const std::uint64_t epoch = phone.told<wire::Ticket>().at(0).epoch;
+  phone.send(wire::Save{.sequence = 2, .position = 5002, .epoch = epoch, .claim = true});
+  world.run_for(100ms);
+  laptop.save(10);
+  world.run_for(1s);
+  ASSERT_EQ(laptop.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kSuperseded);
+  laptop.answers_interruptions = false;
+  server_of(laptop).kill();
+  world.run_for(2s);
+  EXPECT_TRUE(laptop.told<wire::Detached>().empty());
+  EXPECT_LE(laptop.longest_gap(), 205ms);
+  EXPECT_GT(laptop.frames.back().at, world.now() - 300ms);
+}
+
 TEST_F(Failure, ARecoveredStreamGoesOnBatching) {
   merge_viewers(20);
   server_of(clients.front()).kill();

@@ -9,7 +9,7 @@ namespace convoy {
 
 // What a player has said about the way that frames take to it, and what follows for their sending.
 // A false report can hold back nobody else's frames.
-class Path {
+class PathReports {
  public:
   // The play is admitted. Its frames start a new run, unless it continues a stream.
   void begin_run(const wire::Play& play);

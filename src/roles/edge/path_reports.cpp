@@ -1,4 +1,4 @@
-#include "roles/edge/path.h"
+#include "roles/edge/path_reports.h"
 
 #include <utility>
 
@@ -14,7 +14,7 @@ constexpr double kUsualGain = 0.04;
 
 }  // namespace
 
-void Path::begin_run(const wire::Play& play) {
+void PathReports::begin_run(const wire::Play& play) {
   reports_ = play.reports;
   request_ = play.request;
   if (play.switching || play.reason == wire::PlayReason::kHandover ||
@@ -25,12 +25,12 @@ void Path::begin_run(const wire::Play& play) {
   lagging_until_ = Time::min();
 }
 
-void Path::note_loss(Time at) {
+void PathReports::note_loss(Time at) {
   if (std::exchange(delayed_at_, at) > at - wire::kRoughSpell)
     rough_until_ = at + wire::kRoughSpell;
 }
 
-void Path::on_report(Time now, const wire::Late& late) {
+void PathReports::on_report(Time now, const wire::Late& late) {
   if (!late.losses_ago.empty()) delayed_at_ = Time::min();
   for (const Duration ago : late.losses_ago) note_loss(now - ago);
   if (late.worst >= wire::kDelayOfALoss) note_loss(now);
@@ -40,8 +40,8 @@ void Path::on_report(Time now, const wire::Late& late) {
   }
 }
 
-void Path::brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
-                             SpeedPercent speed) {
+void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next,
+                                    const Schedule& schedule, SpeedPercent speed) {
   if (late.request != request_) return;
   const Frame window = promise::most_frames_in_window(speed);
   for (std::size_t i = 0; i < late.frames.size(); ++i) {
@@ -54,7 +54,7 @@ void Path::brake_late_frames(Time now, const wire::Late& late, Frame next, const
   }
 }
 
-void Path::on_hurry(Time now, const wire::Hurry& hurry) {
+void PathReports::on_hurry(Time now, const wire::Hurry& hurry) {
   hurried_until_ = now + from_seconds(to_seconds(std::min(hurry.gain, kMostToGain)) / kUsualGain);
 }
 
