@@ -1,0 +1,62 @@
+# Too many frames
+
+## The problem
+
+0.3.0 gave viewers over 262 frames in 10 s, and its checkers excused most of it. A full-size run had 336 such windows.
+We tightened both checkers first: a stream server's failure excuses no overfull window, and a silence no longer hides one.
+
+| Cause | How we knew |
+|---|---|
+| An edge sent all that it held when a stream server was lost | 274 frames in a window, with a killed server |
+| An edge gave up a server whose echo was 400 ms late, while its frames still came | 19 times in that run, which made about 320 of its windows |
+| A handover's history was put on the new edge's clock by one message | 264 frames when `admitted` came 55 ms late |
+| A recovery, a change of rendition and a rewind forgot the history | By reading, and then in four simulated seeds |
+| A standing queue passed for the path's quickest transit | 264 frames in the audit's `letting-go`, for viewers admitted while it stood |
+| The screen of a player with no buffer ran at 4.8%, which is 263 frames | One simulated seed |
+
+## A lost stream server
+
+Held frames now leave on schedule, the brakes stay, and the first missing frame waits for the acknowledgement. With 300 real
+players on the `study` habit and the busiest server killed (`convoy bench --fault 22:kill:stream`, seed 77, one run each, 70 victims):
+
+| | 0.3.0 | Now |
+|---|---|---|
+| The fullest window | 274 | 262 |
+| Runs with an overfull window | 29 | 0 |
+| The longest gap at a socket | 538 ms | 230 ms, which is a batch |
+
+A server that does not echo is now kept for as long as it delivers. One that is really deaf stops by itself, so it is replaced after 0.8 s and not 0.4 s.
+Moving its streams at 400 ms would be invisible too, but a one-way stall would then move hundreds of streams for nothing. We did not build that.
+
+## The history
+
+| Option | Finding |
+|---|---|
+| Bound the quickest transit by when the request was sent | Cured the late `admitted` in a trial. But the first batch can leave before the history arrives |
+| Ages inside `play` | Up to 500 entries do not fit in 2,048 bytes, and buckets of 125 ms would hold frames for that long. Not built |
+| **Holds, sent just before `play` on its connection** | Chosen. They need no clock, and err late by a round trip, once. As fields of `late`, a 0.3.0 edge ignores them |
+
+We guessed that a recovery needs no history, as it follows a gap. After a failed handover that gap is only 200 ms, and two of 2,000 seeds overfilled a window.
+A recovery now sends holds when it is admitted. A rewind changes the frame numbers, so its stream rests for 500 ms instead.
+
+## A delay that is past mending
+
+A burst of 25 frames leaves no room between 238 and 262, so a brake can only repeat the gap 10 s later. In `letting-go` that made 13 to 26 violations a run,
+gaps of 1.0 s and windows of 237 frames. A brake now lags by 700 ms at most, and players leave longer delays out. Our first try had the edge
+leave them out, but it can only guess when a frame was due on a stream that has since changed its rate. Two of three runs then had no rate violation.
+The third had 257, as too few viewers were shed and the link stayed full.
+
+## One player
+
+The C++ player held back a doubted edge's frames, and asked anew after 760 ms of them, which kept its figures clean. It now takes them as the web player does, and
+both ride out outages of a second. So the checker changed: the burst that a failed edge had sent belongs to the failure, and promise 4 is then judged on the screen.
+That also removed seed 14311's recovery of 3.02 s, in which the player waited out a store with no quorum for the held frames, and again for its recovery.
+
+## Stalls of 600 ms
+
+Silence counted 700 ms from the last message, so a batch of 200 ms and a stall of 600 ms moved the viewer. It now counts from when the next message was due. A frozen edge
+is therefore noticed up to 240 ms later on a batched stream, and 400 ms later by a viewer who gets only beats.
+
+That leaves little room in one case: a victim who waits out the store at an edge that believes others can save, and again at the next. It took 3.15 s in one of 2,000
+seeds, with an edge cut off while the quorum came and went. Sending victims on after 300 ms failed, since that belief is sound only after a second without a quorum:
+they went round three edges.
