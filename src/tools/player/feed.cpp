@@ -148,7 +148,7 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
 }
 
 void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
-  std::optional<Requester::Admission> admission = requester_.on_admitted(link, admitted);
+  std::optional<Requester::Admission> admission = requester_.on_admitted(now, link, admitted);
   // A withdrawn request got in first, and has ended the frames that were flowing.
   if (!admission) return end_frames(now, Flow::kStray);
   const wire::Play& play = admission->play;

@@ -34,10 +34,12 @@ void Request::on_edge_full(Time now, const wire::Refused& refused) {
   }
 }
 
-std::vector<Address> Request::silent_edges() const {
+std::vector<Address> Request::silent_edges(Time asked_by) const {
   std::vector<Address> edges;
   edges.reserve(attempts_.size());
-  for (const Attempt& attempt : attempts_) edges.push_back(attempt.link->address());
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.asked <= asked_by) edges.push_back(attempt.link->address());
+  }
   return edges;
 }
 

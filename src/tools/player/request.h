@@ -25,8 +25,8 @@ class Request {
   bool exhausted(Time now) const;
   // The answer if no edge has room.
   const std::optional<wire::Refused>& edge_full() const { return edge_full_; }
-  // Those that have been asked and have not answered.
-  std::vector<Address> silent_edges() const;
+  // Those that were asked by then, and have not answered.
+  std::vector<Address> silent_edges(Time asked_by) const;
   EdgeLink* find(LinkId link) const;
 
   // Drops overdue edges and asks the next one if that is due: over `present` or a kept link, if one

@@ -44,10 +44,13 @@ void Requester::withdraw_handover() {
   if (!asking()) withdraw();
 }
 
-std::optional<Requester::Admission> Requester::on_admitted(LinkId link,
+std::optional<Requester::Admission> Requester::on_admitted(Time now, LinkId link,
                                                            const wire::Admitted& admitted) {
   if (!request_ || request_->play().request != admitted.request) return std::nullopt;
   Admission admission{request_->play(), request_->release(link)};
+  // If the winner fails too, the victim has no time to wait for these again.
+  for (const Address& edge : request_->silent_edges(now - timing::kSilence))
+    chooser_.suspect(now, edge);
   request_.reset();
   if (admission.play.feed) {
     kept_.close_all();
@@ -78,7 +81,7 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
 std::optional<Requester::Refusal> Requester::give_up_if_exhausted(Time now) {
   if (!request_ || !request_->exhausted(now)) return std::nullopt;
   chooser_.distrust_route();
-  for (const Address& edge : request_->silent_edges()) chooser_.suspect(now, edge);
+  for (const Address& edge : request_->silent_edges(now)) chooser_.suspect(now, edge);
   const std::optional<wire::Refused>& full = request_->edge_full();
   return fail(full ? Refusal{full->reason, full->retry} : Refusal{{}, timing::kFirstRetry});
 }

@@ -39,7 +39,7 @@ class Requester {
   void renew_pass(const std::string& pass) { pass_ = pass; }
 
   // Nothing if it is for a request that has been withdrawn.
-  std::optional<Admission> on_admitted(LinkId link, const wire::Admitted& admitted);
+  std::optional<Admission> on_admitted(Time now, LinkId link, const wire::Admitted& admitted);
   // These two return a refusal once it is the answer to what the viewing waits for. With
   // `must_wait`, the edges that have been asked are heard out whatever the reason.
   std::optional<Refusal> on_refused(Time now, LinkId link, const wire::Refused& refused,

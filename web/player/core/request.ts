@@ -43,9 +43,10 @@ export class Request {
     return this.edges.length === 0 && this.attempts.length === 0;
   }
 
-  /** Those that have been asked and have not answered. */
-  get silentEdges(): string[] {
-    return this.attempts.map((attempt) => attempt.link.edge);
+  /** Those that were asked at least so long ago, and have not answered. */
+  silentEdges(duration: number): string[] {
+    const askedBy = this.environment.now() - duration;
+    return this.attempts.filter(({ asked }) => asked <= askedBy).map(({ link }) => link.edge);
   }
 
   wasPutTo(link: Link | undefined): boolean {
@@ -113,11 +114,9 @@ export class Request {
     this.release(link)?.close();
   }
 
-  /** Closes every connection that it opened, except the winner's. */
-  finish(winner?: Link): void {
-    for (const { link } of this.attempts) {
-      if (link !== winner) this.giveUpOn(link);
-    }
+  /** Closes every connection that it still holds. */
+  finish(): void {
+    for (const { link } of this.attempts) this.giveUpOn(link);
   }
 
   /** A frozen edge never ends its handshake, and would hold up the dial of its rival. */

@@ -5,7 +5,13 @@ import { RateLimit } from "./pacing.js";
 import type { Message, Play, RefusalReason } from "./protocol.js";
 import { Request } from "./request.js";
 import type { Routes } from "./routes.js";
-import { FIRST_RETRY_MS, GIVE_UP_MS, QUIET_SPELL_MS, REQUEST_GAP_MS } from "./timing.js";
+import {
+  FIRST_RETRY_MS,
+  GIVE_UP_MS,
+  QUIET_SPELL_MS,
+  REQUEST_GAP_MS,
+  SILENCE_MS,
+} from "./timing.js";
 
 export type Refusal = RefusalReason | "unreachable";
 export interface Refused {
@@ -72,8 +78,8 @@ export class Requester {
     request.advance(undefined, this.kept, this.events, this.routes);
   }
 
-  withdraw(winner?: Link): void {
-    this.request?.finish(winner);
+  withdraw(): void {
+    this.request?.finish();
     this.request = undefined;
   }
 
@@ -94,7 +100,10 @@ export class Requester {
   onAdmitted(link: Link, admitted: Message<"admitted">): Play | undefined {
     if (this.request?.id !== admitted.request) return undefined;
     const { play } = this.request;
-    this.withdraw(link);
+    this.request.release(link);
+    // If the winner fails too, the victim has no time to wait for these again.
+    for (const edge of this.request.silentEdges(SILENCE_MS)) this.routes.suspect(edge);
+    this.withdraw();
     if (play.feed !== false) {
       this.kept.closeAll();
       this.forgetFullCluster();
@@ -125,7 +134,7 @@ export class Requester {
 
   giveUpIfExhausted(): Refused | undefined {
     if (!this.request?.exhausted) return undefined;
-    for (const edge of this.request.silentEdges) this.routes.suspect(edge);
+    for (const edge of this.request.silentEdges(0)) this.routes.suspect(edge);
     return this.fail(this.request.edgeFull ?? { reason: "unreachable", retry_ms: FIRST_RETRY_MS });
   }
 
