@@ -114,16 +114,25 @@ void close_clock_jumps(Source& source, const RawPackets& raw, Warnings& warnings
   for (const Span& gap : gaps) {
     if (is_seam(gap, raw)) longest_kept = std::min(longest_kept, kBelowSeam * gap.length());
   }
-  Spans jumps = gaps_in(anything_in(source), longest_kept);
+  const Spans jumps = gaps_in(anything_in(source), longest_kept);
   if (jumps.empty()) return;
   source.longest_gap_seconds = longest_dropout(source, jumps, longest_kept);
   scan_packets(source);
-  std::erase_if(jumps, [&](const Span& jump) {
-    return is_seam(jump, raw) || jump.length() < source.longest_gap_seconds;
-  });
-  if (jumps.empty()) return;
+  std::optional<double> first;
+  double seams = 0;
+  double cut = 0;
+  for (const Span& jump : jumps) {
+    if (jump.length() < source.longest_gap_seconds) continue;
+    if (is_seam(jump, raw)) {
+      seams += jump.length();
+      continue;
+    }
+    first = first.value_or(jump.begin - seams);
+    cut += jump.length();
+  }
+  if (!first) return;
   warnings.push_back(fmt::format("its clock jumps ahead at {}; {} with nothing in it is cut out",
-                                 clock_text(jumps.front().begin), clock_text(total_length(jumps))));
+                                 clock_text(*first), clock_text(cut)));
 }
 
 // A file of sound alone often has no clock, and FFmpeg makes one up from the first sample rate. A
@@ -170,19 +179,24 @@ void check_length(const Source& source, const Headers& headers, bool damaged, Wa
 }
 
 // What the container's reader says. Decoders also complain of much that does no harm.
-bool reports_damage(const std::string& messages, const Headers& headers) {
+bool reports_damage(const std::string& messages, const Headers& headers, const RawPackets& raw) {
   // FFmpeg takes the last, short packet of a WAV file that was written to a pipe for damage.
   if (boost::contains(messages, "Ignoring maximum wav data size")) return false;
   // The reader of MP4 also calls flaws in its tables errors.
   const char* sign = headers.format.starts_with("mov,") ? "partial file" : "[error]";
   std::vector<std::string> lines;
   boost::split(lines, messages, boost::is_any_of("\n"));
-  return std::ranges::any_of(lines, [&](const std::string& line) {
-    if (line.starts_with("[error] file:")) return true;
-    return line.starts_with("[" + headers.format + " @") &&
-           (boost::contains(line, sign) || boost::contains(line, "Packet corrupt") ||
-            boost::contains(line, "reached eof"));
-  });
+  // In MPEG-TS each take numbers its packets afresh, which looks like a loss.
+  const auto seams = headers.format == "mpegts" ? std::ssize(raw.restarts) : 0;
+  return seams < std::ranges::count_if(
+                     lines,
+                     [&](const std::string& line) {
+                       if (line.starts_with("[error] file:")) return true;
+                       return line.starts_with("[" + headers.format + " @") &&
+                              (boost::contains(line, sign) ||
+                               boost::contains(line, "Packet corrupt") ||
+                               boost::contains(line, "reached eof"));
+                     });
 }
 
 // FFmpeg stops without a word where a header says that the recording ends.
@@ -244,12 +258,12 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
         "it is several recordings end to end, each with its own clock; add them one by one, or "
         "join them with FFmpeg's concat");
   }
-  source.damaged = reports_damage(scan.result.messages, headers);
-  check_length(source, headers, source.damaged, warnings);
-  if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
   // Their tables come last, and for still slides may be as large as the rest.
   const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
   const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(source);
+  source.damaged = reports_damage(scan.result.messages, headers, raw);
+  check_length(source, headers, source.damaged, warnings);
+  if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
   if (headers.clock_may_jump) close_clock_jumps(source, raw, warnings);
   if (source.picture && source.picture_spans.empty()) {
     warnings.emplace_back("its picture track is empty");

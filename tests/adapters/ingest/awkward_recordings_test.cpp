@@ -131,11 +131,13 @@ TEST_F(AwkwardRecordingTest, ALostSignalKeepsItsTime) {
 }
 
 TEST_F(AwkwardRecordingTest, TakesWithTheirOwnClocksFollowEachOther) {
-  const std::string take = read_file(talk("take.mpg", 6, "-c:v mpeg2video"));
-  convert(join("two.mpg", take, take));
-  EXPECT_NEAR(seconds, 12, 0.2);
-  expect_in_step({2, 5, 8, 11}, 0.2);
-  EXPECT_THAT(warnings, IsEmpty());
+  for (const std::string kind : {"mpg", "ts"}) {
+    const std::string take = read_file(talk("take." + kind, 6, "-c:v mpeg2video"));
+    convert(join("two." + kind, take, take));
+    EXPECT_NEAR(seconds, 12, 0.2);
+    expect_in_step({2, 5, 8, 11}, 0.2);
+    EXPECT_THAT(warnings, IsEmpty()) << kind;
+  }
 }
 
 TEST_F(AwkwardRecordingTest, TakesWhosePacketsMingleAtTheSeamLeaveNoGap) {
