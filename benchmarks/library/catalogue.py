@@ -30,6 +30,12 @@ def plain(text: str) -> str:
     return "".join(c for c in unicodedata.normalize("NFD", text.casefold()) if not unicodedata.combining(c))
 
 
+def rank(title: str, words: list[str]) -> int:
+    text, phrase = (f" {plain(each)} " for each in (title, " ".join(words)))
+    whole = all(f" {word} " in text for word in phrase.split())
+    return [text == phrase, text.startswith(phrase), phrase in text, whole, True].index(True)
+
+
 def fill(convoy: str, library: Path, count: int) -> dict[int, str]:
     """Every lecture has a description of its own, and none but the first has frames."""
     sound = library.with_name("a.wav")
@@ -66,7 +72,8 @@ def measure(convoy: str, folder: Path, count: int) -> None:
                 found = search(edge, link.fragment.removeprefix("token="), "  ".join(words))
                 times.append(1000 * (time.monotonic() - began))
                 wanted = [id for id, title in titles.items() if all(plain(word) in plain(title) for word in words)]
-                assert [each["id"] for each in found] == wanted[::-1][:PAGE], words
+                wanted.sort(key=lambda id: (rank(titles[id], words), -id))
+                assert [each["id"] for each in found] == wanted[:PAGE], words
             print(f"{count}: search at an edge: median {statistics.median(times):.1f} ms, slowest {max(times):.0f} ms")
         finally:
             up.send_signal(signal.SIGINT)

@@ -12,6 +12,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 KEY, SECRET = "convoy-test", "not-a-secret"
@@ -50,6 +51,7 @@ class Store:
         with open(folder / "log", "wb") as log:
             self.process = subprocess.Popen([weed, "server", *options], cwd=folder, stdout=log, stderr=log)
         wait_until("the store", lambda: self.request("PUT", "lectures").returncode == 0)
+        wait_until("its disk", lambda: self.request("PUT", "lectures/probe", "--data", "x").returncode == 0)
 
     def request(self, method, target, *options):
         signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", f"{KEY}:{SECRET}"]
@@ -64,9 +66,12 @@ class Store:
         return re.findall("<Key>(.*?)</Key>", listing)
 
     def upload(self, folder):
-        for file in folder.rglob("*"):
-            if file.is_file():
-                self.request("PUT", f"lectures/{file.relative_to(folder)}", "-T", file).check_returncode()
+        # Under this load SeaweedFS now and then answers 500.
+        def put(file):
+            self.request("PUT", f"lectures/{file.relative_to(folder)}", "--retry", "3", "-T", file).check_returncode()
+
+        with ThreadPoolExecutor(8) as uploads:
+            list(uploads.map(put, filter(Path.is_file, folder.rglob("*"))))
 
     def empty(self):
         while keys := self.keys():
@@ -82,6 +87,7 @@ class Distance:
 
     def __init__(self, store_port):
         self.delay, self.cut, self.store_port = 0.0, False, store_port
+        self.answered_bytes = 0
         loop = asyncio.new_event_loop()
         server = loop.run_until_complete(asyncio.start_server(self.serve, "127.0.0.1", 0))
         self.port = server.sockets[0].getsockname()[1]
@@ -99,6 +105,7 @@ class Distance:
             while (data := await reader.read(1 << 20)) and not self.cut:
                 if held and data.startswith(b"GET "):
                     await asyncio.sleep(self.delay)
+                self.answered_bytes += 0 if held else len(data)
                 writer.write(data)
                 await writer.drain()
         except OSError:
