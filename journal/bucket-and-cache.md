@@ -53,6 +53,6 @@ cached start keep every promise, a cold start is refused in time, and it plays o
 
 ## Not done
 
-A node reads all descriptions at its start: 27 s for 12,000 with the store 30 ms away. It keeps no copy of them, so it cannot start while the
-store is away, even with a full cache. Each file is one upload, which limits it to 5 GB on some stores: over four hours of the sharp rendition at its ceiling.
+A node keeps no copy of the descriptions, so it cannot start while the store is away, even with a full cache.
+[Changes in a bucket](bucket-changes.md) has how nodes start and learn of edits.
 No store but SeaweedFS has been tried, and none over HTTPS.

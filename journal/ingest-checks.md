@@ -52,3 +52,24 @@ The test of unread bytes skips MP4 and AVI, whose tables come last and can be as
 
 Two MPEG-TS takes with different stream numbers give the first take, and warnings that name the other's tracks. Takes end to
 end in Matroska, MP4 and FLAC are refused. TTML captions are refused, as FFmpeg 5.1 cannot read them.
+
+## Four more, after 0.3.0
+
+Each was wrong with no true warning, because the scan and the conversion shared FFmpeg's mistake.
+
+| File | Cause | Now |
+|---|---|---|
+| Raw AAC, 6 s at 48 kHz and 6 s at 16 kHz: 8 s long, or 24 s the other way round | The file has no clock, and FFmpeg makes one from the first rate. MP3 and Ogg were refused or stretched for the same reason | Sound alone that changes format is decoded to one format first, and its samples are its clock. With a picture, more sound than its clock has time for gives a warning |
+| MP4 at 32 × 18 for 0.2 s, then 720p: all of it tiny | The header has the first size | Key frames give each size and its time, for about 1% more work. The largest size that lasts wins. The most common one would shrink a slide in a camera's recording |
+| A dead channel | Nothing compared the channels | Their levels are compared each second, and where one is 18 dB down both get the sum. Copying the live one would lose a faint second microphone |
+| Three takes of 12 s in a VOB: 60 s | The parser gives a take's last sound packet after the next take's first picture, so FFmpeg moves the clock twice | A gap as long as a step back of the raw clock is a seam, and FFmpeg is told to close gaps of that length |
+
+The first guess for the VOB was that any joined VOB fails. Of six kinds only one did, with AC-3 and no DVD packing. Afterwards 24 random
+files of two to five takes, in nine kinds, were all whole and in step. One limit stays: where a dropout of one track is longer than the take before a seam,
+closing the seam would put the sound out of step, so its gap is kept, with a warning.
+
+Progress was FFmpeg's first pass alone, which is 14% of the time for 15 minutes of sound. Each pass now has a share by its measured cost,
+and that file showed 30%, 62% and 91% after 52%, 77% and 99% of its time. An upload has 3%, however long it takes.
+
+With 0.3.0, `benchmarks/library/ingest.py build/convoy 3` on four cores converted a list of 720p camera recordings at 10.6 times real time, in 170 MiB each,
+and 1080p slides at 7.5 times, in 300 MiB. Alone, 180 s of them took 32 s and 46 s, in 260 and 520 MiB. A minute of 720p now takes 42.0 s of user time, against 41.4 s (two runs each).
