@@ -17,6 +17,7 @@ from queue import SimpleQueue
 
 import report
 import web
+from calm import check_handed_back
 from checks import check_admissions, check_clients, check_nodes, check_targets, read_back
 from cluster import Cluster
 from judge import judge_records
@@ -66,6 +67,7 @@ def run_scenario(name: str, folder: Path, options: argparse.Namespace) -> Result
     cluster.kill(*cluster.nodes)
     viewers = judge_records(stage.records + stage.web_records, stage.history)
     broken += check_admissions(stage, viewers) + scenario.check(stage, viewers)
+    broken += scenario.healing(stage, viewers) + check_handed_back(stage, viewers)
     broken += check_targets(stage, viewers) + read_back(stage, viewers)
     stage.attempt(scenario.afterwards)
     broken += stage.broken

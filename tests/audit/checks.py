@@ -54,13 +54,16 @@ def check_clients(stage: Stage) -> list[Violation]:
     return broken
 
 
-def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+def still_admits(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     """A cluster that refuses everyone would keep every other promise."""
-    end, samples = stage.history.end, stage.watch.samples
+    late = any(asked > stage.history.end - 5 for viewer in viewers for asked, _ in viewer.starts)
+    return unless(late, "healing", "nobody was admitted in the last 5 s")
+
+
+def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    samples = stage.watch.samples
     missing = {row[1] for row in stage.traffic.rows_in_time()} - {v.student for v in viewers}
     broken = unless(not missing, "audit", f"{len(missing)} students are not in the record")
-    late = any(asked > end - 5 for viewer in viewers for asked, _ in viewer.starts)
-    broken += unless(late, "healing", "nobody was admitted in the last 5 s")
     full = FULL_EDGE * stage.cluster.shape.edge_capacity
     scarce = {
         "no_slot": [s.time for s in samples if s.taken() >= SCARCE_SLOTS],

@@ -1,6 +1,6 @@
-"""Order and content at the socket."""
+"""Order and content at the socket, and where the frames came from."""
 
-from findings import Findings, Run
+from findings import Findings, Handover, Run
 from record import (
     ACTIONS,
     FRAME_BYTES,
@@ -51,6 +51,21 @@ def follow_socket(events: list[Event], end: float, found: Findings) -> list[Run]
                 acted = False
     found.frames = sum(len(run.times) for run in runs)
     return runs
+
+
+def follow_edges(events: list[Event], found: Findings) -> None:
+    """A change of edge that the viewer did not ask for is a handover."""
+    path: list[str] = []
+    admitted = False
+    for time, kind, values in events:
+        if kind == "received" and admitted:
+            found.admissions.append(time)
+            admitted = False
+        elif kind in ("feed_started", "feed_halted"):
+            path, admitted = [], kind == "feed_started"
+        elif kind == "served_by" and path[-1:] != values[:1]:
+            found.handovers += [Handover(time, path, values[0])] if path else []
+            path = [*path, values[0]]
 
 
 def any_holds(runs: list[Run], frame: int) -> bool:

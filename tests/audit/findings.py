@@ -26,6 +26,12 @@ class Refusal(NamedTuple):
     took: float
 
 
+class Handover(NamedTuple):
+    time: float
+    left: list[str]  # The edges that they have been handed away from since they last asked.
+    edge: str
+
+
 @dataclass
 class Run:
     """The frames between two of the viewer's own breaks, and when each came."""
@@ -66,6 +72,8 @@ class Findings:
     readable: dict[int, set[int]] = field(default_factory=dict)  # What a "continue" may find.
     edges: list[tuple[float, str]] = field(default_factory=list)  # From when each served them.
     losses: list[tuple[float, str]] = field(default_factory=list)  # Of the feed, with the cause.
+    handovers: list[Handover] = field(default_factory=list)
+    admissions: list[float] = field(default_factory=list)  # Each feed's first frame, or recovery's.
     frames: int = 0
     continues: int = 0
     absorbed: int = 0

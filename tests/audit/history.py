@@ -35,6 +35,14 @@ class Stranding(NamedTuple):
     edge: str
 
 
+class Stall(NamedTuple):
+    """Nodes stand still, too briefly to have failed. The viewers of these edges get no frames."""
+
+    time: float
+    until: float
+    edges: list[str]
+
+
 @dataclass
 class History:
     end: float
@@ -42,6 +50,7 @@ class History:
     without_quorum: list[Span] = field(default_factory=list)
     without_capacity: list[Span] = field(default_factory=list)
     strandings: list[Stranding] = field(default_factory=list)
+    stalls: list[Stall] = field(default_factory=list)
     settled: float | None = None  # When an edge whose link shrank must have shed enough.
     slots: int | None = None  # Of each stream server.
 
@@ -58,6 +67,7 @@ class History:
     def read(path: Path) -> "History":
         fields = json.loads(path.read_text())
         fields["strandings"] = [Stranding(*each) for each in fields.get("strandings", [])]
+        fields["stalls"] = [Stall(*each) for each in fields.get("stalls", [])]
         return History(**fields | {"faults": [Fault(**each) for each in fields.get("faults", [])]})
 
 

@@ -67,6 +67,8 @@ def drains(stage: Stage) -> None:
     for role, second in (("edge", SETTLED), ("stream", SETTLED + GAP)):
         stage.at(second + RECORD_LAG)
         node, began = stage.carrier(role), stage.now()
+        if role == "edge":
+            stage.drained = address_of(node)
         try:
             stage.cluster.operate("drain", node, f"--timeout={DRAIN_LIMIT}")
         finally:

@@ -64,6 +64,12 @@ def acknowledge(answer: Event, sent: list[Save], history: History, found: Findin
     found.readable[save.lecture] &= {as_read(s) for s in since if s.lecture == save.lecture}
 
 
+def is_on_a_failed_edge(time: float, history: History, found: Findings) -> bool:
+    """A viewer who gets no frames learns of it only when a save goes unanswered."""
+    edges = [edge for since, edge in found.edges if since <= time][-1:]
+    return any(f.time <= time and f.holds(e, "", time) for f in history.faults for e in edges)
+
+
 def check_answers(
     notes: list[Event], edge_failures: list[float], history: History, found: Findings
 ) -> None:
@@ -87,8 +93,8 @@ def check_answers(
             deadline = time + ACKNOWLEDGEMENT_LIMIT
             if back is not None:
                 deadline = back + BACK_OFF_LIMIT
-            elif failures:
-                deadline = max(time, *failures) + RECOVERY_LIMIT
+            elif failures or is_on_a_failed_edge(time, history, found):
+                deadline = max([time, *failures]) + RECOVERY_LIMIT
             else:
                 found.acknowledgements.append(answered - time)
             if answered > deadline:

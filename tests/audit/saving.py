@@ -61,7 +61,8 @@ class Saving:
     def sent(self, time: float, position: int) -> None:
         screen, self.last = self.screen, position
         ahead = screen.due is not None and 0 < position - screen.due <= REACH * screen.nominal + 1
-        if ahead and self.lost and (position == self.missing or (self.holding and position > self.missing)):
+        held = self.holding and position > self.missing
+        if ahead and self.lost and (position == self.missing or held):
             screen.stood[position] = screen.played
         if position in screen.stood and screen.due is not None:
             self.saved = max(self.saved, screen.stood[position])

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
+import calm
 import checks
 import copies
 import keeping
@@ -29,6 +30,7 @@ class Scenario:
     adapt: Callable[[Traffic], None] = lambda traffic: None
     prepare: Callable[[Cluster], None] = lambda cluster: None
     check: Callable[[Stage, list[Findings]], list[Violation]] = lambda stage, viewers: []
+    healing: Callable[[Stage, list[Findings]], list[Violation]] = checks.still_admits
     afterwards: Callable[[Stage], None] = lambda stage: None  # Once all has been read back.
     class_size: int = 3000
     sampling: float = 0.5  # Seconds between two readings of the nodes' counters.
@@ -73,6 +75,11 @@ def full_edges(traffic: Traffic) -> None:
     traffic.add_latecomers(SETTLED - 2, SETTLED + 16)
 
 
+def lone_edge(traffic: Traffic) -> None:
+    reshape(traffic, edges=1)
+    traffic.add_departures(*shortage.DEPARTURES)
+
+
 def restless(faults: int, traffic: Traffic, buffer: int = 600) -> None:
     traffic.buffer = buffer
     traffic.add_buffers()
@@ -90,6 +97,7 @@ SCENARIOS = {
     "edge": in_turn(("kill", "edge"), ("freeze", "edge")),
     "stream-cuts": in_turn(*((how, "stream") for how in CUTS)),
     "edge-cuts": in_turn(*((how, "edge") for how in CUTS)),
+    "stalls": Scenario(calm.STALLS_END, calm.stalls, check=calm.nobody_moved),
     "compound": Scenario(SETTLED + 3 * GAP, scripts.compound),
     "tls": Scenario(SETTLED + GAP + 2, partial(fail_carriers, [("kill", "edge")]), with_tls),
     "tls-cuts": in_turn(*((how, "edge") for how in ("freeze", *CUTS)), adapt=with_tls),
@@ -131,7 +139,11 @@ SCENARIOS = {
     ),
     "shedding": Scenario(48, shortage.squeeze, check=shortage.check_shedding),
     "letting-go": Scenario(
-        48, shortage.squeeze, partial(reshape, edges=1), check=shortage.check_shedding
+        shortage.DEPARTURES[1] + 2,
+        shortage.squeeze,
+        lone_edge,
+        check=shortage.check_shedding,
+        healing=shortage.room_is_given_out,
     ),
     "tickets": Scenario(42, ownership.tickets),
     "restore": Scenario(

@@ -4,6 +4,7 @@ from contextlib import ExitStack, closing
 
 import machine
 from bare import Viewer, require
+from checks import unless
 from cluster import address_of
 from crowd import check_caps
 from faults import GAP, RECORD_LAG, fail_carrier
@@ -19,6 +20,7 @@ SETTLING = 10.0
 LINK_LEFT = 0.5
 LEAST_KEPT = 0.7 * 0.9  # Of what the link can carry, less a lone edge's reserve.
 SAME_AGE = 1.0
+DEPARTURES = (48, 58)
 
 
 def faults_in_overload(stage: Stage) -> None:
@@ -115,3 +117,14 @@ def check_shedding(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     if len(kept) < LEAST_KEPT * LINK_LEFT * len(steady):
         broken.append(Violation("shedding", SQUEEZE, f"only {len(kept)} of {len(steady)} stayed"))
     return broken
+
+
+def room_is_given_out(stage: Stage, viewers: list[Findings]) -> list[Violation]:
+    """Those who were let go come before newcomers, so a recovery counts as an admission here."""
+    began, end, left = DEPARTURES[0], stage.history.end, stage.traffic.class_size // 10
+    turned_away = [v for v in viewers if v.refusals or "no_slot" in dict(v.losses).values()]
+    got_in = [v.admissions[-1] for v in turned_away if v.admissions and v.admissions[-1] > began]
+    stage.aims.append(f"room is given out again: {left} left, and {len(got_in)} got in")
+    late = any(time > end - 5 for time in got_in)
+    broken = unless(late, "healing", "nobody was admitted in the last 5 s")
+    return broken + unless(len(got_in) >= left / 2, "healing", f"{len(got_in)} replaced {left}")

@@ -29,6 +29,7 @@ class Stage:
         self.aims: list[str] = []
         self.broken: list[Violation] = []
         self.squeezed = ""  # The address of an edge whose link has shrunk.
+        self.drained = ""  # That of one that was drained.
         self.watch = Watch(cluster, self.now, sampling)
         self.loads: list[subprocess.Popen[bytes]] = []
         self.clients: dict[str, Future[str]] = {}

@@ -178,6 +178,12 @@ def retrying(retry: float = 18.2, frames: float = 18.3) -> Record:
     )
 
 
+def saving_while_paused(took: float) -> Record:
+    """Pauses at 15 s, and seeks at 20 s."""
+    pause = [event(15, "pause"), event(15, "feed_halted"), *save(15, 475)]
+    return in_order(*opening(), *pause, event(20, "seek", 5000), *save(20, 5000, took))
+
+
 def refused_seek(goes_on_from: int = 475) -> Record:
     return in_order(
         *opening(),

@@ -18,12 +18,17 @@ from history import Fault, History, Stranding
 from record import HEADER, checksum
 from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
 from stories import added, changed, delayed, event, honest, without
+from test_calm import HandoverTest, LettingGoTest, StallTest
 from viewer import judge_viewer
+
+__all__ = ["HandoverTest", "LettingGoTest", "StallTest"]  # So that this file runs them too.
 
 SCARCITY = replace(HISTORY, without_capacity=[(15, 21)])
 BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
 DEAF_EDGE = History(31, [Fault(14, "deafen edge", edges=["deaf"])])
 HANDED_OVER = added(s.reconnecting(), event(14.98, "served_by", "deaf", "stream-1"))
+IDLE_EDGE = History(31, [Fault(16, "cut off edge", edges=["edge"], until=21)])
+HEALED_EDGE = History(31, [Fault(16, "cut off edge", edges=["edge"], until=19)])
 ONE_LINK = History(31, [replace(FAULT, via="edge")])
 ANOTHER_LINK = History(31, [replace(FAULT, via="another")])
 STRANDED = replace(HISTORY, strandings=[Stranding(4.5, "edge")])
@@ -63,6 +68,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a stall after a halt": (s.stalling(17), HISTORY),
     "a handover in flight": (HANDED_OVER, DEAF_EDGE),
     "a seek while paused": (s.seeking_while_paused(), CALM),
+    "a save on an edge that is still down": (s.saving_while_paused(2.9), IDLE_EDGE),
     "a retry": (s.retrying(), CALM),
     "a refused seek": (s.refused_seek(), CALM),
     "twice the speed": (s.faster(), CALM),
@@ -150,6 +156,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (without(honest(), "saved", 5, 6), HISTORY, "resume: no acknowledgement"),
     (without(honest(), "saved", 5, 6), BYSTANDER, "resume: no acknowledgement"),
     (without(s.reconnecting(), "saved", 15, 20), EDGE_FAILURE, "resume: no acknowledgement"),
+    (s.saving_while_paused(3.1), IDLE_EDGE, "resume: no acknowledgement for 3.10 s"),
+    (s.saving_while_paused(1.1), HEALED_EDGE, "resume: no acknowledgement for 1.10 s"),
     (without(s.rewinding(), "saved", 15), NO_QUORUM, "no acknowledgement for 15.90 s"),
     (added(honest(), event(6, "unsaved", 5010, "true")), HISTORY, "resume: superseded"),
     (TOLD_OF_NO_QUORUM, HISTORY, "resume: told of no quorum"),

@@ -87,6 +87,13 @@ class Traffic:
         for number in range(self.class_size):
             self.add(start + self.random.random(), f"c{number:04}", action, CLASS_LECTURE, position)
 
+    def add_departures(self, start: float, end: float) -> None:
+        """The tenth of the class who came first leave, one by one."""
+        first = [row[1] for row in sorted(self.rows) if row[1].startswith("c")]
+        count = self.class_size // 10
+        for number, who in enumerate(first[:count]):
+            self.add(start + (end - start) * number / count, who, "stop", CLASS_LECTURE)
+
     def add_rush_action(self, start: float, action: str, position: float | None = None) -> None:
         """20,000 students do it on one lecture within three seconds."""
         for number in range(round(20000 * self.scale)):

@@ -1,7 +1,7 @@
 """Judges one viewer's events against every promise that a single viewer can show."""
 
 from findings import Findings
-from feed import follow_socket
+from feed import follow_edges, follow_socket
 from history import History
 from positions import check_answers, follow_positions
 from rate import check_excess, check_rate
@@ -23,6 +23,7 @@ def judge_viewer(student: str, events: list[Event], history: History) -> Finding
     edge_failures = find_edge_failures(found, history)
     check_answers(notes, edge_failures, history, found)
 
+    follow_edges(events, found)
     socket = follow_socket(events, history.end, found)
     screen = Screen(found, continues)
     saving = Saving(screen, edge_failures, found)
@@ -46,6 +47,11 @@ def judge_viewer(student: str, events: list[Event], history: History) -> Finding
     recovery.check_connection(found)
     # What follows a squeeze is judged apart, so that a violation within it hides no later one.
     apart = [(history.settled, history.settled)] if history.settled else []
+    apart += [
+        (time, until)
+        for time, until, edges in history.stalls
+        if any(found.was_on(edge, time, until) for edge in edges)
+    ]
     for run in socket:
         check_rate("socket", run, apart + [(hit.since, hit.socket) for hit in found.hits], found)
     for run in screen.runs:
