@@ -28,9 +28,10 @@ def judge_share(path: Path, history: History, share: int, shares: int) -> list[F
 def judge_records(paths: list[Path], history: History) -> list[Findings]:
     """Each student's rows must all be in one file, as they are in the parts of a load."""
     cores = len(os.sched_getaffinity(0))
+    sizes = [path.stat().st_size for path in paths]
     tasks = []
-    for path in paths:
-        shares = max(min(cores // len(paths), 8), math.ceil(path.stat().st_size / SHARE_BYTES), 1)
+    for path, size in zip(paths, sizes):
+        shares = max(min(cores * size // max(sum(sizes), 1), 8), math.ceil(size / SHARE_BYTES), 1)
         tasks += [(path, history, share, shares) for share in range(shares)]
     with get_context("spawn").Pool(min(cores, len(tasks))) as pool:
         return [found for part in pool.starmap(judge_share, tasks, 1) for found in part]

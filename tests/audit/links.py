@@ -25,7 +25,7 @@ def cut_from_viewers(stage: Stage, second: float, remark: str = "") -> None:
 
 def link_cuts(stage: Stage) -> None:
     stage.at(SETTLED - 1 + RECORD_LAG)
-    edge, server = stage.carrier("edge"), stage.carrier("stream")
+    server = stage.carrier("stream", edge := stage.carrier("edge"))
     machine.prepare_cut(edge)
     stage.at(SETTLED)
     fault = Fault(stage.now(), "cut edge from one server", [], [server], via=address_of(edge))
@@ -55,7 +55,8 @@ def stranded(crash_after: float, stage: Stage) -> None:
     stage.history.strandings.append(Stranding(stage.now(), address_of(edge)))
     machine.cut_from("store-1", "store-2")
     stage.at(SETTLED + crash_after + RECORD_LAG)
-    fail(stage, "kill", stage.carrier("stream"), stage.now(), f" {crash_after} s after a stranding")
+    server = stage.carrier("stream", edge)
+    fail(stage, "kill", server, stage.now(), f" {crash_after} s after a stranding")
     stage.at(SETTLED + STRANDED_FOR)
     stats = cluster.stats(edge)
     machine.heal()

@@ -26,7 +26,7 @@ def check_rate(where: str, run: Run, breaks: list[Span], found: Findings) -> Non
 
 
 def check_excess(where: str, run: Run, breaks: list[Span], found: Findings) -> None:
-    """For a run that a stream server's failure hit, which excuses no window with too many frames."""
+    """A stream server's failure excuses no window with too many frames."""
     for i, time in enumerate(run.times):
         if any(broken < time + WINDOW and time < mended for broken, mended in breaks):
             continue
@@ -63,5 +63,5 @@ def check_counts(where: str, due: float, times: list[float], end: float, found: 
         for side in bisect_left, bisect_right:
             count = side(times, start + WINDOW) - side(times, start)
             found.worst_rate = max(found.worst_rate, abs(count / due - 1))
-            if abs(count / due - 1) > TOLERANCE:
+            if abs(count - due) > due * TOLERANCE:
                 return found.broke("rate", start, f"{where}: {count} frames in the next 10 s")

@@ -110,9 +110,10 @@ class Stage:
         for watcher in watchers:
             watcher.result()
 
-    def carrier(self, role: str) -> str:
-        """The edge or stream server with the most of the class, by their own record."""
+    def carrier(self, role: str, edge: str | None = None) -> str:
+        """The node with the most of the class, or of their part on `edge`, by their own record."""
         sources = list(self.watch.class_sources.values())
+        sources = [each for each in sources if edge and each[0] == address_of(edge)] or sources
         counts = Counter(name for source in sources for name in source)
         return max(self.cluster.up(role), key=lambda node: counts[node] + counts[address_of(node)])
 

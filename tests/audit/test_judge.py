@@ -15,6 +15,7 @@ from checks import admissions_resumed
 from crowd import check_caps, check_crowd, check_fault, check_jitter
 from findings import Findings, Refusal
 from history import Fault, History, Stranding
+from rate import check_counts
 from record import HEADER, checksum
 from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
 from stories import added, changed, delayed, event, honest, without
@@ -238,6 +239,12 @@ class CrowdTest(unittest.TestCase):
         for frames, broken in (((300, 300), 0), ((300, 351), 1)):
             viewers = [judge_viewer("ada", s.rewinding(frame), NO_QUORUM) for frame in frames]
             self.assertEqual(len(check_fault(FAULT, viewers)), broken)
+
+    def test_a_count_of_exactly_five_percent_is_within_the_promise(self) -> None:
+        for count, broken in ((474, 1), (475, 0), (525, 0), (526, 1)):
+            found = Findings("ada")
+            check_counts("socket", 500, [0, *[5.0] * (count - 1), 10], 10, found)
+            self.assertEqual(len(found.violations), broken, count)
 
     def test_retries_need_jitter(self) -> None:
         self.assertEqual(check_jitter("they", [1 + n / 100 for n in range(30)]), [])
