@@ -106,7 +106,8 @@ def check_shedding(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     elsewhere = [v for v in viewers if not v.was_on(stage.squeezed, SQUEEZE, end)]
     broken += check_caps(viewers, slots, SQUEEZE) + check_caps(elsewhere, slots, end)
     steady = [v for v in viewers if v.student[0] in "cl" and len(v.starts) == 1]
-    kept = [v for v in steady if v.student not in let_go]
+    fed = [v for v in steady if any(last > settled for _, last, _ in v.streams.values())]
+    kept = [v for v in fed if v.student not in let_go]  # Not one who paused, and was then refused.
     if not alone:
         return broken
     oldest = min((v.starts[0][0] for v in steady if v.student in let_go), default=end)
