@@ -62,9 +62,13 @@ bool BandLayout::halve(std::size_t band) {
   const double all = viewers(band);
   std::optional<Frame> best;
   double best_part = 0;
-  for (const Crowd& crowd : crowds_) {
+  const std::size_t first =
+      std::ranges::lower_bound(crowds_, start(band), {}, &Crowd::phase) - crowds_.begin();
+  for (std::size_t index = first; index < first + crowds_.size(); ++index) {
+    const Crowd& crowd = crowds_[index % crowds_.size()];
     const Frame offset = distance_ahead(start(band), crowd.phase, frames_);
-    if (offset < kFramesPerSecond || offset + kFramesPerSecond > length(band)) continue;
+    if (offset + kFramesPerSecond > length(band)) break;
+    if (offset < kFramesPerSecond) continue;
     const double before = viewers_in(start(band), offset);
     if (const double part = std::min(before, all - before); part > best_part) {
       best_part = part;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "base/core/invariant.h"
@@ -232,15 +233,19 @@ void Round::own_where_it_is(Frame news, Group& group) {
   const Frame start = layout.shift(group.rush.phase, -std::int64_t{news});
   const Frame length = std::min(news + kNearby, layout.frames());
   BandLayout::Owners holders;
+  std::uint32_t largest = 0;
   for (const Sighting& sighting : group.sightings) {
     const Crowd& part = sighting.load->rush;
     if (sighting.edge && part.viewers > 0 &&
         distance_ahead(start, part.phase, layout.frames()) < length) {
       holders.push_back(*sighting.edge);
+      largest = std::max(largest, part.viewers);
     }
   }
-  // Two are a rush that is passing from one owner to the next.
-  if (holders.size() > 2) layout.draw(start, length, std::move(holders));
+  // Otherwise the map is already steering it.
+  if (holders.size() > 1 && 2 * largest < group.rush.viewers) {
+    layout.draw(start, length, std::move(holders));
+  }
 }
 
 // Those who ask for one frame fill the phases behind one another. Nobody is there yet, so those
@@ -288,11 +293,16 @@ void Round::even_out() {
   for (auto& [key, group] : groups_) {
     if (!group.forgotten) layouts.push_back(&group.layout);
   }
+  const auto is_heavy = [this](std::size_t edge) { return edges_[edge].owned_shares() > share::kHeavy; };
   std::ranges::stable_sort(layouts, {}, [](const BandLayout* each) { return each->viewers(); });
-  for (std::size_t edge = 0; edge < edges_.size(); ++edge) {
-    for (auto layout = layouts.begin();
-         layout != layouts.end() && edges_[edge].owned_shares() > share::kHeavy;) {
-      if (!give_away_a_band(edge, **layout)) ++layout;
+  for (BandLayout* layout : layouts) {
+    std::set<std::size_t> heavy;
+    for (std::size_t band = 0; band < layout->size(); ++band) {
+      if (const auto owner = layout->owner(band); owner && is_heavy(*owner)) heavy.insert(*owner);
+    }
+    for (const std::size_t edge : heavy) {
+      while (is_heavy(edge) && give_away_a_band(edge, *layout)) {
+      }
     }
   }
 }
