@@ -55,8 +55,8 @@ class EdgeDirectory {
   }
   // If this edge holds far more than its share of the viewers, how many it should hand over.
   virtual std::size_t surplus() const { return 0; }
-  // The viewers that make it so crowded. With that many it takes no seek from another edge's
-  // viewer, who has a connection to fall back on.
+  // With this many viewers it is too crowded to take a seek from another edge's viewer, who has a
+  // connection to fall back on.
   virtual std::size_t crowded_from() const { return SIZE_MAX; }
   // The group is busy enough for the map to place it.
   virtual bool is_placed(GroupKey /*group*/) const { return false; }

@@ -162,12 +162,18 @@ void Round::tidy() {
   for (auto& [key, group] : groups_) {
     BandLayout& layout = group.layout;
     group.forgotten = !group.herd && layout.viewers() * 3 < kBusyGroup * share_;
-    // A rush's next band is empty only because it is new.
-    if (is_rush(group.rush)) continue;
+    // The bands that a rush is about to fill are empty only because they are new.
+    const auto awaits_rush = [&group = group, &layout, this](std::size_t band) {
+      const Frame reach = layout.shift(group.rush.phase, -std::int64_t{kShortestTurn});
+      return is_rush(group.rush) &&
+             (layout.band_at(reach) == band % layout.size() ||
+              distance_ahead(reach, layout.start(band), layout.frames()) <= kShortestTurn);
+    };
     for (std::size_t band = 0; band < layout.size() && layout.size() > 1;) {
       const double first = layout.viewers(band);
       const double second = layout.viewers(band + 1);
-      if (2 * (first + second) < kLargestBand * share_) {
+      if (2 * (first + second) < kLargestBand * share_ && !awaits_rush(band) &&
+          !awaits_rush(band + 1)) {
         layout.join(band, layout.owners(first >= second ? band : band + 1));
       } else {
         ++band;
@@ -261,17 +267,19 @@ void Round::pass_on(GroupKey key, Group& group) {
       edges_[edge].coming += per_frame / static_cast<double>(owners.size());
     }
   }
-  // The present owners go on until they are heavy, and then the lightest edges take over.
+  const double needed = std::ceil(group.rush.viewers / std::min(share_ / 2, kMostGreeted));
+  const double next_second = group.rush.viewers / needed;
+  // The present owners go on until they would be heavy, and then the lightest edges take over.
   const BandLayout::Owners& present = layout.owners(layout.band_at(layout.shift(end, -1)));
   const auto rank = [&](std::size_t index) {
     const Edge& edge = edges_[index];
-    const double shares = (std::max(edge.holds, edge.owns) + edge.coming) / edge.share;
+    const double shares =
+        (std::max(edge.holds, edge.owns) + edge.coming + next_second) / edge.share;
     return std::pair(shares > kTakersMark || std::ranges::count(present, index) == 0, shares);
   };
   BandLayout::Owners owners(edges_.size());
   std::iota(owners.begin(), owners.end(), 0);
   std::ranges::stable_sort(owners, {}, rank);
-  const double needed = std::ceil(group.rush.viewers / std::min(share_ / 2, kMostGreeted));
   owners.resize(std::min(static_cast<std::size_t>(needed), owners.size()));
   if (std::ranges::is_permutation(owners, present)) return;
 
@@ -293,7 +301,9 @@ void Round::even_out() {
   for (auto& [key, group] : groups_) {
     if (!group.forgotten) layouts.push_back(&group.layout);
   }
-  const auto is_heavy = [this](std::size_t edge) { return edges_[edge].owned_shares() > share::kHeavy; };
+  const auto is_heavy = [this](std::size_t edge) {
+    return edges_[edge].owned_shares() > share::kHeavy;
+  };
   std::ranges::stable_sort(layouts, {}, [](const BandLayout* each) { return each->viewers(); });
   for (BandLayout* layout : layouts) {
     std::set<std::size_t> heavy;

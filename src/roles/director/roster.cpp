@@ -150,10 +150,10 @@ void Roster::review_shares() {
   const std::vector<double> shares = share::of(holdings, short_of_slots_);
   for (std::size_t edge = 0; edge < edges.size(); ++edge) {
     Entry& entry = *edges[edge];
-    entry.crowded_from = static_cast<std::uint32_t>(share::kCrowded * shares[edge]) + 1;
+    entry.crowded_from = static_cast<std::uint32_t>(share::kMost * shares[edge]) + 1;
     entry.info.heavy =
         entry.used > share::kHeavy * shares[edge] * (entry.info.heavy ? kFullFrom : 1);
-    entry.info.crowded = entry.used >= entry.crowded_from;
+    entry.info.crowded = entry.used > share::kCrowded * shares[edge];
     const auto keeps =
         static_cast<std::uint32_t>((share::kHeavy + share::kCrowded) / 2 * shares[edge]);
     entry.surplus = entry.info.crowded ? entry.used - keeps : 0;

@@ -30,8 +30,7 @@ class Roster {
     wire::Shortage tightest = wire::Shortage::kNone;
     std::uint32_t victims = 0;  // What it carried when it died.
     Time last_report{};
-    // For an edge: the viewers that make it crowded, or 0 if unknown, and those it should hand
-    // over.
+    // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
     std::uint32_t crowded_from = 0;
     std::uint32_t surplus = 0;
 

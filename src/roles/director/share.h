@@ -13,8 +13,10 @@ namespace convoy::share {
 
 // Above this many shares, an edge is given no more of a rush, and gives bands away.
 inline constexpr double kHeavy = 1.2;
-// Above this, it takes no viewer from another edge, and hands over those who belong elsewhere.
+// Above this, it hands over viewers who belong elsewhere.
 inline constexpr double kCrowded = 1.3;
+// With this many, it takes no seek from another edge's viewer. That needs no news from the map.
+inline constexpr double kMost = 1.34;
 
 // `capacity` is 0 if it is unknown.
 constexpr Holding holding(double viewers, std::uint32_t capacity) {

@@ -17,11 +17,9 @@ Time Handovers::poll(Time now) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
-  // A stream that is handed over takes a second slot for a while. In a full cluster that comes out
-  // of the reserve, so one goes at a time.
-  const bool short_of_slots =
-      !directory_.draining() && !table_.sources().links().has_room(1000, Demand::kNew);
+  const std::size_t most_offers = most_streams_on_offer();
   for (const auto& [id, stream] : table_.streams()) {
+    if (offers_.size() >= most_offers) break;
     if (!may_offer(now, stream)) continue;
     const GroupKey group = stream.group().routed();
     const std::vector<Viewer*>& members = stream.members();
@@ -37,7 +35,6 @@ Time Handovers::poll(Time now) {
     mover_.on_offer(count);
     offer(now, *table_.find(id),
           {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
-    if (short_of_slots) break;
   }
   return next_round_ = now + Mover::kRound;
 }
@@ -55,6 +52,15 @@ void Handovers::settle_offers(Time now) {
     return true;
   });
   if (offered > 0) mover_.on_outcome(now, 2 * went >= offered);
+}
+
+// A stream that is handed over takes a second slot for a while. A failure's victims need those
+// more, so moves take half of the free ones at most, and only a drain takes several out of the
+// reserve.
+std::size_t Handovers::most_streams_on_offer() const {
+  const ServerLinks& servers = table_.sources().links();
+  if (!directory_.draining() && !servers.has_room(1000, Demand::kNew)) return 1;
+  return std::max<std::size_t>((servers.free_millislots() / 1000 + offers_.size()) / 2, 1);
 }
 
 bool Handovers::may_offer(Time now, const SharedStream& stream) const {

@@ -30,10 +30,11 @@ std::size_t Mover::viewers_to_offer(const Candidate& stream) const {
   if (orders_.stranded) return stream.viewers;
   if (paced_until_ >= round_ + kRound) return 0;
   if (orders_.draining) return stream.viewers;
-  if (round_ < backed_off_until_ || stream.age < kYoungestToMove) return 0;
+  // Those who have been moved once, perhaps because they were shed, are never handed back.
+  if (stream.moved_here || round_ < backed_off_until_ || stream.age < kYoungestToMove) return 0;
   // One who is alone in a quiet lecture has nobody to meet, and goes home at their next request.
-  const bool stray = stream.age < kOldestStray && !stream.moved_here &&
-                     stream.viewers < kSmallestClass && (stream.placed || stream.viewers > 1);
+  const bool stray = stream.age < kOldestStray && stream.viewers < kSmallestClass &&
+                     (stream.placed || stream.viewers > 1);
   return stray ? stream.viewers : std::min({stream.viewers, orders_.surplus, kMovedPerSecond});
 }
 

@@ -51,6 +51,8 @@ TEST(Placement, PassesARushOnSoThatFewViewersMove) {
   EXPECT_LT(model.totals.peak_fill, 0.85);
   EXPECT_LT(model.fullest_over_mean(), 1.35);
   EXPECT_LT(model.totals.handed_over, 2000);
+  // Those from the first minutes are small, as the shares were.
+  EXPECT_LT(model.bands(kLecture), 130);
 }
 
 TEST(Placement, KeepsUpWithAThousandArrivalsASecond) {
@@ -91,6 +93,8 @@ TEST(Placement, CarriesOnFromAStandingMap) {
   unbroken.run(9);
   EXPECT_EQ(model.router().map(), unbroken.router().map());
   EXPECT_EQ(model.totals.handed_over, unbroken.totals.handed_over);
+  model.run(51);
+  EXPECT_LE(model.totals.handed_over, 2 * kParty);
 }
 
 TEST(Placement, IsNotMisledByViewersWhomTwoEdgesReport) {
@@ -134,6 +138,7 @@ TEST(Placement, HoldsReleaseNightOnFortyEdges) {
     model.step();
   }
   arrive(model, 20'000, 600, true);
+  // The mean is 75%, and newcomers are refused from 97.5%.
   EXPECT_LT(model.totals.peak_fill, 0.96);
   EXPECT_LT(model.totals.handed_over, 9000);
 }

@@ -43,6 +43,15 @@ TEST(Mover, PacesACrowdedEdgeAndADrain) {
   EXPECT_NEAR(offered_in(60s, {.draining = true}), 30'000, 500);
 }
 
+TEST(Mover, MovesAStreamASecondTimeOnlyToDrain) {
+  const Mover::Candidate moved{.viewers = 5, .age = 1min, .moved_here = true};
+  Mover mover;
+  mover.begin_round(kStart, {.surplus = 100});
+  EXPECT_EQ(mover.viewers_to_offer(moved), 0);
+  mover.begin_round(kStart + 1s, {.draining = true});
+  EXPECT_EQ(mover.viewers_to_offer(moved), 5);
+}
+
 TEST(Mover, OffersASurplusOnceBeforeItCouldHaveHeardOfTheOutcome) {
   EXPECT_EQ(offered_in(2 * Mover::kOfferLife, {.surplus = 30}), 30);
 }
