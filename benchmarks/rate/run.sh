@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Real players on emulated networks: the table of rate violations in docs/promises.md.
+# Real players on emulated networks: the table of rate violations in docs/networks.md.
 # Usage: benchmarks/rate/run.sh [PATTERN]. It runs the rows whose names match, one after another.
 # CONVOY is the program, SEED draws the traces and the losses, and RESULTS keeps the reports.
 set -euo pipefail
@@ -17,7 +17,7 @@ row() {
     run=$name-$workload-$buffer
     [[ $run =~ $pattern ]] || continue
     "$convoy" workload "steady-$workload" --scale "$(jq -n "$viewers / 20000")" --seed "$seed" \
-      --until "$seconds" >"$results/$run.csv"
+      --until "$seconds" | "${RESHAPE:-cat}" >"$results/$run.csv"
     # Exit code 1 is a broken promise, which is what the table counts.
     "$convoy" net "$@" --seed "$seed" -- "$convoy" bench --json --trace "$results/$run.csv" \
       --buffer "$buffer" --frame-bytes "$bytes" --edges 2 --from $((seconds / 2)) \
@@ -28,6 +28,16 @@ row() {
          .streams_per_playing_viewer, .generator.read_lag_ms.max] | "| \(join(" | ")) |"' \
       "$results/$run.json"
   done
+}
+
+# As on release night, half of the viewers are alone on a lecture, and half start one together.
+# shellcheck disable=SC2317
+lone_and_crowded() {
+  awk -F, -v OFS=, 'NR > 1 {
+    n = substr($2, 2) + 0
+    if (n % 2) $4 = n % 11000 + 1
+    else if ($3 == "play") $5 = sprintf("%.2f", n * 7919 % 1000 / 100)
+  } 1'
 }
 
 echo '| Run | Viewer-hours | Socket | Screen | A viewer-hour | Outages | Refused | Streams | Lag, ms |'
@@ -44,4 +54,6 @@ row wifi brief 900 215 5000 wifi
 row wifi study 900 255 5000 wifi
 row thin brief 1000 195 128 rtt=40,loss=0.5
 row thin study 1000 230 128 rtt=40,loss=0.5
+# The lossy fifth has all of the violations, so its rate is five times the one that is printed.
+RESHAPE=lone_and_crowded row minority study 4000 240 128 rtt=42,loss=0.5,share=20
 row mobile brief 400 150 5000 mobile,outage=0
