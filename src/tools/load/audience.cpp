@@ -5,7 +5,7 @@
 namespace convoy::load {
 namespace {
 
-struct Viewing {
+struct Sitting {
   Duration since{};
   Duration updated{};
   double position = 0;
@@ -19,37 +19,37 @@ class Forecaster {
  public:
   explicit Forecaster(const Trace& trace) : trace_(trace) {}
 
-  void apply(Viewing& viewing, const TraceRow& row) {
-    advance(viewing, row.time);
-    if (row.action == Action::kPlay || row.action == Action::kStop) leave(viewing, row.time);
+  void apply(Sitting& sitting, const TraceRow& row) {
+    advance(sitting, row.time);
+    if (row.action == Action::kPlay || row.action == Action::kStop) leave(sitting, row.time);
     if (row.action == Action::kPlay) {
-      const double kept = row.lecture == viewing.lecture ? viewing.position : 0;
+      const double kept = row.lecture == sitting.lecture ? sitting.position : 0;
       const double position = row.value == TraceRow::kNoValue ? kept : row.value;
-      viewing = {row.time, row.time, position, row.lecture, kNormalSpeed, true};
+      sitting = {row.time, row.time, position, row.lecture, kNormalSpeed, true};
       ++plays[row.lecture];
     }
-    if (row.action == Action::kSeek) viewing.position = row.value;
-    if (row.action == Action::kSkip) viewing.position = std::max(viewing.position + row.value, 0.0);
-    if (row.action == Action::kSpeed) viewing.speed = static_cast<SpeedPercent>(row.value);
-    if (row.action == Action::kPause) viewing.paused = true;
-    if (row.action == Action::kResume) viewing.paused = false;
+    if (row.action == Action::kSeek) sitting.position = row.value;
+    if (row.action == Action::kSkip) sitting.position = std::max(sitting.position + row.value, 0.0);
+    if (row.action == Action::kSpeed) sitting.speed = static_cast<SpeedPercent>(row.value);
+    if (row.action == Action::kPause) sitting.paused = true;
+    if (row.action == Action::kResume) sitting.paused = false;
   }
 
-  void advance(Viewing& viewing, Duration time) {
-    const Duration before = std::exchange(viewing.updated, time);
-    if (!viewing.watching || viewing.paused) return;
-    const double rate = nominal_frames_per_second(viewing.speed);
+  void advance(Sitting& sitting, Duration time) {
+    const Duration before = std::exchange(sitting.updated, time);
+    if (!sitting.watching || sitting.paused) return;
+    const double rate = nominal_frames_per_second(sitting.speed);
     const Duration left =
-        from_seconds(std::max(trace_.frames_of(viewing.lecture) - viewing.position, 0.0) / rate);
-    viewing.position += rate * to_seconds(time - before);
-    if (before + left <= time) leave(viewing, before + left);
+        from_seconds(std::max(trace_.frames_of(sitting.lecture) - sitting.position, 0.0) / rate);
+    sitting.position += rate * to_seconds(time - before);
+    if (before + left <= time) leave(sitting, before + left);
   }
 
-  void leave(Viewing& viewing, Duration time) {
-    if (!std::exchange(viewing.watching, false)) return;
-    arrivals.add(viewing.since, 1);
+  void leave(Sitting& sitting, Duration time) {
+    if (!std::exchange(sitting.watching, false)) return;
+    arrivals.add(sitting.since, 1);
     arrivals.add(time + 1s, -1);
-    watched[viewing.lecture] += time - viewing.since;
+    watched[sitting.lecture] += time - sitting.since;
   }
 
   check::Series arrivals;  // Less departures.
@@ -64,11 +64,11 @@ class Forecaster {
 
 AudienceForecast forecast_audience(const Trace& trace, Duration end) {
   Forecaster forecaster(trace);
-  std::vector<Viewing> viewings(trace.students.size());
-  for (const TraceRow& row : trace.rows) forecaster.apply(viewings[row.student], row);
-  for (Viewing& viewing : viewings) {
-    forecaster.advance(viewing, end);
-    forecaster.leave(viewing, end);
+  std::vector<Sitting> sittings(trace.students.size());
+  for (const TraceRow& row : trace.rows) forecaster.apply(sittings[row.student], row);
+  for (Sitting& sitting : sittings) {
+    forecaster.advance(sitting, end);
+    forecaster.leave(sitting, end);
   }
   AudienceForecast forecast;
   std::int64_t present = 0;
