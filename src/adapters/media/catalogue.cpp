@@ -9,7 +9,7 @@ namespace convoy::media {
 namespace {
 
 // A listing finds what changed without moving the mark, such as a file that was put back by hand.
-// It is each minute in a folder, and each hour in a bucket, where it costs 400 bytes a lecture.
+// It is each minute in a folder, and each hour in a bucket, where it costs 200 bytes a lecture.
 constexpr int kScansPerListing = 120;
 constexpr int kScansPerRemoteListing = 1800;
 constexpr int kScansPerRetry = 10;
