@@ -1,6 +1,7 @@
 """Order and start on the screen, and the viewer's retries after a refusal."""
 
 from findings import BACK_OFF_LIMIT, START_LIMIT, Findings, Refusal, Run
+from history import Span
 from record import ACTIONS, FRAME_RATE, LECTURE_FRAMES, Event, frames_a_second, is_new_feed
 
 REFUSALS = {"no_slot", "edge_full", "no_quorum", "too_many_requests"}
@@ -22,6 +23,7 @@ class Screen:
         self.held: float | None = None  # The first of the actions that are still unanswered.
         self.fallback: tuple[set[int], float] | None = None  # What a refusal returns to.
         self.retry: tuple[float, float] | None = None  # When refused, and told to wait how long.
+        self.waits: list[Span] = []  # From a seek to its refusal, after which the run goes on.
         self.played = 0.0
         self.stood: dict[int, float] = {}  # Each place of this viewing, and `played` there.
 
@@ -98,6 +100,7 @@ class Screen:
             self.found.broke("start", time, f"neither a frame nor a refusal: {reason}")
         self.settle(time, "a refusal")
         if self.fallback:
+            self.waits += [(time - took, time)] if self.run else []
             self.wanted, self.nominal = self.fallback
             self.asked, self.held = (time, self.held) if self.wanted else (None, None)
         else:

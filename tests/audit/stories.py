@@ -193,6 +193,16 @@ def refused_seek(goes_on_from: int = 475) -> Record:
     )
 
 
+def refused_twice(late: float = 0.0) -> Record:
+    """The screen stands for 0.3 s at each of two refused seeks, and for `late` more at the last."""
+    events = added(opening(), *watch(15.01, 31, 475))
+    for time, place, stood in ((16.02, 501, 0.3), (21.02, 618, 0.3 + late)):
+        events = delayed(delayed(events, "shown", time, 99, stood), "save", time, 99, stood)
+        refusal = event(time + 0.3, "refused", "no_slot", 1)
+        events = added(events, event(time, "seek", 5000), refusal, *save(time + 0.3, place))
+    return events
+
+
 def faster(period: float = 0.02) -> Record:
     return in_order(
         *opening(),

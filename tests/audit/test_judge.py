@@ -72,6 +72,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a save on an edge that is still down": (s.saving_while_paused(2.9), IDLE_EDGE),
     "a retry": (s.retrying(), CALM),
     "a refused seek": (s.refused_seek(), CALM),
+    "two refused seeks": (s.refused_twice(), CALM),
     "twice the speed": (s.faster(), CALM),
     "left out": (s.left_out([16.5, 18, 21.5]), SCARCITY),
 }
@@ -100,6 +101,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (without(honest(), "shown", 27, 30), HISTORY, "rate: screen: silent"),
     (without(honest(), "shown", 15.51, 17.5), HISTORY, "rate: screen: silent"),
     (without(s.refused_seek(), "shown", 15), CALM, "rate: screen: silent"),
+    (s.refused_twice(late=1.1), CALM, "rate: screen: silent"),
     (without(s.buffered(), "shown", 16), HISTORY, "rate: screen: silent"),
     (honest(outage=0.6), History(31, [Fault(15, "", [], ["stream-9"])]), "rate: socket"),
     (delayed(HANDED_OVER, "received", 13.9, 14.9, 1.06), DEAF_EDGE, "rate: socket: silent"),

@@ -54,8 +54,9 @@ def judge_viewer(student: str, events: list[Event], history: History) -> Finding
     ]
     for run in socket:
         check_rate("socket", run, apart + [(hit.since, hit.socket) for hit in found.hits], found)
+    breaks = apart + screen.waits + [(hit.since, hit.screen) for hit in found.hits]
     for run in screen.runs:
-        check_rate("screen", run, apart + [(hit.since, hit.screen) for hit in found.hits], found)
+        check_rate("screen", run, breaks, found)
     if any(not hit.fault.edges for hit in found.hits):
         lost = [hit for hit in found.hits if hit.fault.edges]
         for run in socket:
