@@ -9,7 +9,7 @@
 namespace convoy {
 
 // So many on one stream seldom ask anew, and are too many to move for the sake of one stream.
-inline constexpr std::uint32_t kSmallestClass = 32;
+inline constexpr std::uint32_t kSmallestClass = 64;
 
 // Viewers at `phase` or a little ahead of it.
 struct Crowd {
