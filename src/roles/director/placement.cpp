@@ -317,34 +317,38 @@ void Round::even_out() {
   }
 }
 
-// The densest band, as that has the fewest streams for its viewers. It goes to a neighbour's owner
-// if it can, which adds no boundary, and otherwise to the lightest edge.
+// A dense band has the fewest streams for its viewers. Of those, it gives the one that adds the
+// fewest boundaries, each of which costs streams and lengthens the route.
 bool Round::give_away_a_band(std::size_t from, BandLayout& layout) {
   const std::size_t lightest =
       std::ranges::min_element(edges_, {}, &Edge::owned_shares) - edges_.begin();
-  std::optional<std::size_t> best;
-  std::size_t taker = from;
+  struct Gift {
+    std::size_t band = 0;
+    std::size_t taker = 0;
+    double density = 0;
+    std::ptrdiff_t boundaries = 0;
+  };
+  std::vector<Gift> gifts;
   for (std::size_t band = 0; band < layout.size(); ++band) {
     if (layout.owner(band) != from) continue;
     const double viewers = layout.viewers(band);
     if (viewers * 3 < kBusyGroup * share_) continue;
-    if (best && viewers / layout.length(band) <= layout.viewers(*best) / layout.length(*best)) {
-      continue;
-    }
-    for (const auto to : {layout.owner(band + layout.size() - 1), layout.owner(band + 1),
-                          std::optional(lightest)}) {
-      if (to && edges_[*to].owns + viewers <= kTakersMark * edges_[*to].share) {
-        best = band;
-        taker = *to;
-        break;
-      }
+    const std::array neighbours{layout.owner(band + layout.size() - 1), layout.owner(band + 1)};
+    for (const auto to : {neighbours[0], neighbours[1], std::optional(lightest)}) {
+      if (!to || edges_[*to].owns + viewers > kTakersMark * edges_[*to].share) continue;
+      gifts.push_back({band, *to, viewers / layout.length(band),
+                       std::ranges::count(neighbours, from) - std::ranges::count(neighbours, to)});
     }
   }
-  if (!best) return false;
-  invariant(taker != from, "a band is given to another edge");
-  edges_[from].owns -= layout.viewers(*best);
-  edges_[taker].owns += layout.viewers(*best);
-  layout.give(*best, {taker});
+  if (gifts.empty()) return false;
+  const double densest = std::ranges::max(gifts, {}, &Gift::density).density;
+  const Gift gift = std::ranges::min(gifts, {}, [densest](const Gift& each) {
+    return std::tuple(2 * each.density < densest, each.boundaries, -each.density);
+  });
+  invariant(gift.taker != from, "a band is given to another edge");
+  edges_[from].owns -= layout.viewers(gift.band);
+  edges_[gift.taker].owns += layout.viewers(gift.band);
+  layout.give(gift.band, {gift.taker});
   return true;
 }
 
