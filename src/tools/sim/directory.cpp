@@ -61,7 +61,7 @@ std::optional<EdgeIndex> Directory::better_edge(Time now, EdgeIndex here,
 void Directory::report(Time now, EdgeIndex edge, std::uint32_t viewers,
                        std::span<const StreamSample> streams) {
   const NodeName& name = known_.edges()[edge].name;
-  const NodeLoad load{.used = viewers, .room = capacity_};
+  const NodeLoad load{.used = viewers};
   roster_.note_load(now, name, load);
   reports_[name] = summarise_load(now.time_since_epoch(), load, streams);
 }

@@ -19,8 +19,8 @@ class Directory {
   Directory(std::uint32_t edges, std::uint32_t edge_capacity);
 
   std::size_t edges() const { return known_.edges().size(); }
-  // The viewers that an edge admits before it refuses newcomers.
-  double newcomer_limit() const { return roster_.newcomer_level() * capacity_; }
+  // As `edge.capacity` sets it.
+  std::uint32_t capacity() const { return capacity_; }
   const Roster::Entry& standing(EdgeIndex edge) const {
     return roster_.entries().at(known_.edges()[edge].name);
   }

@@ -20,8 +20,8 @@ Doors::Outcome Doors::ask(Time now, std::uint32_t viewer, std::span<const EdgeIn
     outcome.edge = edge;
     if (edge == edge_of_[viewer]) return outcome;
     ++outcome.dialled;
-    double limit = directory.newcomer_limit();
-    if (edge_of_[viewer]) limit = std::min<double>(limit, directory.standing(edge).crowded_from);
+    std::uint32_t limit = directory.capacity();
+    if (edge_of_[viewer]) limit = std::min(limit, directory.standing(edge).crowded_from);
     if (greet(now, edge) <= player::timing::kHedge && edges_[edge].viewers < limit) {
       seat(viewer, edge);
       return outcome;
