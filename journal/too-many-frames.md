@@ -42,7 +42,7 @@ A recovery now sends holds when it is admitted. A rewind changes the frame numbe
 ## A delay that is past mending
 
 A burst of 25 frames leaves no room between 238 and 262, so a brake can only repeat the gap 10 s later. In `letting-go` that made 13 to 26 violations a run,
-gaps of 1.0 s and windows of 237 frames. A brake now lags by 700 ms at most, and players leave longer delays out. Our first try had the edge
+gaps of 1.0 s and windows of 237 frames. A brake now makes a gap of 920 ms at most, and players leave longer bursts out. (A flat 700 ms of delay, with which the runs below were made, gave up on bursts that could be mended.) Our first try had the edge
 leave them out, but it can only guess when a frame was due on a stream that has since changed its rate. Two of three runs then had no rate violation.
 The third had 257, as too few viewers were shed and the link stayed full.
 

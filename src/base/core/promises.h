@@ -27,10 +27,10 @@ inline constexpr Duration kFastMargin = kLateFrame + kQuickestPathDoubt;
 // A brake gives back the margin in each window. Where that is less than the path's delays add, it
 // is this instead.
 inline constexpr Duration kLaggingMargin = 150ms;
-// A brake mends a delay up to this, and so holds a viewer no further behind their stream. A longer
-// one, with a batch, brings more frames at once than lie between a window's two limits. Holding
-// them back would only repeat the gap, 10 s later.
-inline constexpr Duration kLongestLag = 700ms;
+// A brake mends a delay that, with a batch, comes to this, and so makes no longer gap itself. More
+// frames at once would not fit between a window's two limits, and holding them back would only
+// repeat the gap, 10 s later.
+inline constexpr Duration kLongestBurst = 920ms;
 
 // Start: from a viewer's action to a first frame or a refusal.
 inline constexpr Duration kStart = 500ms;

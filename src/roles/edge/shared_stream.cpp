@@ -181,8 +181,10 @@ Time SharedStream::next_release() const {
 
 Time SharedStream::ready(const Viewer& behind) const {
   const Frame frame = behind.seat.behind_at_;
-  return std::clamp(std::max(behind.path.brake().until(frame), brake_.until(frame)), Time{},
-                    std::max(schedule_.due(frame) + promise::kLongestLag, Time{}));
+  return std::clamp(
+      std::max(behind.path.brake().until(frame), brake_.until(frame)), Time{},
+      std::max(schedule_.due(static_cast<double>(frame) - batch_) + promise::kLongestBurst,
+               Time{}));
 }
 
 void SharedStream::prefetch_parts() const {

@@ -16,6 +16,7 @@ void RecoveryChecker::on_lost(Duration time, Duration last_frame, std::string_vi
   }
   // If frames came and stopped again before any was shown, the outage goes on.
   pending_->awaits_screen = false;
+  pending_->only_interrupted &= cause == "interrupted";
   if (silence) return;
   pending_->only_doubted = false;
   pending_->awaits_source = cause == "interrupted";

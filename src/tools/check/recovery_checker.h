@@ -31,6 +31,7 @@ class RecoveryChecker {
   bool awaits_socket() const { return pending_ && !pending_->awaits_screen; }
   // After `interrupted`, the edge sends what it holds. That is no recovery yet.
   bool awaits_source() const { return pending_ && pending_->awaits_source; }
+  bool only_interrupted() const { return pending_ && pending_->only_interrupted; }
   bool only_doubted() const { return pending_ && pending_->only_doubted; }
   bool awaits_screen() const { return pending_ && pending_->awaits_screen; }
 
@@ -38,6 +39,7 @@ class RecoveryChecker {
   struct Pending {
     Outage outage;
     std::optional<Frame> place;
+    bool only_interrupted = true;  // The edge may have sent on with no gap.
     bool awaits_source = false;
     bool awaits_screen = false;
     bool only_doubted = false;  // The edge fell silent, and no other has been admitted.

@@ -147,10 +147,8 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
   const Duration time = now - start_;
   ++witness_.findings.frames_received;
   check_silence(time);
-  if (recovery_.awaits_source()) {
-    got_held_frames_ = true;
-  } else if (recovery_.awaits_socket()) {
-    resume_feed(time, frame);
+  if (recovery_.awaits_socket()) {
+    if (!recovery_.awaits_source()) resume_feed(time, frame);
   } else if (backlog_until_ && time >= *backlog_until_) {
     begin_recovered_run(time);
   }
@@ -168,8 +166,7 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
 
 void ViewerChecker::resume_feed(Duration time, Frame frame) {
   if (resume_.superseded()) recovery_.waive_place();
-  const bool unnoticed =
-      std::exchange(got_held_frames_, false) && !screen_rate_.silent_for(time, kFreeze);
+  const bool unnoticed = recovery_.only_interrupted() && !screen_rate_.silent_for(time, kFreeze);
   const bool out_of_video = showing_ && screen_order_.next() == frame && !unnoticed;
   const bool revived = recovery_.only_doubted();
   recovery_.on_received(time, out_of_video, acknowledged(witness_.lecture));
@@ -258,7 +255,6 @@ void ViewerChecker::end_feed(Duration time) {
   socket_rate_.end_run(time);
   fed_at_.reset();
   backlog_until_.reset();
-  got_held_frames_ = false;
 }
 
 void ViewerChecker::end_viewing(Duration time) {

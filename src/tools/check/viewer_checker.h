@@ -99,7 +99,6 @@ class ViewerChecker final : public ViewerEvents {
   bool has_received_ = false;  // In this viewing.
   bool has_shown_ = false;
   bool seek_unsaved_ = false;
-  bool got_held_frames_ = false;  // Since `interrupted`.
 };
 
 }  // namespace convoy::check

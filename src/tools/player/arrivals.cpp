@@ -53,7 +53,8 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
   const Duration transit = note_transit(now, *frames.stamp);
   if (!frames.apart) arrival.transit = transit;
   const Duration delay = transit - std::min(quickest_, quickest_before_);
-  arrival.past_mending = delay > promise::kLongestLag;
+  arrival.past_mending =
+      delay + std::ssize(frames.payloads) * frames.period > promise::kLongestBurst;
   return delay;
 }
 

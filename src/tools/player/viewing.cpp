@@ -380,7 +380,8 @@ void Viewing::advance(Time now) {
     context_.events.on_ended(screen_.last_shown());
     close(now, screen_.position());
   } else if (std::exchange(save_first_frame_, false)) {
-    save(now, standing_place());
+    // An interruption may be over, though held frames are still coming.
+    save(now, lost_ ? standing_place() : screen_.position());
   }
 }
 

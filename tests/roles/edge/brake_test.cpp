@@ -58,8 +58,8 @@ TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   liar.send(wire::Late{.hold = {liar.next() + 50}, .hold_for = {1h}});
   world.run_for(20s);
   EXPECT_LE(classmate.longest_gap(), 205ms);
-  EXPECT_GT(liar.longest_gap(), promise::kLongestLag - 50ms);
-  EXPECT_LT(liar.longest_gap(), promise::kLongestLag + 210ms);
+  EXPECT_GT(liar.longest_gap(), 800ms);
+  EXPECT_LT(liar.longest_gap(), 930ms);
   EXPECT_TRUE(liar.in_order());
   EXPECT_EQ(liar.next(), classmate.next());
   EXPECT_EQ(streams_served(), 1);

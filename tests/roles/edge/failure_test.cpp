@@ -141,7 +141,7 @@ TEST_F(Failure, ASaveThatCrossesInterruptedIsNoAnswerToIt) {
   world.run_for(5ms);
   client.save(2);
   world.run_for(1s);
-  EXPECT_LE(client.next(), client.told<wire::Interrupted>().at(0).frame);
+  EXPECT_LE(client.next(), client.told<wire::Interrupted>().at(0).frame) << "it is detached first";
   EXPECT_EQ(client.told<wire::Detached>().at(0).reason, wire::DetachReason::kSlowReader);
 }
 

@@ -3,7 +3,7 @@ import {
   BURST_MS,
   DOUBT_OF_ONE_MS,
   LATE_FRAME_MS,
-  LONGEST_LAG_MS,
+  LONGEST_BURST_MS,
   QUICKEST_PATH_DOUBT_MS,
   RATE_WINDOW_MS,
   REPORT_EVERY_MS,
@@ -23,7 +23,7 @@ const RATE_TOLERANCE = 0.05;
 export class Arrivals {
   private request = 0;
   /** Of the last window. One with no `transit` is reported however quick it was. */
-  private recent: { at: number; first: number; transit?: number; delay?: number }[] = [];
+  private recent: { at: number; first: number; transit?: number; pastMending?: boolean }[] = [];
   private unjudged = 0;
   private judgeAt = Infinity;
   /** The least that this player's clock has been ahead of a stamp, in this window and the last. */
@@ -51,11 +51,16 @@ export class Arrivals {
   }
 
   /** By how much the path has delayed them, if that is known. `own` is false for another edge's. */
-  onFrames(now: number, { first, stamp, apart }: Frames, own: boolean): number | undefined {
+  onFrames(
+    now: number,
+    { first, stamp, apart, payloads, period }: Frames,
+    own: boolean,
+  ): number | undefined {
     if (stamp === undefined) return undefined;
     const transit = own ? this.noteTransit(now, stamp) : undefined;
     const delay = transit === undefined ? undefined : transit - Math.min(...this.quickest);
-    this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay });
+    const pastMending = (delay ?? 0) + payloads.length * period > LONGEST_BURST_MS;
+    this.recent.push({ at: now, first, transit: apart ? undefined : transit, pastMending });
     this.unjudged++;
     return delay;
   }
@@ -72,10 +77,10 @@ export class Arrivals {
     this.judgedBy = drained ? quickest : Math.max(this.judgedBy, quickest);
     const fresh = this.recent.length - this.unjudged;
     for (let index = drained ? 0 : fresh; index < this.recent.length; index++) {
-      const { at, first, transit, delay = 0 } = this.recent[index]!;
+      const { at, first, transit, pastMending } = this.recent[index]!;
       if (transit !== undefined && transit - quickest <= LATE_FRAME_MS) continue;
       if (index >= fresh) worst = Math.max(worst, (transit ?? quickest) - quickest);
-      if (delay > LONGEST_LAG_MS) continue;
+      if (pastMending) continue;
       if (at - BURST_MS <= burstBegan) {
         reports.at(-1)!.stamps.pop();
       } else {
@@ -109,7 +114,7 @@ export class Arrivals {
     this.holdsTakenAt = now;
     const window = Math.floor((RATE_WINDOW_MS * (1 + RATE_TOLERANCE)) / nominalPeriod(speed));
     const open = this.recent.filter(
-      ({ at, delay = 0 }) => at + RATE_WINDOW_MS > now && delay <= LONGEST_LAG_MS,
+      ({ at, pastMending }) => at + RATE_WINDOW_MS > now && !pastMending,
     );
     const holds: Late[] = [];
     while (open.length > 0) {

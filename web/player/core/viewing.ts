@@ -474,7 +474,9 @@ export class Viewing implements FeedListener {
     if (this.playhead.stalls > stalls && !this.interrupted) this.ladder.noteStall(now);
     if (!advanced) return;
     if (this.ended) return this.pause();
-    if (this.saveFirstFrame) this.place.save(this.standingPlace());
+    // An interruption may be over, though held frames are still coming.
+    if (this.saveFirstFrame)
+      this.place.save(this.lost ? this.standingPlace() : this.playhead.position);
     this.saveFirstFrame = false;
   }
 
