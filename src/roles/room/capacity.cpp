@@ -10,9 +10,9 @@ namespace {
 constexpr Duration kMemory = 3min;
 // A bottleneck shows only by filling, so a ceiling is tested again, but seldom.
 constexpr Duration kCeilingDoubles = 5 * kMemory;
-// An idle node uses about this share. Light work is also dearer than heavy, as each piece wakes a
-// thread, so what is measured counts in full only from the second share on.
-constexpr double kIdleShare = 0.02;
+// A light load is mostly the cost of waking threads, which more work would not add to. Believing it
+// would make a node look the roomier the more it is given. So what is measured says what more work
+// would cost only from this share on, and in full from twice that.
 constexpr double kTellingShare = 0.2;
 
 }  // namespace
@@ -31,18 +31,20 @@ void Capacity::lower(double offered, double carried) {
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
 }
 
-void Capacity::calibrate(Duration elapsed, double work, double share, double list_price) {
+void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   ceiling_ *= std::exp2(to_seconds(elapsed) / to_seconds(kCeilingDoubles));
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
-  work_.add(work * work, elapsed);
-  share_.add(std::max(share - kIdleShare, 0.0) * work, elapsed);
-  weight_.add(work, elapsed);
-  if (weight_.value() <= 0) {
-    price_ = list_price;
-    return;
-  }
-  const double trust = std::min(share_.value() / weight_.value() / kTellingShare, 1.0);
-  price_ = std::lerp(list_price, share_.value() / work_.value(), trust);
+  weight_.add(reading.done, elapsed);
+  work_.add(reading.done * reading.done, elapsed);
+  share_.add(reading.done * reading.share, elapsed);
+  price_ = reading.list_price;
+  if (work_.value() <= 0 || share_.value() <= 0) return;
+  const double mean_price = share_.value() / work_.value();
+  const double mean_work = work_.value() / weight_.value();
+  const double share = mean_price * std::max(mean_work, reading.flowing);
+  const double of_more =
+      std::lerp(price_, mean_price, std::clamp(share / kTellingShare - 1, 0.0, 1.0));
+  price_ = usable_ / (mean_work + (usable_ - mean_price * mean_work) / of_more);
 }
 
 }  // namespace convoy

@@ -20,6 +20,13 @@ class SlowSum {
 // How much work one resource of a node holds. Only `lower` changes that quickly.
 class Capacity {
  public:
+  struct Reading {
+    double flowing = 0;     // The work that it has now.
+    double done = 0;        // In each second since the last reading,
+    double share = 0;       // and the share of the resource that this took.
+    double list_price = 0;  // The share that a unit of work takes on paper.
+  };
+
   // `usable` is the share of the resource that can be filled with nobody noticing.
   explicit Capacity(double usable) : usable_(usable) {}
 
@@ -28,8 +35,7 @@ class Capacity {
   // By what was found in trouble alone. Above 1, work must go.
   double overload(double work) const { return work / ceiling_; }
 
-  // For `elapsed`, `work` took `share` of the resource. On paper a unit takes `list_price` of it.
-  void calibrate(Duration elapsed, double work, double share, double list_price);
+  void calibrate(Duration elapsed, const Reading& reading);
   // Of `offered`, only `carried` gets through, whatever the gauges say.
   void lower(double offered, double carried);
 

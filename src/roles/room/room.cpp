@@ -16,8 +16,8 @@ constexpr double kUsableLink = 0.85;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
-// A stall is over by then. It also spans whole batches.
-constexpr Duration kLasting = 1s;
+// A stall is over by then, and so is the backlog that it leaves in a network.
+constexpr Duration kLasting = 2s;
 // A node that gets this much through is working a burst off.
 constexpr double kKeepingUp = 0.97;
 
@@ -45,11 +45,11 @@ bool Room::look(Time now, const Carried& carried) {
   links_.look(now);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
              static_cast<double>(carried.frames), links_.bytes()};
-  if (now - at_reading_.time >= kReadEvery) calibrate();
+  if (now - at_reading_.time >= kReadEvery) calibrate(carried.flowing);
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
   // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
-  if (links_.queueing()) queue_matters_until_ = now + kLasting;
+  if (links_.queueing()) queue_matters_until_ = now + kLasting / 2;
   const bool troubled =
       links_.queueing() || (carried.late && (usage_.saturated || now < queue_matters_until_));
   if (troubled) {
@@ -70,15 +70,16 @@ Work Room::done_since(const Totals& then) const {
                      to_seconds(totals_->time - then.time));
 }
 
-void Room::calibrate() {
+void Room::calibrate(const Work& flowing) {
   const Duration elapsed = totals_->time - at_reading_.time;
   const Work done = done_since(at_reading_);
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = usage_.link_bytes_per_second > 0 ? 1 / usage_.link_bytes_per_second : 0;
-  processor_.calibrate(elapsed, done.processor, usage_.processor,
-                       gauges_ != nullptr ? 1 / usage_.cores : 0);
-  link_.calibrate(elapsed, done.bytes, usage_.bytes_per_second * per_byte, per_byte);
+  processor_.calibrate(elapsed, {flowing.processor, done.processor, usage_.processor,
+                                 gauges_ != nullptr ? 1 / usage_.cores : 0});
+  link_.calibrate(elapsed,
+                  {flowing.bytes, done.bytes, usage_.bytes_per_second * per_byte, per_byte});
 }
 
 void Room::expect_victims(Time now) {
@@ -88,9 +89,10 @@ void Room::expect_victims(Time now) {
 bool Room::judge_trouble(const Carried& carried) {
   const Work& flowing = carried.flowing;
   const bool by_link = short_of_ == Shortage::kLink;
-  // A link that a rush has just overfilled has only its queue's length left before all suffer.
+  // A link that a rush has just overfilled has only its queue's length left before all suffer. An
+  // overloaded loop's turns grow until its peers give it up.
   const bool rushed = by_link && carried.rushed;
-  const Duration needed = rushed ? 3 * kBrief : kLasting;
+  const Duration needed = rushed ? 3 * kBrief : by_link ? kLasting : kLasting / 2;
   const Duration lasted = totals_->time - before_trouble_.time;
   if (std::min(lasted, trouble_) < needed) return false;
 
