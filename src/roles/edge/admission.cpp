@@ -87,10 +87,14 @@ bool Admission::look(Time now) {
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
-  carried_.frames = stats_.frames_sent + table_.sources().frames_received();
-  carried_.rushed = newcomers_ * kTelling > static_cast<double>(places_taken_);
+  carried_.frames = stats_.frames_sent;
+  // A link that a rush has overfilled will not recover by itself.
+  carried_.urgent = newcomers_ * kTelling > static_cast<double>(places_taken_);
   if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
   const bool must_shed = room_.look(now, carried_);
+  // Full batches halve the packets, which may end the trouble before anybody has to go.
+  if (room_.guard() != Shortage::kNone) steering_share_ = 0;
+  table_.set_steering_share(steering_share_);
   table_.sources().set_congested(room_.congested(now));
   return must_shed;
 }
@@ -114,16 +118,16 @@ void Admission::review_streams(Time now) {
   const double fading = std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
   newcomers_ *= fading;
   victims_ *= fading;
-  viewers_.add(static_cast<double>(places_taken_), elapsed);
-  processor_.add(work.processor, elapsed);
-  bytes_.add(work.bytes, elapsed);
+  // Connections that a failure has left idle say nothing about what a viewer costs.
+  const double flowing_share = places_taken_ > 0 ? sending.frames / places_.frames : 0;
+  viewers_.add(static_cast<double>(places_taken_) * flowing_share, elapsed);
+  processor_.add(work.processor * flowing_share, elapsed);
+  bytes_.add(work.bytes * flowing_share, elapsed);
 
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked.
-  const bool fits =
-      room_.guard() == Shortage::kNone && room_.load(work + steering, Demand::kNew).share() < 1;
+  const bool fits = room_.load(work + steering, Demand::kNew).share() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
-  table_.set_steering_share(steering_share_);
 }
 
 void Admission::describe(EdgeStats& stats) const {
@@ -136,8 +140,9 @@ void Admission::describe(EdgeStats& stats) const {
   const double room = of_each.share() > 0 ? std::clamp(1 / of_each.share(), 1.0, 1e9) : 0;
   stats.viewers = places_taken_;
   stats.room = std::llround(room);
-  stats.processor_load = load.processor;
-  stats.link_load = load.link;
+  // Whatever is booked, a resource that is in trouble is full.
+  stats.processor_load = std::max<double>(load.processor, room_.guard() == Shortage::kProcessor);
+  stats.link_load = std::max<double>(load.link, room_.guard() == Shortage::kLink);
   stats.newcomer_level = directory_.newcomer_level();
   stats.steering_share = steering_share_;
   const bool by_ceiling = ceiling_ > 0 && (room == 0 || ceiling_ < room * stats.newcomer_level);

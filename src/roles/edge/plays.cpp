@@ -194,7 +194,7 @@ void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) 
     }
   }
   // One delay for all, so that companions come back together and share a stream again.
-  const Duration retry = random_between(random_, 500ms, 2s);
+  const Duration retry = random_between(random_, 500ms, 1s);
   for (Viewer* viewer : stream.audience()) let_go(now, *viewer, short_of, retry);
 }
 

@@ -249,7 +249,6 @@ void SourcePool::prefetch_for(const Delivery& delivery) {
 }
 
 void SourcePool::take_run(Time now, const Run& run) {
-  frames_received_ += run.payloads_size();
   const auto found = stream_of_tap_.find(run.stream());
   if (found == stream_of_tap_.end()) return;
   const StreamId stream = found->second;

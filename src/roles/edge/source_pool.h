@@ -55,7 +55,6 @@ class SourcePool : ServerLinks::Listener {
   // Streams that this edge is closing will be asked for again at other edges.
   void keep_for_victims(Time now, std::uint64_t millislots);
   void set_congested(bool congested) { links_.set_congested(congested); }
-  std::uint64_t frames_received() const { return frames_received_; }
   const ServerLinks& links() const { return links_; }
   void drop_links(Time now) { links_.drop_all(now); }
   Time poll(Time now);
@@ -109,7 +108,6 @@ class SourcePool : ServerLinks::Listener {
   std::vector<std::string_view> payloads_;  // Reused, to keep its memory.
   std::set<StreamId> opening_;
   StreamId next_tap_ = 1;
-  std::uint64_t frames_received_ = 0;
   std::uint64_t promised_millislots_ = 0;
   std::uint64_t kept_millislots_ = 0;
   Time kept_until_;

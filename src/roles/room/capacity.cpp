@@ -15,10 +15,12 @@ constexpr Duration kCeilingDoubles = 5 * kMemory;
 // would cost only from this share on, and in full from twice that.
 constexpr double kTellingShare = 0.2;
 
+double fading(Duration elapsed) { return std::exp(-to_seconds(elapsed) / to_seconds(kMemory)); }
+
 }  // namespace
 
 void SlowSum::add(double value, Duration elapsed) {
-  sum_ = sum_ * std::exp(-to_seconds(elapsed) / to_seconds(kMemory)) + value * to_seconds(elapsed);
+  sum_ = sum_ * fading(elapsed) + value * to_seconds(elapsed);
 }
 
 double Capacity::load(double work, Demand demand) const {
@@ -37,11 +39,12 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   weight_.add(reading.done, elapsed);
   work_.add(reading.done * reading.done, elapsed);
   share_.add(reading.done * reading.share, elapsed);
+  peak_ = std::max(reading.flowing, peak_ * fading(elapsed));
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();
   const double mean_work = work_.value() / weight_.value();
-  const double share = mean_price * std::max(mean_work, reading.flowing);
+  const double share = mean_price * peak_;
   const double of_more =
       std::lerp(price_, mean_price, std::clamp(share / kTellingShare - 1, 0.0, 1.0));
   price_ = usable_ / (mean_work + (usable_ - mean_price * mean_work) / of_more);

@@ -9,7 +9,7 @@
 namespace convoy {
 namespace {
 
-constexpr std::size_t kSample = 32;
+constexpr std::size_t kSample = 64;
 constexpr int kLooksToGetUsed = 200;
 constexpr double kMost = 0.75;
 // A policer drops packets and queues none. Paths of their own lose a few, and so does chance.

@@ -16,10 +16,13 @@ constexpr double kUsableLink = 0.85;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
-// A stall is over by then, and so is the backlog that it leaves in a network.
-constexpr Duration kLasting = 2s;
+// A stall is over by then. It also spans whole batches.
+constexpr Duration kLasting = 1s;
 // A node that gets this much through is working a burst off.
 constexpr double kKeepingUp = 0.97;
+// Below this, what gets through shows the collapse and not the capacity: players dial anew and
+// TCP repeats itself. If less really fits, the next verdict finds that.
+constexpr double kLeastThrough = 0.4;
 
 }  // namespace
 
@@ -49,7 +52,7 @@ bool Room::look(Time now, const Carried& carried) {
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
   // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
-  if (links_.queueing()) queue_matters_until_ = now + kLasting / 2;
+  if (links_.queueing()) queue_matters_until_ = now + kLasting;
   const bool troubled =
       links_.queueing() || (carried.late && (usage_.saturated || now < queue_matters_until_));
   if (troubled) {
@@ -87,26 +90,31 @@ void Room::expect_victims(Time now) {
 }
 
 bool Room::judge_trouble(const Carried& carried) {
-  const Work& flowing = carried.flowing;
-  const bool by_link = short_of_ == Shortage::kLink;
-  // A link that a rush has just overfilled has only its queue's length left before all suffer. An
-  // overloaded loop's turns grow until its peers give it up.
-  const bool rushed = by_link && carried.rushed;
-  const Duration needed = rushed ? 3 * kBrief : by_link ? kLasting : kLasting / 2;
   const Duration lasted = totals_->time - before_trouble_.time;
-  if (std::min(lasted, trouble_) < needed) return false;
-
-  const Totals before = std::exchange(before_trouble_, *totals_);
-  const double sent = totals_->bytes.sent - before.bytes.sent;
-  const Work through = done_since(before) *
-                       (sent > 0 ? (totals_->bytes.delivered - before.bytes.delivered) / sent : 1);
-  const double expected = (totals_->expected.frames - before.expected.frames) / to_seconds(lasted);
-  if (through.frames == 0 || through.frames > kKeepingUp * expected) return false;
+  if (std::min(lasted, trouble_) < kLasting) return false;
+  const double sent = totals_->bytes.sent - before_trouble_.bytes.sent;
+  const double delivered = totals_->bytes.delivered - before_trouble_.bytes.delivered;
+  const Work expected =
+      (totals_->expected + before_trouble_.expected * -1) * (1 / to_seconds(lasted));
+  const double through =
+      done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
+  if (!(through < kKeepingUp)) {
+    before_trouble_ = *totals_;
+    return false;
+  }
+  // An overloaded loop's turns grow until its peers give it up. But a network
+  // often recovers by itself, so it may fall as far behind as the rate promise allows.
+  const bool by_link = short_of_ == Shortage::kLink;
+  if (by_link && !carried.urgent &&
+      to_seconds(lasted) * (1 - through) <
+          to_seconds(promise::kRateWindow) * promise::kRateTolerance) {
+    return false;
+  }
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
-               to_seconds(lasted), wire::name_of(short_of_), 100 * through.frames / expected);
-  // So short a time shows that there is a limit, but not where.
-  by_link ? link_.lower(flowing.bytes, rushed ? kUsableLink * flowing.bytes : through.bytes)
-          : processor_.lower(flowing.processor, through.processor);
+               to_seconds(lasted), wire::name_of(short_of_), 100 * through);
+  const Work fits = expected * std::max(through, kLeastThrough);
+  by_link ? link_.lower(carried.flowing.bytes, fits.bytes)
+          : processor_.lower(carried.flowing.processor, fits.processor);
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

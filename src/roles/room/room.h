@@ -27,9 +27,9 @@ class Room {
   };
   struct Carried {
     Work flowing;
-    std::uint64_t frames = 0;  // Sent and received so far.
+    std::uint64_t frames = 0;  // Sent so far.
     bool late = false;         // Much of its work leaves behind schedule.
-    bool rushed = false;       // Newcomers of the last few seconds make a tenth of it or more.
+    bool urgent = false;       // Waiting for its link to recover would cost more than shedding.
   };
 
   // With no gauges, only trouble limits the node.

@@ -27,9 +27,7 @@ Work work_of_steering(SpeedPercent speed, int batch) {
 }
 
 Work work_of_receiving(const LectureInfo& lecture, SpeedPercent speed) {
-  Work work = work_of_sending(lecture, speed);
-  work.bytes = 0;
-  return work;
+  return {.processor = work_of_sending(lecture, speed).processor};
 }
 
 }  // namespace convoy

@@ -9,7 +9,7 @@ namespace convoy {
 struct Work {
   double processor = 0;  // In cores.
   double bytes = 0;      // Sent.
-  double frames = 0;     // Sent or received.
+  double frames = 0;     // Likewise.
 
   Work& operator+=(const Work& other) { return *this = *this + other; }
   Work& operator-=(const Work& other) { return *this = *this + other * -1; }

@@ -118,7 +118,9 @@ void StreamServer::review_room(Time now) {
       room_.links().offer(now, link);
     }
   }
-  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
+  // No viewer notices a stream that moves to another server, so it need not wait.
+  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2, /*urgent=*/true}))
+    return;
   const Room::Load overload = room_.overload(work_);
   if (overload.share() <= 1) return;
   const double share = 1 - 1 / overload.share();

@@ -8,7 +8,6 @@ namespace convoy::testing {
 namespace {
 
 constexpr double kHeaderBytes = 70;
-constexpr double kPacketBytes = 1500;
 constexpr std::size_t kHandshakeBytes = 2000;
 // Shorter work is added to the next turn's.
 constexpr double kShortestTurn = 1e-3;

@@ -10,6 +10,7 @@ class Machine final : public Gauges {
  public:
   // What waits for a full link waits this long in its queue, and then in its own socket.
   static constexpr Duration kLinkQueue = 100ms;
+  static constexpr std::size_t kPacketBytes = 1500;
 
   // For a message that is sent or received.
   struct Cost {

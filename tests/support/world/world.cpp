@@ -82,6 +82,7 @@ void World::push(LinkId sender, Packet packet) {
       packet.arrival += 4 * pipe.from->distance_ + pipe.to->machine_.shake_hands(now_);
   }
   pipe.bytes += size;
+  pipe.path.packets_sent += 1 + size / Machine::kPacketBytes;
   if (pipe.packets.empty()) at(packet.arrival, [this, sender] { pump(sender); });
   pipe.packets.push_back(std::move(packet));
 }
