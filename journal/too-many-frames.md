@@ -60,3 +60,5 @@ is therefore noticed up to 240 ms later on a batched stream, and 400 ms later by
 That leaves little room in one case: a victim who waits out the store at an edge that believes others can save, and again at the next. It took 3.15 s in one of 2,000
 seeds, with an edge cut off while the quorum came and went. Sending victims on after 300 ms failed, since that belief is sound only after a second without a quorum:
 they went round three edges.
+
+Two of 4,000 seeds still take up to 3.6 s. Each victim meets three more faults in turn: a silent edge (0.7 s), an edge that sends it on (0.6 s), and a store with no quorum (1 s).

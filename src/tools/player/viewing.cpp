@@ -258,7 +258,7 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
   const bool after_silence =
       std::exchange(frames_at_, now) < now - timing::kEdgeBeat - timing::kSilence;
   const bool held = interrupted_ && frames.first + frames.payloads.size() <= held_until_;
-  if (!held && (std::exchange(interrupted_, false) || after_silence) && stalled_unsaved()) {
+  if (((!held && std::exchange(interrupted_, false)) || after_silence) && stalled_unsaved()) {
     if (saver_.lacks_quorum()) return go_back_alone(now);
     gated_ = true;
     screen_.hold();
@@ -277,6 +277,7 @@ bool Viewing::on_revived(Time now) {
   if (std::exchange(lost_, false)) {
     if (!jump_) feed_.withdraw(now);
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
+    frames_at_ = Time::min();
     return true;
   }
   const bool started_again = feed_.reception().owed_first_frame() && jump_ &&

@@ -320,7 +320,7 @@ export class Viewing implements FeedListener {
     const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
     this.framesAt = this.environment.now();
     const held = this.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
-    if (!held && (this.interrupted || afterSilence)) this.place.gateIfStalled(this.buffer.end);
+    if ((this.interrupted && !held) || afterSilence) this.place.gateIfStalled(this.buffer.end);
     this.patient = false;
     this.interrupted = held;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
@@ -339,6 +339,7 @@ export class Viewing implements FeedListener {
   onRevived(): void {
     const { jump, playhead } = this;
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
+    if (this.lost) this.framesAt = -Infinity;
     this.lost = false;
     if (jump && (jump.target !== playhead.position || jump.speed !== this.playingSpeed)) return;
     this.feed.withdraw();
