@@ -52,6 +52,18 @@ security code of our own, which the tests run against OpenSSL's.
 - **Prefetching gave a third of what we expected.** The misses that remain are spread over the allocator's
   free lists, the planner and the walks over all viewers, none above 8% of the thread.
 
+## Against 0.2.0
+
+Both ran [the manual's whole cluster](../docs/viewer-cost.md#a-whole-cluster) at the same time, on eight cores each, three times.
+
+| µs | `rough`, 1.5 Mbit/s, TLS | `release-night`, 128-byte frames, no TLS |
+|---|---|---|
+| `21a20f1` | 1,038 (924–1,043) | 365 (330–389) |
+| 0.2.0, whose links between nodes are not encrypted | 1,356 (1,212–1,376) | 371 (329–389) |
+| Their ratio | 76% (75–77) | 100% (98–100) |
+
+With small frames, the gains only make up for encrypted links and for more streams in single frames.
+
 ## Small clusters
 
 We expected `release-night` at its true speed to show more gain than the hastened one, as its streams live long enough

@@ -85,6 +85,9 @@ of which the run could use 18 cores at low priority. Bytes are the link's, for e
 | Multicast, `steady-study` | 180–240 | 0.07 | 1.02 | 614 | 9,919 | 8,371, 111 | 243 rate, 259 start |
 | Unicast, `steady-brief` | 180–240 | 0.14 | 7.12 | 4,247 | 7,078 | | 1 fraction |
 
+The runs of 20,000 on the other machine were `FROM=180 TO=240 EDGES=8 benchmarks/multicast/run.sh multicast steady-study 20000 128` and its like,
+about 1,300 viewer-hours each. Its host kept the cores waiting for 8% to 19% of their time.
+
 Three more runs were stopped with no result. In one, 20,000 players filled their nine cores, so the script now gives them
 two thirds of the cores and not half. The other two were a pair of 5,000, stopped when the load average reached 50.
 

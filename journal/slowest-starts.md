@@ -49,9 +49,16 @@ and only one start was slow until the shared machine itself ran short.
 
 The later builds also have a cheaper path for lone streams, and we did not separate the two.
 
-On a second machine of the same kind, with other seeds, 0.2.0 had [no slow starts to speak of](../docs/viewer-cost.md#first-frames-in-a-rush).
+On a second machine of the same kind, with other seeds, 0.2.0 had no slow starts to speak of (the table below).
 Its edges cost 350 to 382 µs for a viewer-second there, against 400 to 470 on the first. That fits the cause: 2,000 new streams
 are just about one core's work, so a sixth more speed lets the count run out first.
 
 We did not shorten the hedge delay, as every distant viewer would then open two connections. Nor did we
 make the director quicker: a start must not depend on the map.
+
+`SEED=11 benchmarks/edge/run.sh build/convoy rush` on that second machine, with ten edges and no TLS. Nobody was refused in three runs each.
+
+| First frame, ms | Median | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| `21a20f1` | 6 | 13 (12–13) | 28 (22–30) | 70 (47–85) |
+| 0.2.0 | 6 | 18 (15–22) | 29 (28–34) | 47 (40–52) |
