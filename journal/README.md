@@ -1,0 +1,135 @@
+# The journal
+
+Each file records one decision: the problem, the options with their numbers, and what failed. Figures and names are those of its day.
+[The manual](../README.md#the-manual) describes the product as it is. **Replaced** marks a decision that a later one undid, in whole or in part.
+
+## The shape of the system
+
+| Decision | Outcome |
+|---|---|
+| [Two tiers](two-tiers.md) | Edges that only copy stand between stream servers and viewers, so that a merge saves real bytes |
+| [The edge's schedule](edge-schedule.md) | The edge times every frame, and a merge, a recovery and a handover all seat a waiter |
+| [Multicast](multicast.md) | A second way to deliver the same stream, signed by a hash tree. It saves bytes, and little processor time |
+
+## Merging
+
+| Decision | Outcome |
+|---|---|
+| [The steering rule](steering-rule.md) | A discounted merge tree where streams are dense, and lasting neighbours where they are sparse |
+| [Time-shift](time-shift.md) | A lone viewer halts, and waits for another's stream for as long as their buffer lasts |
+| [Send-ahead](send-ahead.md) | Frames go early in batches, as a debt that the planner repays within 10 s |
+| [A simulator without frames](simulator.md) | `convoy sim` shares the planner, time-shift and placement code, and models the rest |
+
+## The rate promise
+
+| Decision | Outcome |
+|---|---|
+| [The steering limit](steering-limit.md) | A fixed 4% each way. **Replaced** by [the rate budget](rate-budget.md) |
+| [The rate budget](rate-budget.md) | A standing margin on the slow side, and a brake on the fast side. Its 200 ms timeout is **replaced** in [the distant players](distant-players.md) |
+| [Too many frames](too-many-frames.md) | Held frames leave on schedule, and a player carries its last 10 s to a new edge |
+| [The distant players](distant-players.md) | Resend after 60 ms. Extra beats and gentler steering gained little |
+
+## Admission
+
+| Decision | Outcome |
+|---|---|
+| [Measuring room](measuring-room.md) | Room from the last seconds' readings, and thrift. **Replaced** by steady capacity |
+| [Scarce slots](scarce-slots.md) | A viewer who plays from their buffer is promised a slot, and a class that waits or starts together shares one |
+| [The slowest starts](slowest-starts.md) | A rush filled one edge's core before its count of viewers, so edges admit by processor time |
+
+## Placement and routes
+
+| Decision | Outcome |
+|---|---|
+| [Bands](bands.md) | Cut a busy lecture by phase, ahead of the rush. Filling edges to 80%, slices and routine handovers are **replaced** by spreading |
+| [Short routes](short-routes.md) | A route stays under 2 KB by naming the viewer's own edge for far bands |
+| [Membership](membership.md) | Links decide who is alive, and etcd only elects the director |
+
+## Failures
+
+| Decision | Outcome |
+|---|---|
+| [Recovering together](recovery.md) | A successor gathers companions, and opens a tenth of the streams that plain reconnecting would |
+| [Failure detection](failure-detection.md) | A deaf edge resets its viewers, and a slow peer is given time. Giving a server up for a late echo is **replaced** in [too many frames](too-many-frames.md) |
+| [Bad copies](bad-copies.md) | A stream that its server cannot read moves to another before it is given up |
+| [Stranded edges](stranded-edges.md) | The director drains an edge that reaches fewer shards than another |
+
+## The position store
+
+| Decision | Outcome |
+|---|---|
+| [No leader](leaderless-store.md) | Two of three replicas, the newest record wins, and each start takes a random incarnation |
+| [Late claims](late-claims.md) | Viewings were ordered by their admission. **Replaced** by [tickets](ownership.md) |
+| [Ownership](ownership.md) | A ticket gives the position to the device that is playing, and every save must carry one |
+| [Catching up](store-catch-up.md) | Follow the peers' logs. Comparing everything, the first design, stays for new disks and the hourly repair |
+| [Damaged replicas](damaged-replicas.md) | Copy all that the files still show into a new database, then catch up |
+| [Layout changes](store-layout-changes.md) | The command copies keys like any client, and Paxos numbers the layouts |
+| [A store's identity](store-identity.md) | The founder draws it at random, and edges change only to a store with a quorum in every shard |
+| [The cost of a write](store-writes.md) | A hash table before RocksDB, gathered syncs, and a short queue |
+| [Erasure](erasure.md) | One record under a hash of the id outranks all that the student had |
+
+## The players
+
+| Decision | Outcome |
+|---|---|
+| [The screen](player.md) | Show a frame one period after the last, or when the socket makes it due |
+| [Browser playback](browser-playback.md) | WebCodecs with our own clock, as Media Source Extensions stall at the start |
+| [Two players](two-players.md) | Two implementations share their times, scenarios and judge. Holding back a doubted edge's frames is **replaced** in [too many frames](too-many-frames.md) |
+| [The web player under failures](browser-failures.md) | Seeded faults in virtual time, and the fixes that they led to |
+| [The cushion](cushion.md) | Four times the worst recent delay, won from a wait, a slow screen and a fast stream |
+| [Choosing a rendition](choosing-renditions.md) | Each key frame's lateness measures the link |
+| [The other place](other-place.md) | Play at once, and ask before a save displaces another device's place |
+| [Beside hls.js](links.md) | Quicker starts on poor links, slower seeks on good ones, and more freezes on `mobile` |
+
+## Lectures and the library
+
+| Decision | Outcome |
+|---|---|
+| [Ingest's checks](ingest-checks.md) | FFmpeg converts, and the result is compared with the input |
+| [Key frames](key-frames.md) | One every 2 s, with a lead-in for starts between them |
+| [Renditions](renditions.md) | Up to four sizes, each stored only if it earns its streams |
+| [Edits, lists and search](catalogue.md) | Files never change, the description names them, and samples of its bytes identify a recording |
+| [A bucket and a cache](bucket-and-cache.md) | Chunks of 512 KiB, fetched with libcurl. Listing the bucket at each change is **replaced** by [a log](bucket-changes.md) |
+| [Changes in a bucket](bucket-changes.md) | Name a change before making it, read it back, and start from a summary |
+
+## Speed
+
+| Decision | Outcome |
+|---|---|
+| [The transport](transport.md) | Asio for readiness, with our own WebSocket framing: a fifth of Beast's memory with TLS |
+| [io_uring](io-uring.md) | epoll stays, as io_uring gained 9% at best |
+| [Wake-ups](wake-ups.md) | An edge gathers work for 2 ms, and grows its table of open files once |
+| [Lone streams](lone-streams.md) | Our own TLS records, mimalloc, ISA-L's checksum and prefetching |
+| [Edge threads](edge-threads.md) | One deciding thread and several socket threads, on two to four cores |
+| [TLS handshakes](tls-handshakes.md) | X25519 first, on threads that give way. No resumption across edges, as browsers would not use it |
+
+## Security and operations
+
+| Decision | Outcome |
+|---|---|
+| [Tokens and the launch](tokens-and-launch.md) | A token must state its permission, and a launch keeps its state in a cookie |
+| [Links between nodes](links-between-nodes.md) | TLS under a key from the cluster secret, with no certificates |
+| [One host name](one-host-name.md) | A path for each edge, behind nginx or HAProxy |
+| [The dashboard](dashboard.md) | Only a recent report counts in anything's favour |
+| [The package](package.md) | Its units are tested under a real systemd, in QEMU |
+
+## Checking and measuring
+
+| Decision | Outcome |
+|---|---|
+| [Judging promises](checking.md) | Judge online as if nothing fails, and excuse only by the harness's own faults |
+| [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
+| [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
+| [The load generator](load-generator.md) | It checks every frame, and measures its own lag with a message to itself |
+| [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |
+| [Judging a run](judging-a-run.md) | A bare probe of numbered datagrams says which violations a machine's stall explains |
+| [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build |
+
+## Runs, oldest first
+
+| Record | Outcome |
+|---|---|
+| [The baseline](baseline.md) | The first whole system, against which 0.2.0 halved the edges' processor time |
+| [Getting to 90,000](full-size.md) | Writes, routes and the edge's own caution were the bottlenecks |
+| [Failures on separate machines](separate-machines.md) | Power loss on every machine lost no acknowledged position |
+| [Release night](release-night.md) | 0.3.0's runs with TLS and a lossy tenth. None at full size kept the rate promise |
