@@ -16,7 +16,7 @@ namespace {
 constexpr double kBusyGroup = 0.03;
 // An edge is given viewers up to this, so that no gift calls for another.
 constexpr double kTakersMark = share::kHeavy - kBusyGroup;
-// A larger band is halved, and two that hold half as much between them are joined.
+// A larger band is halved, and two that hold less are joined: half as much, if their owners differ.
 constexpr double kLargestBand = 0.25;
 
 // Viewers who ask for one place are a rush from this many a second, and a herd from this many
@@ -172,8 +172,9 @@ void Round::tidy() {
     for (std::size_t band = 0; band < layout.size() && layout.size() > 1;) {
       const double first = layout.viewers(band);
       const double second = layout.viewers(band + 1);
-      if (2 * (first + second) < kLargestBand * share_ && !awaits_rush(band) &&
-          !awaits_rush(band + 1)) {
+      const double most =
+          kLargestBand * share_ / (layout.owner(band) == layout.owner(band + 1) ? 1 : 2);
+      if (first + second < most && !awaits_rush(band) && !awaits_rush(band + 1)) {
         layout.join(band, layout.owners(first >= second ? band : band + 1));
       } else {
         ++band;

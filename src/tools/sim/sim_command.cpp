@@ -98,7 +98,7 @@ Command::Action define(CLI::App& app) {
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
   app.add_option("--edge-capacity", options.edge_capacity,
-                 "Viewers an edge. By default, as for convoy bench")
+                 "Viewers an edge. By default the cluster is at most half full")
       ->check(CLI::PositiveNumber);
   app.add_flag("--json", arguments->json, "Print one JSON object");
   return [arguments] { return run(*arguments); };

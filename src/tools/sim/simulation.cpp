@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "tools/load/audience.h"
-#include "tools/local/sizing.h"
 #include "tools/sim/audience.h"
 
 namespace convoy::sim {
@@ -14,10 +13,9 @@ constexpr int kFloorSamples = 60;
 constexpr Duration kMinute = 60s;
 
 Directory directory_for(const Trace& trace, const Options& options) {
-  if (options.edge_capacity) return {options.edges, *options.edge_capacity};
-  const local::Demand demand{.viewers = load::forecast_audience(trace, trace.end()).peak_viewers,
-                             .edges = options.edges};
-  return {options.edges, local::size_cluster(demand, /*cores=*/1).edge_capacity};
+  const std::size_t viewers = load::forecast_audience(trace, trace.end()).peak_viewers;
+  const auto roomy = static_cast<std::uint32_t>(2 * viewers / options.edges);
+  return {options.edges, options.edge_capacity.value_or(std::max(roomy, kUsualEdgeViewers))};
 }
 
 class Simulation {

@@ -19,7 +19,7 @@ struct Options {
   std::optional<Duration> to;
   // With more than one, the director places lectures and bands as it does in a cluster.
   std::uint32_t edges = 1;
-  // In viewers. By default, what `convoy bench` would give them.
+  // In viewers. By default the cluster is at most half full.
   std::optional<std::uint32_t> edge_capacity;
   std::function<void(Duration done, Duration whole)> on_progress;
 };

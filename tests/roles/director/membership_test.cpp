@@ -155,6 +155,25 @@ TEST_F(Membership, AcceptsInTheEndThatMostNodesAreReallyGone) {
   EXPECT_LT(plane.settle(), 20s);
 }
 
+TEST_F(Membership, ChangesNothingWhenANodeOrItsNetworkStallsFor600Ms) {
+  const auto version = plane.map("e5").version;
+  for (const NodeName& name : {NodeName("e0"), NodeName("s0"), leader}) {
+    // At every point between two beats.
+    for (int round = 0; round < 10; ++round) {
+      plane.world.host(name).freeze();
+      plane.world.run_for(600ms);
+      plane.world.host(name).wake();
+      plane.world.run_for(1450ms);
+      plane.world.isolate(name);
+      plane.world.run_for(600ms);
+      plane.world.heal_all();
+      plane.world.run_for(1400ms);
+    }
+  }
+  EXPECT_TRUE(plane.is_settled());
+  EXPECT_EQ(plane.map("e5").version, version);
+}
+
 TEST_F(Membership, TurnsAwayASecondNodeOfOneName) {
   plane.start("e2", "elsewhere");
   plane.world.run_for(5s);

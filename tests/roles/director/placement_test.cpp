@@ -94,7 +94,7 @@ TEST(Placement, CarriesOnFromAStandingMap) {
   EXPECT_EQ(model.router().map(), unbroken.router().map());
   EXPECT_EQ(model.totals.handed_over, unbroken.totals.handed_over);
   model.run(51);
-  EXPECT_LE(model.totals.handed_over, 2 * kParty);
+  EXPECT_LT(model.totals.handed_over, 100);  // The rate of a steady audience, above.
 }
 
 TEST(Placement, IsNotMisledByViewersWhomTwoEdgesReport) {
