@@ -10,17 +10,16 @@ using nlohmann::json;
 
 // A crowd inside one minute of a lecture, so that steering, splits and waiting for a passing stream
 // all count within seconds.
-std::string make_crowded_trace() {
-  constexpr int kViewers = 200;
+std::string make_crowded_trace(int viewers = 200, Duration arriving = 2s) {
   Random random(1);
   std::multimap<Duration, std::string> rows;
-  for (int viewer = 0; viewer < kViewers; ++viewer) {
+  for (int viewer = 0; viewer < viewers; ++viewer) {
     const auto add = [&](Duration time, const char* action, const std::string& value) {
       rows.emplace(time, fmt::format("s{},{},1,{}", viewer, action, value));
     };
-    add(random_between(random, 0s, 2s), "play",
+    add(random_between(random, 0s, arriving), "play",
         fmt::format("{:.2f}", to_seconds(random_between(random, 100s, 160s))));
-    const Duration acts = random_between(random, 5s, 20s);
+    const Duration acts = random_between(random, arriving + 3s, 20s);
     if (viewer % 4 == 0) add(acts, "skip", viewer % 8 == 0 ? "-4" : "15");
     if (viewer % 4 != 1) continue;
     add(acts, "pause", "");
@@ -42,10 +41,33 @@ class Simulator : public ProcessTest, public testing::WithParamInterface<const c
   std::string trace_ = write("trace.csv", make_crowded_trace());
 };
 
+using SimulatorOfEdges = ProcessTest;
+
 TEST_P(Simulator, AgreesWithRealPlayersWithinFivePercent) {
   const double simulated = streams("sim");
   EXPECT_LT(simulated, 0.5);
   EXPECT_NEAR(streams("bench") / simulated, 1, 0.05);
+}
+
+// Too many for one edge's share, so the lecture is cut into bands and some streams are moved.
+TEST_F(SimulatorOfEdges, AgreesWithARealClusterOnStreamsMovesAndConnections) {
+  const std::string trace = write("trace.csv", make_crowded_trace(1000, 14s));
+  const json real = json::parse(
+      convoy({"bench", "--json", "--trace", trace, "--from", "18", "--to", "25", "--edges", "5"})
+          .output);
+  const json simulated = json::parse(
+      convoy({"sim", "--json", "--trace", trace, "--from", "18", "--to", "25", "--edges", "5",
+              "--edge-capacity", real.at("cluster").at("edge_capacity").dump()})
+          .output);
+  const auto ratio = [&](const char* pointer) {
+    const json::json_pointer field(pointer);
+    return real.at(field).get<double>() / simulated.at(field).get<double>();
+  };
+  EXPECT_GE(simulated.at("top_lecture").at("edges"), 3);
+  // Real reports come at random points of a second, and so real runs differ by a tenth.
+  EXPECT_NEAR(ratio("/streams_per_playing_viewer"), 1, 0.2);
+  EXPECT_NEAR(ratio("/connections_opened"), 1, 0.2);
+  EXPECT_NEAR(ratio("/handovers/completed"), 1, 0.6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Buffer, Simulator, testing::Values("0", "600"));
