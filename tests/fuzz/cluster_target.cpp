@@ -73,7 +73,7 @@ class Tamperer : public Network {
 };
 
 struct OneEdgePage : load::Page {
-  wire::Route route(Time, GroupKey group) override {
+  wire::Route route(Time, GroupKey group, const StudentId&, Frame) override {
     return {group.speed, kSyntheticFrames, {{0, {"edge"}}}};
   }
   std::string token(const StudentId& student) override { return student; }
