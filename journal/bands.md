@@ -1,5 +1,7 @@
 # Bands: where to cut a lecture
 
+[Spreading](spreading.md) has since replaced the forecast, the slices and the marks.
+
 A lecture that outgrows an edge must be split, and every viewer who then has to move reconnects.
 
 The figures come from `placement_bench`, a model that drives the real `Placement` and `Router`, with
