@@ -157,10 +157,15 @@ def admissions_resumed(until: float, stage: Stage, viewers: list[Findings]) -> l
 
 
 def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:
-    found, failed = Findings("expired"), stage.history.faults[0].time
+    found, fault = Findings("expired"), stage.history.faults[0]
+    failed, victims = fault.time, 0
     players = rows_by_student(stage.cluster.folder / "expiring.csv", 0, 1)
     for student, rows in players.items():
         events = [event for event in parse(rows) if event.time < stage.history.end]
+        edges = [e.values[0] for e in events if e.kind == "served_by" and e.time < failed]
+        if edges and edges[-1] not in fault.edges:
+            continue
+        victims += 1
         last = max((event.time for event in events if event.kind == "received"), default=0)
         saves = [e.time for e in events if e.kind == "save_sent" and e.time > failed]
         if abs(last - failed) > 1 or len(saves) <= FREE_ATTEMPTS:
@@ -169,5 +174,5 @@ def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violatio
             )
         check_attempts(saves, found)
         found.recovery_waits += [b - a for a, b in pairwise(saves[-2:])]
-    found.violations += unless(players, "audit", "nobody played with an expiring token")
+    found.violations += unless(victims >= ENOUGH_WAITS, "audit", f"{victims} expired victims")
     return found.violations + check_jitter("players with expired tokens", found.recovery_waits)

@@ -209,8 +209,8 @@ def awkward_clients(stage: Stage) -> None:
 def replay_with_expiring_tokens(stage: Stage) -> None:
     """The load's tokens last until an hour after its end, by a wall clock that is set back here."""
     folder, behind = stage.cluster.folder, round(3600 + stage.history.end - TOKENS_EXPIRE)
-    times = (2 + number / 10 for number in range(50))
-    rows: list[Row] = [(t, f"x{t:.1f}", "play", CLASS_LECTURE, f"{CLASS_START + t}") for t in times]
+    times = (2 + number / 25 for number in range(150))
+    rows: list[Row] = [(t, f"x{t:.2f}", "play", CLASS_LECTURE, f"{CLASS_START + t}") for t in times]
     write_trace(folder / "expiring-trace.csv", rows)
     machine.set_wall_clock(folder / "load.clock", -behind)
     stage.replay(
