@@ -401,3 +401,65 @@ Every removed or altered line under `tests/` and `web/test/` since 0.2.0 was rea
 | `slow-links.txt`, new in this release | **Weaker** than first written: its outages fell from 1 s to 0.72 s as the C++ player's rules changed, so they barely pass the ordinary 700 ms. The long cases were put back for the web player alone |
 | Ingest keeps a damaged file, tokens, the dashboard, the browser's second device | Justified by changes that the changelog lists. A picture that changes shape has its own test |
 | The swarm's cross-check, the examples in `order_test`, a first save's timeout, `test_bucket.py`, simulated TLS dials | As strict or stricter |
+
+## After 0.3.0
+
+A model that had written none of the product held the changed promises against the audit. It added the scenario `stalls`
+(0.6 s moves nobody), and a check in every scenario that nobody is handed back. Too many frames at a stream server's failure had just
+been given a check by the author of that fix. Still unchecked here: a doubted edge that speaks again, a stall of the network
+alone, and that a refused player keeps its connection. The players' scenarios and the simulations cover those.
+
+**The audit now hits fewer viewers.** The director spreads the class, so a fault meets a third to two thirds of it, where it used to meet all.
+
+### Every run
+
+All used `--seed 4816 --scale 0.5`, two at a time on six cores each, with a load average of 13 to 48 on the machine. Nearly half had `--web`.
+The build followed the main branch from `ccce0b3` to `14e65fd`, so **no single commit had the whole audit**, and nothing ran at full size.
+There were 47 runs of the 40 scenarios, with 100 million frames. **31 scenarios kept every check at their first run, and nine did not.** No frame was
+wrong or out of order, and every position was read back. A scenario was run again only after a change, except `tls-cuts`.
+
+| Scenario, commit | Violations | Whose fault | Afterwards |
+|---|---|---|---|
+| `letting-go`, `ccce0b3` | 2 shedding, 1 healing | **The product's.** It read a halved link as carrying 43%, then shed again in the storm of recoveries. 529 of 1,891 stayed, where about 960 fit and 596 must. The other two were the judge's | With the new check, at `9d8627c`: it read 27%, and 439 stayed. Kept once at `14e65fd`, where it still let 1,269 go |
+| `just-stranded`, `2a4ea26` | 1 resume | **The product's.** A drain's handovers took all 58 free slots, and a victim waited 4.52 s | Mended in `3eb996c`. Kept at `a4d6265`, in 0.89 s |
+| `restless`, `2a4ea26` | 7 resume, 1 rate | **The product's.** A skip or a resume among held frames saved the interrupted frame, up to 1.04 s ahead of the screen. The rate was the judge's | Mended in `150c73b`. Kept there |
+| `tls-cuts`, `119c801` | 22 resume, 8 start | Three successors admitted only 600 to 800 victims a second, and the slowest took 3.01 s. The generator lagged by 88 ms | Run **a second time** on 12 cores, at `150c73b`, to learn whether the cores were the cause: kept, in 1.81 s. The first result stands |
+| `overload-faults`, `ccce0b3` | 1 resume | The judge's | The same record passes |
+| `capacity`, `3eb996c` | 1 rate | The judge's | The same record passes |
+| `link-cuts`, `2a4ea26` | The cut missed the class | The script's | Kept at `a4d6265` |
+| `resume`, `a4d6265` | 23 retry | The judge's | Kept at `150c73b` |
+| `burst`, `150c73b`, at `--scale 0.4` on 12 cores | 34 admission | **Not settled.** Some were refused with 371 to 375 of 400 slots taken, where the check wants 376. Its samples came 0.13 s apart, not 0.05 s | The five promises held. 623 of 8,000 still waited after 30 s |
+
+In `shedding`, 24 lone viewers were handed back to the halved link 1 s after the judged span. `3eb996c` ends that. Faults that missed their aim
+include a deaf stream server (1.64 s), and one that dies as its successor freezes (1.73 s). With 0.2.0 they took 0.82 and 0.53 s.
+
+### Checks that changed after a run had failed on them
+
+| The audit took | For | Now |
+|---|---|---|
+| No newcomer in the last 5 s of `letting-go` | A cluster that refuses everyone | Those who were let go come first, and a full link has room for nobody. So a tenth of the class leaves in 10 added seconds. Half as many of the waiting must get in, one in the last 5 s. 153 replaced 150 |
+| A viewer who paused as the link shrank, and was then refused | One who stayed while older ones went | Only those who are still fed have stayed, which also makes the 63% stricter |
+| A save on an edge that had been cut off for 3.1 s | One on a healthy edge, due in 1 s | It has the 3 s of any save whose edge has failed. This explains the slow save that 0.3.0 left unsettled, if that viewer was on the cut edge too |
+| 525 frames in 10 s at twice the speed | Over 5%, by a rounding error | 475 to 525 pass, and 474 and 526 fail |
+| The screen's wait for a refused seek, twice 0.31 s | Part of its run | A seek breaks the screen's run, as promised. **Looser than before:** no window spans the wait. The socket's run is unbroken |
+| The busiest edge and the busiest stream server | The two ends of the class's stream | The server is chosen among that edge's viewers |
+| All 50 players with expired tokens | Victims, although 23 were on other edges | There are 150. Only victims are judged, and they must be 20 or more |
+
+### The tests that changed
+
+The removed and altered assertions under `tests/` and `web/test/` since 0.3.0 were read, up to `14e65fd`. The models in `tests/support` were not.
+
+| Tests | Verdict |
+|---|---|
+| `Placement.HoldsReleaseNightOnFortyEdges` | **Weaker:** the fullest edge may reach 96%, not 90%. Handovers are held to half as many |
+| `MachineGauges.SeeTheWork…` | **Weaker:** a share of 0.25 passes as 0.25 to 0.55, where it was held to 10% |
+| The other placement tests | A bound on a rush's bands and 51 s after a change of director had been dropped. Both are back, but **looser**: 130 bands for 30, and 99 handovers for none. Lectures are placed and split sooner, and gathered later, by design |
+| `ABadLink.NeitherSlows…` | As strict about the bad link, against an undisturbed twin. The meeting itself may now be at 93 s, not 91 |
+| `Detection.ADeafServer…` | **Looser by 420 ms**, as a server whose frames come is now kept. It gained a bound on the viewer's gap |
+| `strandings_test` | It follows a shorter wait, and bounds it on both sides more narrowly than before |
+| `Failure.ASaveThatCrosses…` | Its equality became a bound, as held frames now leave on schedule. It gained a check of the detachment |
+| `Overload.AClassThatStartsTogether…` | It briefly had one edge, and has its three again. The product was mended |
+| `expiring_token` | As strict: it shows its pass, as every player does, and its limits stand |
+| The links with a plain peer | As strict: the same assertions on a plain listener, and a mixed pair is now refused both ways |
+| `slow-links.txt`, `CatchUp.AShortAbsenceFetchesLittle` | Stricter: the outages of 1 s and the rest of 0.1 s are back |
+| The ownership model, `saving_test`, the checker's, the brake's, `LongRoute`, ingest | As strict or stricter |
