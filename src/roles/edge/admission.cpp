@@ -38,11 +38,6 @@ Shortage Admission::take_place(Viewer& viewer) {
   if (!request.play.feed || (owed && place.held_)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
-    // One who seeks from another edge has an open connection to fall back on.
-    if (request.play.reason == wire::PlayReason::kSeek && !request.play.after_failure &&
-        !request.play.pass.empty() && places_taken_ >= directory_.crowded_from()) {
-      return Shortage::kCeiling;
-    }
     // A victim has nowhere better to be, whereas one who moves is playing.
     const bool can_wait = !owed || request.play.reason == wire::PlayReason::kHandover;
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();

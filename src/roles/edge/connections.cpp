@@ -144,6 +144,12 @@ std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.sources().links().answering() == 0) return RefusalReason::kEdgeFull;
   if (!viewer.place.held() && directory_.draining()) return RefusalReason::kEdgeFull;
+  // One who seeks from another edge has an open connection to fall back on.
+  if (!viewer.place.held() && play.feed && play.reason == PlayReason::kSeek &&
+      !play.after_failure && !play.pass.empty() &&
+      admission_.places_taken() >= directory_.crowded_from()) {
+    return RefusalReason::kEdgeFull;
+  }
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
   viewer.lecture = *lecture;
   viewer.request->play.recording = lecture->recording;
@@ -192,9 +198,11 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   if (viewer.state() == Viewer::State::kStranger) admission_.free_place(viewer);
   ++stats_.refused;
   stats_.refused_for.add(short_of);
-  const Duration soonest =
-      std::max(request.demand == Demand::kOwed ? promise::kVictimRetry : kNewRetry,
-               waiting_[request.demand] * kBetweenRetries);
+  // One who is turned away at the door has not shown their pass yet.
+  const bool victim = request.demand == Demand::kOwed ||
+                      (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
+  const Duration soonest = std::max(victim ? promise::kVictimRetry : kNewRetry,
+                                    waiting_[request.demand] * kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);
   // One who is still being fed plays on, and does not ask again.
   if (short_of != Shortage::kNone && !viewer.fed()) {

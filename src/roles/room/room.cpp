@@ -69,8 +69,9 @@ bool Room::look(Time now, const Carried& carried) {
 Work Room::done_since(const Totals& then) const {
   const Work expected = totals_->expected + then.expected * -1;
   if (expected.frames < 1) return {};
-  return expected * ((totals_->frames - then.frames) / expected.frames /
-                     to_seconds(totals_->time - then.time));
+  // Far more than was expected means that the flow has changed since it was reckoned.
+  const double progress = std::min((totals_->frames - then.frames) / expected.frames, 2.0);
+  return expected * (progress / to_seconds(totals_->time - then.time));
 }
 
 void Room::calibrate(const Work& flowing) {

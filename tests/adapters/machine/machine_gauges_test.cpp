@@ -26,19 +26,17 @@ void run_for_200_ms() {
 }
 
 // The readings' times are given, so the share follows from the thread's own clock on any machine.
-// What the node could have had is between half a core and one.
+// A node of one thread that has run all the time could have had exactly one core.
 TEST(MachineGauges, SeeTheWorkOfAnyThreadButNotItsGreetings) {
   MachineGauges::Own own;
   const Time start = monotonic_now();
   MachineGauges gauges(start, "127.0.0.1", 0, 1, [&own] { return own; });
   run_for_200_ms();
-  const Usage busy = gauges.read(start + 800ms);
-  EXPECT_GE(busy.processor, 0.25);
-  EXPECT_LE(busy.processor, 0.55);
+  EXPECT_NEAR(gauges.read(start + 200ms).processor, 1, 0.1);
   run_for_200_ms();
   own.greeting_seconds = 0.2;
-  EXPECT_LT(gauges.read(start + 1600ms).processor, 0.05);
-  EXPECT_LT(gauges.read(start + 2400ms).processor, 0.05);
+  EXPECT_LT(gauges.read(start + 400ms).processor, 0.1);
+  EXPECT_LT(gauges.read(start + 600ms).processor, 0.1);
 }
 
 }  // namespace
