@@ -15,12 +15,10 @@ constexpr Duration kCeilingDoubles = 5 * kMemory;
 // would cost only from this share on, and in full from twice that.
 constexpr double kTellingShare = 0.2;
 
-double fading(Duration elapsed) { return std::exp(-to_seconds(elapsed) / to_seconds(kMemory)); }
-
 }  // namespace
 
 void SlowSum::add(double value, Duration elapsed) {
-  sum_ = sum_ * fading(elapsed) + value * to_seconds(elapsed);
+  sum_ = sum_ * std::exp(-to_seconds(elapsed) / to_seconds(kMemory)) + value * to_seconds(elapsed);
 }
 
 double Capacity::load(double work, Demand demand) const {
@@ -34,12 +32,13 @@ void Capacity::lower(double offered, double carried) {
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
-  ceiling_ *= std::exp2(to_seconds(elapsed) / to_seconds(kCeilingDoubles));
+  const double regrowth = std::exp2(to_seconds(elapsed) / to_seconds(kCeilingDoubles));
+  ceiling_ *= regrowth;
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   weight_.add(reading.done, elapsed);
   work_.add(reading.done * reading.done, elapsed);
   share_.add(reading.done * reading.share, elapsed);
-  peak_ = std::max(reading.flowing, peak_ * fading(elapsed));
+  peak_ = std::max(reading.flowing, peak_ / regrowth);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();

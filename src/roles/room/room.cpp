@@ -76,7 +76,8 @@ Work Room::done_since(const Totals& then) const {
 
 void Room::calibrate(const Work& flowing) {
   const Duration elapsed = totals_->time - at_reading_.time;
-  const Work done = done_since(at_reading_);
+  // A reading that spans a stall says nothing about what work costs.
+  const Work done = elapsed < kLasting ? done_since(at_reading_) : Work{};
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = usage_.link_bytes_per_second > 0 ? 1 / usage_.link_bytes_per_second : 0;
