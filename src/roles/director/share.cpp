@@ -1,6 +1,7 @@
 #include "roles/director/share.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace convoy::share {
 namespace {
@@ -11,19 +12,23 @@ constexpr double kLeastViewers = 250;
 constexpr double kLeastOfRoom = 0.4;
 // The heavy mark stays this far above the mean even in a full cluster.
 constexpr double kLeastSlack = 1.05;
+// Room for more than this many times the mean edge's viewers earns no larger share.
+constexpr int kAmple = 3;
 
 }  // namespace
 
 std::vector<double> of(std::span<const Holding> edges, bool short_of_slots) {
   Holding all;
-  for (const Holding& edge : edges) {
-    all.used += edge.used;
-    all.room += edge.room;
-  }
+  for (const Holding& edge : edges) all.used += edge.used;
+  // Rooms that are far from full are guesses, and matching them would move viewers for nothing.
+  double smallest = std::numeric_limits<double>::infinity();
+  for (const Holding& edge : edges) smallest = std::min(smallest, edge.room);
+  const double ample = std::max(smallest, kAmple * all.used / static_cast<double>(edges.size()));
+  for (const Holding& edge : edges) all.room += std::min(edge.room, ample);
   std::vector<double> shares;
   shares.reserve(edges.size());
   for (const Holding& edge : edges) {
-    const double part = all.used * edge.room / all.room;
+    const double part = all.used * std::min(edge.room, ample) / all.room;
     // In a cluster that is filling up, an edge is heavy half way from its part to being full.
     const double most = std::max((part + edge.room) / 2, part * kLeastSlack) / kHeavy;
     const double least = std::min(kLeastViewers, kLeastOfRoom * edge.room);
