@@ -41,7 +41,8 @@ Each file records one decision: the problem, the options with their numbers, and
 
 | Decision | Outcome |
 |---|---|
-| [Bands](bands.md) | Cut a busy lecture by phase, ahead of the rush. Filling edges to 80%, slices and routine handovers are **replaced** by spreading |
+| [Bands](bands.md) | Cut a busy lecture by phase. Filling edges to 80%, the forecast, slices and routine handovers are **replaced** by [spreading](spreading.md) |
+| [Spreading](spreading.md) | Edges keep near equal shares by steering requests, and few viewers move. A herd's owners take turns |
 | [Short routes](short-routes.md) | A route stays under 2 KB by naming the viewer's own edge for far bands |
 | [Membership](membership.md) | Links decide who is alive, and etcd only elects the director |
 

@@ -131,3 +131,13 @@ With every viewer on `wifi`, real streams over 0.2.0's simulated clean figure fo
 Our first real runs disagreed with the simulator by up to 22%, where 0.2.0 agreed within 0.2%. They shared cores with other
 clusters, as did the last two rows above. The edge used 0.38 of a core, counted its waits for the core as load, and kept
 giving up steering. Sampling its `thrifty` gauge showed that. With cores of its own it agrees again.
+
+## The cost of each delay
+
+Simulated streams per playing viewer, from `benchmarks/merging/run.sh`.
+
+| Delay covered | `brief`, no buffer | `study`, no buffer | `study` | Night, new lecture | Night, cluster | `rough` |
+|---|---|---|---|---|---|---|
+| 100 ms | 9.88% | 19.5% | 3.55% | 2.74% | 38.0% | 55.7% |
+| **265 ms** | 11.0% | 21.6% | 3.91% | 2.97% | 38.7% | 56.4% |
+| 360 ms | 11.8% | 23.3% | 4.20% | 3.17% | 39.2% | 57.0% |
