@@ -110,7 +110,9 @@ void Roster::review_room(Time now, double reserve_nodes) {
       pool.push_back({.used = static_cast<double>(entry.victims)});
     }
   }
-  newcomer_level_ = pool.empty() ? 1 : convoy::newcomer_level(pool, reserve_nodes);
+  // An edge that has only just started has not stated its room yet, and may be the only one left.
+  const bool known = std::ranges::any_of(pool, [](const Holding& edge) { return edge.room > 0; });
+  newcomer_level_ = known ? convoy::newcomer_level(pool, reserve_nodes) : 1;
   for (auto& [name, entry] : entries_) {
     NodeInfo& node = entry.info;
     if (node.role != NodeRole::kEdge) continue;
