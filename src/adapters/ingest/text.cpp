@@ -50,7 +50,10 @@ std::string read_text(const fs::path& file, std::size_t max_bytes, const std::st
   const char* name = marked != nullptr ? marked : encoding.c_str();
   if (ucnv_compareNames(name, "UTF-8") != 0) {
     const icu::UnicodeString decoded(text.data(), size - mark, name);
-    if (decoded.isBogus()) throw std::runtime_error(fmt::format("there is no encoding {:?}", name));
+    if (decoded.isBogus()) {
+      // Debian 12's libfmt cannot quote a C string.
+      throw std::runtime_error(fmt::format("there is no encoding {:?}", std::string_view(name)));
+    }
     text.clear();
     decoded.toUTF8String(text);
   }
