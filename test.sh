@@ -20,14 +20,19 @@ say "The web player and the dashboard"
 # third of a core.
 say "Real clusters"
 run_ctest build --parallel "$((cores < 14 ? cores : 14))" --tests-regex '^end_to_end\.'
-say "Lectures in a real S3 server"
-tests/library/run build
 say "The Debian package and the multi-host scripts"
 build build deb
 tests/shipping/package_test.sh build
 tests/shipping/hosts_test.sh build/convoy
 python3 -B tests/shipping/test_verdict.py
 tests/shipping/verdict_test.sh build/convoy
-say "Real browsers"
-(cd web && CONVOY=$PWD/../build/convoy npm run test:browser)
+
+# Both mostly wait, so they run side by side where each can have cores of its own.
+say "Lectures in a real S3 server, and real browsers"
+tests/library/run build &
+bucket=$! status=0
+((cores >= 8)) || wait "$bucket"
+(cd web && CONVOY=$PWD/../build/convoy npm run test:browser) || status=$?
+wait "$bucket"
+((status == 0))
 say "All tests passed"
