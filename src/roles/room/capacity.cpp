@@ -8,7 +8,8 @@ namespace {
 
 // Over this long a stall or a herd weighs a few percent, and an evening's changes are followed.
 constexpr Duration kMemory = 3min;
-// A bottleneck shows only by filling, so a ceiling is tested again, but seldom.
+// A bottleneck shows only by filling, so a ceiling is tested again, but seldom. One that has
+// doubled with no trouble was wrong, or its cause has gone.
 constexpr Duration kCeilingDoubles = 5 * kMemory;
 // A light load is mostly the cost of waking threads, which more work would not add to. Believing it
 // would make a node look the roomier the more it is given. So what is measured says what more work
@@ -29,11 +30,13 @@ double Capacity::load(double work, Demand demand) const {
 void Capacity::lower(double offered, double carried) {
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
+  ceiling_lasts_ = kCeilingDoubles;
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   const double regrowth = std::exp2(to_seconds(elapsed) / to_seconds(kCeilingDoubles));
-  ceiling_ *= regrowth;
+  ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
+  ceiling_ = ceiling_lasts_ > 0s ? ceiling_ * regrowth : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   weight_.add(reading.done, elapsed);
   work_.add(reading.done * reading.done, elapsed);

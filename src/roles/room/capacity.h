@@ -45,6 +45,7 @@ class Capacity {
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();
+  Duration ceiling_lasts_{};
   double peak_ = 0;  // Of the work.
   double price_ = 0;
 };

@@ -104,8 +104,8 @@ bool Room::judge_trouble(const Carried& carried) {
     before_trouble_ = *totals_;
     return false;
   }
-  // An overloaded loop's turns grow until its peers give it up. But a network
-  // often recovers by itself, so it may fall as far behind as the rate promise allows.
+  // An overloaded loop's turns grow until its peers give it up. But a network often recovers by
+  // itself, so it may fall as far behind as the rate promise allows.
   const bool by_link = short_of_ == Shortage::kLink;
   if (by_link && !carried.urgent &&
       to_seconds(lasted) * (1 - through) <

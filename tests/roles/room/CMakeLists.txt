@@ -1,0 +1,1 @@
+convoy_test(room convoy_room)

@@ -1,0 +1,43 @@
+#include "roles/room/capacity.h"
+
+#include <gtest/gtest.h>
+
+namespace convoy {
+namespace {
+
+constexpr double kUsable = 0.8;
+
+// One unit of work takes the whole resource on paper.
+void run(Capacity& capacity, Duration length, double work, double share) {
+  for (Duration time{}; time < length; time += 1s) capacity.calibrate(1s, {work, work, share, 1});
+}
+
+double room_of(const Capacity& capacity) { return 1 / capacity.load(1, Demand::kNew); }
+
+TEST(Capacity, DoesNotGrowWithALightLoadThatIsMostlyWakeUps) {
+  Capacity few(kUsable);
+  Capacity many(kUsable);
+  run(few, 5min, 0.03, 0.14);
+  run(many, 5min, 0.15, 0.16);
+  EXPECT_NEAR(room_of(few), room_of(many), 0.15 * room_of(many));
+}
+
+TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
+  Capacity capacity(kUsable);
+  run(capacity, 5min, 0.2, 0.6);
+  EXPECT_NEAR(room_of(capacity), kUsable / 3, 1e-6);
+}
+
+TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
+  Capacity capacity(kUsable);
+  run(capacity, 1min, 0.01, 0.01);
+  capacity.lower(0.01, 0.005);
+  EXPECT_DOUBLE_EQ(room_of(capacity), kUsable * 0.005);
+  run(capacity, 1min, 0.004, 0.004);
+  EXPECT_LT(room_of(capacity), 1.05 * kUsable * 0.005);
+  run(capacity, 14min, 0.004, 0.004);
+  EXPECT_NEAR(room_of(capacity), kUsable, 1e-6);
+}
+
+}  // namespace
+}  // namespace convoy
