@@ -33,7 +33,8 @@ Each file records one decision: the problem, the options with their numbers, and
 
 | Decision | Outcome |
 |---|---|
-| [Measuring room](measuring-room.md) | Room from the last seconds' readings, and thrift. **Replaced** by steady capacity |
+| [Measuring room](measuring-room.md) | Room from the last seconds' readings, and thrift. **Replaced** by [steady capacity](steady-capacity.md) |
+| [Steady capacity](steady-capacity.md) | Capacity changes over minutes, with one guard, shedding only in lasting trouble, and cheap refusals |
 | [Scarce slots](scarce-slots.md) | A viewer who plays from their buffer is promised a slot, and a class that waits or starts together shares one |
 | [The slowest starts](slowest-starts.md) | A rush filled one edge's core before its count of viewers, so edges admit by processor time |
 
@@ -134,3 +135,4 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Getting to 90,000](full-size.md) | Writes, routes and the edge's own caution were the bottlenecks |
 | [Failures on separate machines](separate-machines.md) | Power loss on every machine lost no acknowledged position |
 | [Release night](release-night.md) | 0.3.0's runs with TLS and a lossy tenth. None at full size kept the rate promise |
+| [A calm release night](calm-release-night.md) | The runs on separate machines with steady capacity and spreading |
