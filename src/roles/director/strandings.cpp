@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/routing/control_link.h"
+
 namespace convoy {
 namespace {
 
@@ -10,6 +12,11 @@ namespace {
 constexpr Duration kLongestDisagreement = 1s;
 // Of the other edges' capacity. It leaves them short of counting as full.
 constexpr double kUsableShare = 0.9;
+
+// One that has fallen silent may have lost the store with all the others, and cannot say so.
+bool is_witness(Time now, const Roster::Entry& edge) {
+  return now - edge.last_heard <= control::kBeatInterval * 3 / 2;
+}
 
 }  // namespace
 
@@ -23,18 +30,18 @@ std::set<NodeName> Strandings::decide(Time now, const std::map<NodeName, Roster:
     const Roster::Entry& edge = node->second;
     if (edge.link == 0 || edge.drain_ordered || edge.leaving) continue;
     edges.emplace_back(&edge, report.load.shards_reached);
-    reached_anywhere |= report.load.shards_reached;
+    if (is_witness(now, edge)) reached_anywhere |= report.load.shards_reached;
   }
   double room = 0;
   for (const auto& [edge, reached] : edges) {
-    if (reached != reached_anywhere || edge->info.full) continue;
+    if (reached != reached_anywhere || edge->info.full || !is_witness(now, *edge)) continue;
     const double capacity = edge->capacity() > 0 ? edge->capacity() : kUsualEdgeViewers;
     room += std::max(kUsableShare * capacity - edge->used, 0.0);
   }
   std::set<NodeName> stranded;
   const std::map<NodeName, Time> before = std::exchange(behind_since_, {});
   for (const auto& [edge, reached] : edges) {
-    if (reached == reached_anywhere) continue;
+    if ((reached & reached_anywhere) == reached_anywhere) continue;
     const NodeName& name = edge->info.name;
     const Time since = behind_since_[name] = before.contains(name) ? before.at(name) : now;
     if (now - since < kLongestDisagreement || edge->used >= room) continue;

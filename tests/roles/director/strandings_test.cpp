@@ -20,8 +20,15 @@ class StrandedEdges : public ::testing::Test {
     return entry;
   }
   std::set<NodeName> after(Duration duration) {
-    strandings.decide(now, nodes, reports);
-    return strandings.decide(now += duration, nodes, reports);
+    decide();
+    now += duration;
+    return decide();
+  }
+  std::set<NodeName> decide() {
+    for (auto& [name, entry] : nodes) {
+      if (name != "frozen" || entry.last_heard == Time{}) entry.last_heard = now;
+    }
+    return strandings.decide(now, nodes, reports);
   }
 
   Time now{1h};
@@ -46,6 +53,13 @@ TEST_F(StrandedEdges, KeepTheirViewersWhileTheOthersHaveNoRoom) {
   EXPECT_THAT(after(5s), ElementsAre("b"));
   edge("a", 1, 20).info.full = true;
   EXPECT_THAT(after(5s), IsEmpty());
+}
+
+TEST_F(StrandedEdges, AreNoneOnTheWordOfAnEdgeThatHasFallenSilent) {
+  edge("frozen", 1, 10);
+  edge("a", 0, 10);
+  edge("b", 0, 10);
+  EXPECT_THAT(after(1s), IsEmpty());
 }
 
 TEST_F(StrandedEdges, AreNoneIfNoEdgeThatStaysDoesBetter) {
