@@ -77,6 +77,12 @@ std::uint64_t ServerLinks::free_millislots() const {
   return free;
 }
 
+bool ServerLinks::orphans_fit() const {
+  std::uint64_t orphans = 0;
+  for (const auto& [address, carried] : orphaned_) orphans += carried.second;
+  return orphans <= free_millislots();
+}
+
 wire::Shortage ServerLinks::tightest() const {
   std::map<wire::Shortage, int> servers{{wire::Shortage::kSlots, 0}};
   for (const auto& [address, server] : servers_) servers[server.tightest] += server.answering;
@@ -204,7 +210,11 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
   server.congested = delivery_.congested();
   server.tightest = static_cast<wire::Shortage>(
       std::min(delivery_.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
-  if (is_back) review_reserve(now);
+  if (is_back) {
+    // An edge that was deaf has lost every server, and none of their slots.
+    if (orphans_fit()) short_until_ = Time::min();
+    review_reserve(now);
+  }
   listener_.on_delivery(now, server, delivery_);
 }
 
@@ -223,9 +233,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   if (std::exchange(server.answering, false)) {
     orphaned_[server.entry.address] = {now + promise::kRecovery,
                                        server.used_millislots + server.promised_millislots};
-    std::uint64_t orphans = 0;
-    for (const auto& [address, carried] : orphaned_) orphans += carried.second;
-    if (orphans > free_millislots()) short_until_ = now + promise::kRecovery;
+    if (!orphans_fit()) short_until_ = now + promise::kRecovery;
     review_reserve(now);
   }
   server.awaited = server.owes_since = kNever;

@@ -81,6 +81,7 @@ class ServerLinks : public LinkHandler {
 
  private:
   void follow_directory();
+  bool orphans_fit() const;
   void review_reserve(Time now);
   void tend(Time now, Server& server);
   void send_orders(Time now, Server& server);
