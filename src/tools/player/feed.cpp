@@ -80,7 +80,8 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
-    if (control && is_any_of<wire::Detached>(*control)) return lose_link(now, "silent");
+    if (control && is_any_of<wire::Detached, wire::Interrupted>(*control))
+      return lose_link(now, "silent");
     end_doubt(now);
   }
   if (binary) return on_frames(now, link, message);

@@ -34,6 +34,7 @@ std::optional<Frame> Viewing::unsaved_position() const {
 void Viewing::pause(Time now) {
   if (paused_) return;
   context_.events.on_pause(now);
+  connect_at_ = Time::min();
   paused_ = true;
   move(now, position(), speed(), true);
 }
@@ -50,6 +51,7 @@ void Viewing::seek(Time now, std::int64_t target) {
   const auto frame = static_cast<Frame>(std::clamp<std::int64_t>(target, 0, last));
   early_skip_.reset();
   context_.events.on_seek(now, frame);
+  connect_at_ = Time::min();
   move(now, frame, speed(), !paused_);
 }
 
@@ -158,6 +160,7 @@ void Viewing::close(Time now, std::optional<Frame> position) {
   buffer_.clear();
   gated_ = false;
   stopped_ = now;
+  connect_at_ = Time::min();
   saver_.release();
   if (position) save(now, *position);
 }

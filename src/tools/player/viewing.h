@@ -98,7 +98,7 @@ class Viewing : private Feed::Listener {
   std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.
   Frame held_until_ = 0;           // While interrupted, the frames before this one still come.
   Time ask_at_ = Time::min();      // No request of the player's own accord before this,
-  Time connect_at_ = Time::min();  // except for a connection to save on.
+  Time connect_at_ = Time::min();  // except to save. A pause, seek or stop does that at once.
   Time save_alone_at_ = Time::min();
   Time admitted_at_;
   Time frames_at_ = kNever;  // The latest of this run.

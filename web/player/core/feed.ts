@@ -173,7 +173,7 @@ export class Feed implements LinkEvents {
   onMessage(link: Link, message: EdgeMessage | Frames): void {
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
-      if (message.type === "detached") return this.loseLink();
+      if (message.type === "detached" || message.type === "interrupted") return this.loseLink();
       this.endDoubt(link);
     }
     switch (message.type) {

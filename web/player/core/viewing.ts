@@ -75,7 +75,7 @@ export class Viewing implements FeedListener {
   private jump?: Jump;
   /** No request of the player's own accord before this, */
   private askAt = -Infinity;
-  /** except for a connection to save on. */
+  /** except to save. A pause, seek or stop does that at once. */
   private connectAt = -Infinity;
   private saveAloneAt = -Infinity;
   private admittedAt = 0;
@@ -167,6 +167,7 @@ export class Viewing implements FeedListener {
   pause(): void {
     if (this.paused) return;
     this.paused = true;
+    this.connectAt = -Infinity;
     if (this.awaitsAnswer || (this.jump && this.id === 0)) return this.savePlace();
     this.move(this.position, this.speed, true);
   }
@@ -181,6 +182,7 @@ export class Viewing implements FeedListener {
   }
 
   seek(frame: number): void {
+    this.connectAt = -Infinity;
     this.actedAt = this.environment.now();
     const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
     if (!this.paused) this.saver.press();
@@ -208,6 +210,7 @@ export class Viewing implements FeedListener {
 
   stop(): void {
     if (this.stopped) return;
+    this.connectAt = -Infinity;
     this.savePlace();
     this.playhead.position = this.position;
     this.playhead.hold();
