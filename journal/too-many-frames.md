@@ -61,4 +61,21 @@ That leaves little room in one case: a victim who waits out the store at an edge
 seeds, with an edge cut off while the quorum came and went. Sending victims on after 300 ms failed, since that belief is sound only after a second without a quorum:
 they went round three edges.
 
-Two of 4,000 seeds still take up to 3.6 s. Each victim meets three more faults in turn: a silent edge (0.7 s), an edge that sends it on (0.6 s), and a store with no quorum (1 s).
+## A sweep of 6,400 seeds
+
+It found six faults.
+
+| Seeds | Fault | Change |
+|---|---|---|
+| 1161, 2161 | A victim met a silent edge, one that sent it on, and a whole second without a quorum: 3.6 s | For the save that comes with a recovery, that second counts from the edge's first probe that found no quorum. It gets at least 300 ms |
+| 4181 | The same, and then a wait of 500 ms for larger audiences. The edge had been deaf, and took the loss of every server for a lack of slots | It counts again as the servers return |
+| 4672 | A woken edge took old answers to its probes for fresh ones, so others sent victims on in vain. And an edge that started in the outage waited the whole second | Such answers are ignored, and that edge counts from its start |
+| 4861, 5011 | An edge fell silent as the store lost its quorum. On its last report the director drained all the others, and routes named only the dead one | A silent edge is no witness |
+| 3391, 4373, 4551 | A pause or seek went unsaved while a player with no connection waited out a back-off | A pause, seek or stop connects at once |
+| 1623, 5655 | An edge froze for just under the 0.8 s at which it lets go. It woke to say `interrupted`, and the player dropped its recovery for an edge with no source | The player leaves that edge, as it does after `detached` |
+
+We first shortened every write in a known outage. That changed which of two devices claimed first as the store came back, and gained nothing for those who are not victims.
+It also gave seed 2602 an overfull window after a stream server's freeze of 0.8 s. That run is gone, and we did not find its cause.
+
+In the last row the screen had gone on from an acknowledged place. The checker took the silence and the interruption for one outage, and asked for a second acknowledgement.
+It would still do so if frames came just before `interrupted`, which no seed shows.

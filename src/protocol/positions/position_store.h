@@ -30,6 +30,11 @@ class PositionStore {
   virtual void read(Time now, const PositionKey& key, Time deadline, Callback done) = 0;
   virtual void write(Time now, const PositionKey& key, const PositionRecord& record,
                      Callback done) = 0;
+  // For a victim, whose time is partly spent: an outage that is known is not waited out again.
+  virtual void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+                              Callback done) {
+    write(now, key, record, std::move(done));
+  }
 };
 
 }  // namespace convoy

@@ -25,6 +25,7 @@ PositionWriter::PositionWriter(PositionStore& store, PositionKey key, std::uint6
 
 void PositionWriter::on_admitted(Time now, const wire::Play& play, std::uint64_t seen) {
   highest_epoch_ = std::max(highest_epoch_, seen);
+  in_haste_ = play.reason == wire::PlayReason::kRecover && play.save;
   if (play.reason != wire::PlayReason::kStart) return;
   invariant(!busy_, "a start has a writer of its own");
   busy_ = true;
@@ -112,13 +113,14 @@ void PositionWriter::take_ticket(Time now, Step granted) {
 
 void PositionWriter::submit(Time now, const PositionRecord& record,
                             std::function<void(Time)> next) {
-  store_.write(now, key_, record,
-               [self = shared_from_this(), next = std::move(next)](
-                   Time then, const PositionStore::Result& result) {
-                 if (!result.quorum) return self->fail(then);
-                 self->note(result.record.value());
-                 next(then);
-               });
+  const auto write = in_haste_ ? &PositionStore::write_in_haste : &PositionStore::write;
+  (store_.*write)(now, key_, record,
+                  [self = shared_from_this(), next = std::move(next)](
+                      Time then, const PositionStore::Result& result) {
+                    if (!result.quorum) return self->fail(then);
+                    self->note(result.record.value());
+                    next(then);
+                  });
 }
 
 void PositionWriter::note(const PositionRecord& record) {
@@ -136,6 +138,7 @@ void PositionWriter::fail(Time now) {
 }
 
 void PositionWriter::finish(Time now, const wire::EdgeMessage& answer) {
+  in_haste_ = false;
   answer_(now, answer);
   begin_next(now);
 }

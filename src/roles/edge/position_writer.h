@@ -57,6 +57,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   std::optional<wire::Save> in_hand_;
   std::optional<wire::Save> waiting_;
+  bool in_haste_ = false;  // Until the save that came with a recovery is answered.
   bool busy_ = false;
   int tickets_tried_ = 0;
 };

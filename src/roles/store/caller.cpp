@@ -65,12 +65,15 @@ void Caller::greet(Time now, const Address& address) {
 void Caller::probe(Time now, const Address& address) {
   Line& line = lines_[address];
   if (line.probing) return;
-  line.probing = call(now, address, encode({}), [&line](Time then, const pb::Reply* reply) {
-    line.probing = false;
-    if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
-    line.last_serving = then;
-    line.store_served = reply->store();
-  });
+  line.probing = call(now, address, encode({}),
+                      [&line, stale = now + patience_](Time then, const pb::Reply* reply) {
+                        line.probing = false;
+                        if (then > stale)
+                          return;  // It waited unread while this process was frozen.
+                        if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
+                        line.last_serving = then;
+                        line.store_served = reply->store();
+                      });
 }
 
 Time Caller::last_serving(const Address& address, std::uint64_t store) const {

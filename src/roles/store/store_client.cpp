@@ -52,6 +52,23 @@ void StoreClient::write(Time now, const PositionKey& key, const PositionRecord& 
       {.value = encode_value(record), .deadline = now + kWriteDeadline, .done = std::move(done)});
 }
 
+void StoreClient::write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+                                 Callback done) {
+  const Time deadline = hasty_deadline(now, key);
+  submit(now, key, {.value = encode_value(record), .deadline = deadline, .done = std::move(done)});
+}
+
+// The wait for a quorum counts from the first greeting that found none, so a victim does not sit
+// out at each edge an outage that the edge knows of. A shard that is back gets as long as a read.
+Time StoreClient::hasty_deadline(Time now, const PositionKey& key) const {
+  const Time latest = now + kWriteDeadline;
+  if (!layout_.known() || key.student.size() > kMaxStudentBytes) return latest;
+  const Shard& shard = layout_.shards[layout_.route(slot_of(encode_key(key))).source];
+  const Time reached = std::max(last_quorum(layout_, shard), last_without_layout_);
+  const Duration missed_for = network_.read_until(now) - (reached + kGreetingPeriod);
+  return std::clamp(latest - missed_for, now + promise::kLongestAnswer, latest);
+}
+
 void StoreClient::submit(Time now, const PositionKey& key, Operation operation) {
   next_review_ = std::min(next_review_, std::max(operation.deadline, now));
   if (++stats_.pending > kMaxPending || key.student.size() > kMaxStudentBytes) {
@@ -117,6 +134,7 @@ void StoreClient::greet(Time now) {
     spdlog::warn("store: changing to another store, which serves at {}", other_.at({}).address);
     adopt(std::exchange(other_, {}));
   }
+  if (!layout_.known()) last_without_layout_ = now;
   next_greeting_ = now + (layout_.known() ? kGreetingPeriod : 5 * kRetryPeriod);
   for (const auto& addresses : {layout_.addresses(), seeds_, other_.addresses()}) {
     for (const Address& address : addresses) caller_.probe(now, address);

@@ -38,6 +38,8 @@ class StoreClient final : public PositionStore, public Actor {
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
   void write(Time now, const PositionKey& key, const PositionRecord& record,
              Callback done) override;
+  void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+                      Callback done) override;
   Time poll(Time now) override;
 
   // A bit for each shard of which two replicas have lately said that they serve.
@@ -74,6 +76,7 @@ class StoreClient final : public PositionStore, public Actor {
     Time rests_until{};  // Set while it waits after a busy replica's refusal.
   };
 
+  Time hasty_deadline(Time now, const PositionKey& key) const;
   void submit(Time now, const PositionKey& key, Operation operation);
   void hear(const Layout& layout);
   void adopt(const Layout& layout);
@@ -103,6 +106,7 @@ class StoreClient final : public PositionStore, public Actor {
   Time next_review_{};
   Time next_retry_{};
   Time next_greeting_{};
+  Time last_without_layout_{};  // An outage that it started in counts from this greeting.
   ClientStats stats_;
 };
 

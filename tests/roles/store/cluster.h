@@ -27,6 +27,8 @@ class StoreCluster {
   bool run_until(const std::function<bool()>& holds, Duration limit = 10s);
   bool run_until_ready(const std::vector<Address>& addresses, Duration limit = 10s);
 
+  // Runs `submit` in the client's process, and the world until nothing is pending.
+  void await(const std::function<void(Time)>& submit);
   // Each runs the world until the answer.
   Result read(const PositionKey& key);
   Result write(const PositionKey& key, const PositionRecord& record);
@@ -40,10 +42,6 @@ class StoreCluster {
   std::map<Address, SimulatedStoreNode> nodes;
   Host& client_host;
   store::StoreClient client;
-
- private:
-  // Runs `submit` in the client's process, and the world until nothing is pending.
-  void await(const std::function<void(Time)>& submit);
 };
 
 inline PositionKey key(std::size_t number) {

@@ -154,6 +154,29 @@ TEST(Replication, WithoutAQuorumCallsFailInTimeAndThenHeal) {
   EXPECT_TRUE(cluster.write(key(1), record(3)).quorum);
 }
 
+TEST(Replication, AVictimDoesNotWaitOutAnOutageThatIsKnown) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(1));
+  const auto time_to_fail = [&](const PositionRecord& written) {
+    const Time start = cluster.world.now();
+    cluster.await([&](Time now) {
+      cluster.client.write_in_haste(now, key(1), written,
+                                    [](Time, const auto& result) { EXPECT_FALSE(result.quorum); });
+    });
+    return to_seconds(cluster.world.now() - start);
+  };
+  cluster.world.isolate("a0");
+  cluster.world.isolate("b0");
+  EXPECT_NEAR(time_to_fail(record(2)), 1.0, 0.01);
+  cluster.world.run_for(500ms);
+  EXPECT_NEAR(time_to_fail(record(3)), 0.3, 0.01);
+  cluster.world.heal_all();
+  EXPECT_TRUE(cluster.write(key(1), record(4)).quorum);
+  cluster.world.isolate("a0");
+  cluster.world.isolate("b0");
+  EXPECT_NEAR(time_to_fail(record(5)), 1.0, 0.01);
+}
+
 TEST(Replication, AReadMakesWhatItReturnsDurable) {
   StoreCluster cluster;
   cluster.read(key(1));
