@@ -1,0 +1,72 @@
+# A capacity that changes over minutes
+
+This replaces [the measured room of 0.3.0](measuring-room.md). That room was fitted to the last 1.3 s, so it varied 3.4 times within a
+run, and the director followed it. Thrift switched a whole edge between two modes, a link's verdict had five ways to come about,
+and every refusal cost a handshake. [The manual](../docs/admission.md) has today's rules and figures.
+
+Figures here are single runs, taken to choose between designs. The local ones shared a busy 32-core virtual machine with builds.
+
+## What went, and what each replacement gained
+
+| 0.3.0 | Now | What it gained by itself |
+|---|---|---|
+| A line fitted to six readings, the worst of six such lines, and the best for victims | One price, averaged over three minutes | With readings that are 50% off and a stall every 30 s, the room stays within 15% for ten minutes (simulated) |
+| Each thread's `schedstat`, with its waits counted as load | The process's and the deciding thread's own clocks | Nothing reads 0 for want of a file. A tunnel's thread on the same core is no longer the edge's load |
+| Thrift, with seven thresholds and a second room for the director | Viewers are booked in full batches, and a share of the streams gets what is left | No mode for the director to see. On one core the share settled at 0.75 to 0.95 with no late frame |
+| Three exceptions for a burst | A verdict needs work to pile up, and waits 3 s after victims or a shed | The random shortages pass with none of the three, seed 227 included |
+| A panel with each link's usual lag, rate and loss, and terms of office | The 64 links with the lowest hashes, and one timed byte on each | A third of the code |
+| A retry after 1 to 3 s, with a handshake at every edge | The connection stays, silent, and the wait grows with the crowd | Four machines capped at 30 Mbit/s, rate stated: no violation, where there were 887 of rate, 6,003 of start and 4 of resume |
+
+The code went from 1,586 lines and 79 constants to 1,350 and 35. We aimed at half the lines and missed: a sixth of what is left reads Linux's files,
+and passes are a tenth.
+
+## A light load says little
+
+Our first price was the time that the node ran over the work that it did. Every test passed, as they all fill a node. On 32 equal
+virtual machines, an eighth full, rooms then ran from 3,200 to 20,000. The share in use was 0.11 to 0.19 whether an edge had 600 viewers or
+3,000, because waking five threads is most of it. So the more an edge was given, the roomier it looked, and the more it was given: the very loop
+that the design forbids, only slower.
+
+Now what is measured is the cost of the present work. More work is priced from the list until the node is a fifth full, and by measurement from two fifths.
+Rooms on the next run were 9,700 to 22,000, which was still enough for 0.8 handovers a viewer-hour. So the director also ignores differences among edges
+that all have room for three times the mean.
+
+## How long trouble must last
+
+This is a real trade-off, and we built four rules. A link that a rush overfills by 15% has under a second before its queue overflows. But virtual machines'
+networks often carry 60 to 90% for a second or two, and then recover.
+
+| Rule for a link | Rate not stated, 7,500-byte frames: early viewers' rate violations, late starts | On machines that stall |
+|---|---|---|
+| 1 s, and always by handovers (never landed) | 493, 2,038 | |
+| 0.3 s in a rush, otherwise 1 s (`b6f4ad8`) | 168 to 260, none | A hiccup during arrivals made both edges of a small cluster shed, and 45,772 were refused in the next 220 s. At full size, two edges of 32 shed within 300 s |
+| 0.3 s in a rush, otherwise 2 s (`f051a10`) | Not run | Three edges of 38 shed in 1,200 s, at 73 to 90%. They made 6,300 of the run's 15,800 handovers |
+| **1 s in a rush. Otherwise until it is 500 ms behind** (`3571504`) | See the manual | See [the runs](calm-release-night.md) |
+
+We kept the last. No rule met the target for an unstated link, and the quick ones harm the main job. What would meet it is a limit on how fast
+admissions may grow on a link of unknown rate, and that refuses a premiere on a healthy one.
+
+## What failed
+
+- **One threshold for a queue, at 45 ms.** We wanted to drop the smoothed round trip, as a slow reader's delayed acknowledgements fake a short queue.
+  But an edge's acknowledgements to its stream servers wait in the same queue. BBR slowed down, the queue stayed at 20 to 40 ms, and the backlog
+  moved to the servers, which shed 42% and 72% for a bottleneck that was not theirs. The round trip is back, for messages of several packets.
+- **"Three quarters of the links are silent" as the sign of an outage.** A class's batch leaves in one burst, of which a halved link drops most. The edge
+  took that for an outage for 27 s. Now nothing at all may get through.
+- **Telling a server's edges to shed, once.** A stream whose new server refused it stayed where it was. It now goes on asking, or is given up.
+- **Letting the newest go, and admitting recoveries as they come.** On a halved link most players dial anew within 1.5 s, so who stayed was chance: 596 stayed while
+  older ones went. The edge now remembers for 6 s how old the oldest was that it let go. Moving a place from the old connection to the new was more code, and missed those
+  whose old connection had closed.
+- **Counting received frames as progress.** An overloaded edge reads first, so it seemed to carry 86% where 69% was true.
+- **Judging again as soon as the shed had gone.** The backlog of those who had left was still draining, and a second verdict took 18% more.
+
+## What is left
+
+On a halved link with one large class and no other edge, the result depends on the estimate. What gets through during the storm read 27 to 60% where the link had 50%.
+A batch to the whole class must also fit the link's queue, so only about two thirds of such a link is free of loss. Keeping 31 to 36% of the viewers passes the audit's `letting-go`, and
+other shares fail it one way or the other. Spreading a large stream's copies over the batch's interval would remove the burst. It is not built.
+
+## A drain that hung
+
+A stream server's drain asks another server for each stream. One whose cache was cold said so, and was never asked for that stream again, and the loop
+stopped at the first stream that had nobody left to ask. It now asks again, as the first request has warmed the cache.
