@@ -41,14 +41,15 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   weight_.add(reading.done, elapsed);
   work_.add(reading.done * reading.done, elapsed);
   share_.add(reading.done * reading.share, elapsed);
-  peak_ = std::max(reading.flowing, peak_ / regrowth);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();
   const double mean_work = work_.value() / weight_.value();
-  const double share = mean_price * peak_;
+  // The lesser of the two, as one reading may be a spike and a light load's price is no guide.
+  peak_share_ =
+      std::max(std::min(reading.share, mean_price * reading.done), peak_share_ / regrowth);
   const double of_more =
-      std::lerp(price_, mean_price, std::clamp(share / kTellingShare - 1, 0.0, 1.0));
+      std::lerp(price_, mean_price, std::clamp(peak_share_ / kTellingShare - 1, 0.0, 1.0));
   price_ = usable_ / (mean_work + (usable_ - mean_price * mean_work) / of_more);
 }
 

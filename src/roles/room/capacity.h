@@ -21,8 +21,7 @@ class SlowSum {
 class Capacity {
  public:
   struct Reading {
-    double flowing = 0;     // The work that it has now.
-    double done = 0;        // In each second since the last reading,
+    double done = 0;        // Work in each second since the last reading,
     double share = 0;       // and the share of the resource that this took.
     double list_price = 0;  // The share that a unit of work takes on paper.
   };
@@ -46,7 +45,7 @@ class Capacity {
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();
   Duration ceiling_lasts_{};
-  double peak_ = 0;  // Of the work.
+  double peak_share_ = 0;
   double price_ = 0;
 };
 

@@ -48,7 +48,7 @@ bool Room::look(Time now, const Carried& carried) {
   links_.look(now);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
              static_cast<double>(carried.frames), links_.bytes()};
-  if (now - at_reading_.time >= kReadEvery) calibrate(carried.flowing);
+  if (now - at_reading_.time >= kReadEvery) calibrate();
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
   // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
@@ -74,17 +74,16 @@ Work Room::done_since(const Totals& then) const {
   return expected * (progress / to_seconds(totals_->time - then.time));
 }
 
-void Room::calibrate(const Work& flowing) {
+void Room::calibrate() {
   const Duration elapsed = totals_->time - at_reading_.time;
   // A reading that spans a stall says nothing about what work costs.
   const Work done = elapsed < kLasting ? done_since(at_reading_) : Work{};
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = usage_.link_bytes_per_second > 0 ? 1 / usage_.link_bytes_per_second : 0;
-  processor_.calibrate(elapsed, {flowing.processor, done.processor, usage_.processor,
-                                 gauges_ != nullptr ? 1 / usage_.cores : 0});
-  link_.calibrate(elapsed,
-                  {flowing.bytes, done.bytes, usage_.bytes_per_second * per_byte, per_byte});
+  processor_.calibrate(
+      elapsed, {done.processor, usage_.processor, gauges_ != nullptr ? 1 / usage_.cores : 0});
+  link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte});
 }
 
 void Room::expect_victims(Time now) {

@@ -61,7 +61,7 @@ class Room {
 
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
-  void calibrate(const Work& flowing);
+  void calibrate();
   bool judge_trouble(const Carried& carried);
 
   Gauges* gauges_;

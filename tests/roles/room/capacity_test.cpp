@@ -9,7 +9,7 @@ constexpr double kUsable = 0.8;
 
 // One unit of work takes the whole resource on paper.
 void run(Capacity& capacity, Duration length, double work, double share) {
-  for (Duration time{}; time < length; time += 1s) capacity.calibrate(1s, {work, work, share, 1});
+  for (Duration time{}; time < length; time += 1s) capacity.calibrate(1s, {work, share, 1});
 }
 
 double room_of(const Capacity& capacity) { return 1 / capacity.load(1, Demand::kNew); }
@@ -20,6 +20,13 @@ TEST(Capacity, DoesNotGrowWithALightLoadThatIsMostlyWakeUps) {
   run(few, 5min, 0.03, 0.14);
   run(many, 5min, 0.15, 0.16);
   EXPECT_NEAR(room_of(few), room_of(many), 0.15 * room_of(many));
+}
+
+TEST(Capacity, IsNotClosedByABurstOnANodeThatWasAlmostIdle) {
+  Capacity capacity(kUsable);
+  run(capacity, 5min, 0.001, 0.03);
+  run(capacity, 1s, 0.02, 0.08);
+  EXPECT_GT(room_of(capacity), 0.9 * kUsable);
 }
 
 TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
