@@ -135,4 +135,4 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Getting to 90,000](full-size.md) | Writes, routes and the edge's own caution were the bottlenecks |
 | [Failures on separate machines](separate-machines.md) | Power loss on every machine lost no acknowledged position |
 | [Release night](release-night.md) | 0.3.0's runs with TLS and a lossy tenth. None at full size kept the rate promise |
-| [A calm release night](calm-release-night.md) | The runs on separate machines with steady capacity and spreading |
+| [A calm release night](calm-release-night.md) | Four full-size runs with the new capacity and spreading. None passed; the last refused nobody and shed once |

@@ -59,6 +59,9 @@ admissions may grow on a link of unknown rate, and that refuses a premiere on a 
   whose old connection had closed.
 - **Counting received frames as progress.** An overloaded edge reads first, so it seemed to carry 86% where 69% was true.
 - **Judging again as soon as the shed had gone.** The backlog of those who had left was still draining, and a second verdict took 18% more.
+- **Trusting the measured price as soon as many viewers had come.** An almost idle edge's price is mostly its loop's fixed cost. When a burst arrived, the edge
+  multiplied that price by the new count and refused for half a second. The two-host script test found it, in 2 runs of 6. Trust now follows the highest share of
+  a core that the loop has really used, and that test passed 6 of 6. No full-size run has this change.
 
 ## What is left
 
