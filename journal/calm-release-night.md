@@ -56,5 +56,4 @@ Stream servers sent 98.8 GB, and the last hop carried 249.7 GB.
 
 ## Not run
 
-`exam-eve` at full size; 200 stream servers on a machine each; three nights in a row on one machine; 0.3.0 on the same machines; and a rolling upgrade from 0.3.0
-since the map changed.
+`exam-eve` at full size; 200 stream servers on a machine each; three nights in a row on one machine; and 0.3.0 on the same machines.

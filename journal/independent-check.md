@@ -463,3 +463,21 @@ The removed and altered assertions under `tests/` and `web/test/` since 0.3.0 we
 | The links with a plain peer | As strict: the same assertions on a plain listener, and a mixed pair is now refused both ways |
 | `slow-links.txt`, `CatchUp.AShortAbsenceFetchesLittle` | Stricter: the outages of 1 s and the rest of 0.1 s are back |
 | The ownership model, `saving_test`, the checker's, the brake's, `LongRoute`, ingest | As strict or stricter |
+
+### The whole audit at `cc2d2e4`
+
+`tests/audit/audit.py --seed 60613 --jobs 5 --scale 0.6`, with `burst` alone at `--scale 1` and without `--web`, ran once on a quiet machine of 32 cores.
+It was run by a model that wrote none of the product. **It kept 36 of 40 scenarios.** The records were lost with the machine, so no cause is known.
+One later change, to an idle edge's measured price, is not covered.
+
+| Scenario | The violation | Where to look first (by reading, untested) |
+|---|---|---|
+| `overload-faults` | `stream-15 fed 31 streams`, with a cap of 30 | The count is from the clients' side. The server's own sampled count stayed within the cap. Frames that an edge holds outlive their slot, which could overlap the slot's next stream |
+| `stranded` | One viewer was told of no quorum at 24.02 s, although there was one | The same kind as 0.3.0's five: an answer from the cut edge after the audit's limit |
+| `drains` | One `no_slot`, with room | A drain's handovers hold two slots for a moment, as in `just-stranded` above |
+| `burst` | `127 refused at 94%` | The same kind as at `150c73b`, now on a quiet machine, so slow sampling is a weaker excuse |
+
+Four faults missed their aim and stayed within the limit: a deaf edge with TLS took 2.07 s, a mute one 1.59 s, a deaf stream server 1.44 s, and a stream server's death
+without a quorum 1.05 s. While they settled, `shedding` had 1,982 violations and `letting-go` 10,227, which the audit counts apart.
+
+`tests/audit/upgrade.py` from 0.3.0 passed at the same commit. Saving stopped for 0.2 s, and all 134 positions were right.

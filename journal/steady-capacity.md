@@ -46,6 +46,21 @@ networks often carry 60 to 90% for a second or two, and then recover.
 We kept the last. No rule met the target for an unstated link, and the quick ones harm the main job. What would meet it is a limit on how fast
 admissions may grow on a link of unknown rate, and that refuses a premiere on a healthy one.
 
+## Against 0.3.0
+
+`benchmarks/overload/run.py --tls --seed 77`, at 0.3.0 and `f2cc3c9` alternately, three runs each on eight quiet cores. Each commit used its own generator and checker.
+
+| Row | 0.3.0 | Now |
+|---|---|---|
+| `edge-link`, not stated: rate violations | 323, 383, 324, and 27 of start in one run | **Worse:** 509, 457, 615 |
+| among the earliest viewers | 4, 2, 6 | **Worse:** 65, 38, 84 |
+| `edge-link-halved`: rate violations | 154, 180, 189 | **Worse:** 276, 279, 280 |
+| `edge-core-halved`: resume violations | None | **Worse:** 1, 0, 3 |
+| its start violations | About 50,000 | 131, 20, 3 |
+| `edge-link-stated-kill`: all violations | About 80,000, with a generator that lagged by 2 to 4 s | None |
+| `stream-link-kill`: slowest recovery | 732, 693, 709 ms | 401, 441, 433 ms |
+| `slots-kill-edge`: slowest recovery | 443, 508, 444 ms | 440, 509, 441 ms |
+
 ## What failed
 
 - **One threshold for a queue, at 45 ms.** We wanted to drop the smoothed round trip, as a slow reader's delayed acknowledgements fake a short queue.
