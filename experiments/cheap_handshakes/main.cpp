@@ -34,15 +34,22 @@ bool step(TlsSession& session, Duration& cost) {
   return transfer.status == Transfer::Status::kMoved;
 }
 
+using Socket = asio::local::stream_protocol::socket;
+
+std::pair<Socket, Socket> connected_pair(asio::io_context& io) {
+  Socket near(io);
+  Socket far(io);
+  asio::local::connect_pair(near, far);
+  near.non_blocking(true);
+  far.non_blocking(true);
+  return {std::move(near), std::move(far)};
+}
+
 Costs measure(const Tls& client_tls, const Tls& server_tls) {
   asio::io_context io;
   Costs costs;
   for (int count = 0; count < kHandshakes; ++count) {
-    asio::local::stream_protocol::socket near(io);
-    asio::local::stream_protocol::socket far(io);
-    asio::local::connect_pair(near, far);
-    near.non_blocking(true);
-    far.non_blocking(true);
+    auto [near, far] = connected_pair(io);
     TlsSession client(client_tls, near.native_handle(), "127.0.0.1");
     TlsSession server(server_tls, far.native_handle(), "");
     do {
@@ -58,11 +65,7 @@ Costs measure_returning(const Tls& client_tls, const Tls& server_tls) {
   Costs costs;
   std::shared_ptr<SSL_SESSION> ticket;
   for (int count = 0; count < kHandshakes; ++count) {
-    asio::local::stream_protocol::socket near(io);
-    asio::local::stream_protocol::socket far(io);
-    asio::local::connect_pair(near, far);
-    near.non_blocking(true);
-    far.non_blocking(true);
+    auto [near, far] = connected_pair(io);
     TlsSession server(server_tls, far.native_handle(), "");
     const Time start = EventLoop::now();
     const Duration server_before = costs.server;

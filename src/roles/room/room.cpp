@@ -67,7 +67,7 @@ bool Room::look(Time now, const Carried& carried) {
 }
 
 Work Room::done_since(const Totals& then) const {
-  const Work expected = totals_->expected + then.expected * -1;
+  const Work expected = totals_->expected - then.expected;
   if (expected.frames < 1) return {};
   // Far more than was expected means that the flow has changed since it was reckoned.
   const double progress = std::min((totals_->frames - then.frames) / expected.frames, 2.0);
@@ -95,8 +95,7 @@ bool Room::judge_trouble(const Carried& carried) {
   if (std::min(lasted, trouble_) < kLasting) return false;
   const double sent = totals_->bytes.sent - before_trouble_.bytes.sent;
   const double delivered = totals_->bytes.delivered - before_trouble_.bytes.delivered;
-  const Work expected =
-      (totals_->expected + before_trouble_.expected * -1) * (1 / to_seconds(lasted));
+  const Work expected = (totals_->expected - before_trouble_.expected) * (1 / to_seconds(lasted));
   const double through =
       done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
   if (!(through < kKeepingUp)) {

@@ -12,10 +12,11 @@ struct Work {
   double frames = 0;     // Likewise.
 
   Work& operator+=(const Work& other) { return *this = *this + other; }
-  Work& operator-=(const Work& other) { return *this = *this + other * -1; }
+  Work& operator-=(const Work& other) { return *this = *this - other; }
   Work operator+(const Work& other) const {
     return {processor + other.processor, bytes + other.bytes, frames + other.frames};
   }
+  Work operator-(const Work& other) const { return *this + other * -1; }
   Work operator*(double times) const { return {processor * times, bytes * times, frames * times}; }
 };
 
