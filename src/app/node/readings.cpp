@@ -9,6 +9,13 @@ namespace convoy::node {
 nlohmann::json Readings::to_json() const {
   nlohmann::json object = nlohmann::json::object();
   for (const Reading& reading : readings_) object[reading.name] = reading.value;
+  for (const auto& [name, help, values] : histograms_) {
+    object[name] = {{"count", values.count}, {"sum", to_seconds(values.sum)}};
+    for (std::size_t index = 0; index < values.within.size(); ++index) {
+      object[name][fmt::to_string(to_seconds(LatencyHistogram::kBounds[index]))] =
+          values.within[index];
+    }
+  }
   return object;
 }
 

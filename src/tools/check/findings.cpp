@@ -43,7 +43,11 @@ void Findings::add(const Findings& other) {
   rewinds += other.rewinds;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
   first_frame.add(other.first_frame);
-  for (const auto& [way, times] : other.first_frame_by_way) first_frame_by_way[way].add(times);
+  for (const auto table : {&Findings::first_frame_by_way, &Findings::first_frame_by_action,
+                           &Findings::start_stages, &Findings::slow_start_stages}) {
+    for (const auto& [name, times] : other.*table) (this->*table)[name].add(times);
+  }
+  for (const auto& [edge, count] : other.slow_starts_by_edge) slow_starts_by_edge[edge] += count;
   slow_starts.add(other.slow_starts);
   first_frame_from_buffer.add(other.first_frame_from_buffer);
   acknowledgement.add(other.acknowledgement);

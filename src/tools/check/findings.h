@@ -110,7 +110,11 @@ struct Findings {
   std::map<std::string, std::uint64_t> refusals;  // By reason.
   Histogram first_frame;
   std::map<std::string, Histogram> first_frame_by_way;  // The same, by how the request went.
-  Series slow_starts;                                   // By the time of the action.
+  std::map<std::string, Histogram> first_frame_by_action;
+  std::map<std::string, Histogram> start_stages;  // Where that time went.
+  std::map<std::string, Histogram> slow_start_stages;
+  Series slow_starts;  // By the time of the action.
+  std::map<std::string, std::uint64_t> slow_starts_by_edge;
   Histogram first_frame_from_buffer;
   Histogram acknowledgement;
   // How far from nominal the windows that end in each second were, in millionths.

@@ -13,8 +13,16 @@ void StartChecker::on_absorbed() {
   if (owed_) owed_->absorbed = true;
 }
 
-void StartChecker::on_asked(std::string_view edge) {
-  if (owed_) owed_->asked.emplace_back(edge);
+void StartChecker::on_asked(Duration time, std::string_view edge) {
+  if (owed_) owed_->asked[Address(edge)] = time;
+}
+
+void StartChecker::on_answered(Duration time, std::string_view edge, Duration opened,
+                               Duration round_trip) {
+  if (!owed_) return;
+  const auto asked = owed_->asked.find(edge);
+  if (asked == owed_->asked.end()) return;
+  owed_->answer = {asked->first, asked->second, opened, time, round_trip};
 }
 
 void StartChecker::on_dialled() {
@@ -23,18 +31,40 @@ void StartChecker::on_dialled() {
 
 void StartChecker::on_first_frame(Duration time) {
   if (!owed_) return;
-  Findings& findings = witness_.findings;
-  const Duration wait = time - owed_->since;
   if (owed_->absorbed) {
-    findings.first_frame_from_buffer.add(wait);
+    witness_.findings.first_frame_from_buffer.add(time - owed_->since);
   } else {
-    findings.first_frame.add(wait);
-    const std::string way = fmt::format("{}_connection{}", owed_->first_dialled ? "new" : "open",
-                                        owed_->asked.size() > 1 ? "_hedged" : "");
-    findings.first_frame_by_way[way].add(wait);
-    if (wait > kSlowStart) findings.slow_starts.add(owed_->since, 1);
+    file_wait(*owed_, time);
   }
   settle(time, "got its first frame", true);
+}
+
+void StartChecker::file_wait(const Owed& owed, Duration shown) {
+  Findings& findings = witness_.findings;
+  const Duration wait = shown - owed.since;
+  const bool slow = wait > kSlowStart;
+  findings.first_frame.add(wait);
+  const std::string way = fmt::format("{}_connection{}", owed.first_dialled ? "new" : "open",
+                                      owed.asked.size() > 1 ? "_hedged" : "");
+  findings.first_frame_by_way[way].add(wait);
+  findings.first_frame_by_action[owed.action].add(wait);
+  if (slow) findings.slow_starts.add(owed.since, 1);
+  if (!owed.answer) return;
+  const Answer& answer = *owed.answer;
+  if (slow) ++findings.slow_starts_by_edge[answer.edge];
+  const auto file = [&](const char* stage, Duration taken) {
+    findings.start_stages[stage].add(taken);
+    if (slow) findings.slow_start_stages[stage].add(taken);
+  };
+  if (answer.asked > owed.since) file("before_asking", answer.asked - owed.since);
+  if (answer.opened > answer.asked) {
+    file("opening", answer.opened - answer.asked);
+    file("answer_after_opening", answer.admitted - answer.opened);
+  } else {
+    file("answer_when_open", answer.admitted - answer.asked);
+  }
+  file("frame", shown - answer.admitted);
+  file("tcp_round_trip", answer.round_trip);
 }
 
 void StartChecker::on_refused(Duration time, std::string_view reason, Duration retry) {
@@ -57,10 +87,13 @@ void StartChecker::settle(Duration time, const char* outcome, bool kept) {
   const Owed owed = std::move(*owed_);
   owed_.reset();
   if (kept && time - owed.since <= kStartLimit) return;
+  std::vector<Address> asked;
+  asked.reserve(owed.asked.size());
+  for (const auto& [edge, when] : owed.asked) asked.push_back(edge);
   witness_.delay(Promise::kStart, owed.since, time,
                  fmt::format("a {} {} after {:.0f} ms", owed.action, outcome,
                              1e3 * to_seconds(time - owed.since)),
-                 owed.asked);
+                 asked);
 }
 
 }  // namespace convoy::check

@@ -14,7 +14,8 @@ class StartChecker {
   // `action` names it in messages, and must outlive the checker.
   void owe_frame(Duration time, const char* action);
   void on_absorbed();
-  void on_asked(std::string_view edge);
+  void on_asked(Duration time, std::string_view edge);
+  void on_answered(Duration time, std::string_view edge, Duration opened, Duration round_trip);
   void on_dialled();
   void on_first_frame(Duration time);
   void on_refused(Duration time, std::string_view reason, Duration retry);
@@ -25,14 +26,23 @@ class StartChecker {
   bool waiting() const { return owed_.has_value(); }
 
  private:
+  struct Answer {
+    Address edge;
+    Duration asked;
+    Duration opened;
+    Duration admitted;
+    Duration round_trip;
+  };
   struct Owed {
     Duration since;
     const char* action;
     bool absorbed = false;
-    std::vector<Address> asked;
+    std::map<Address, Duration, std::less<>> asked;  // Each edge, and when it was last asked.
+    std::optional<Answer> answer;
     bool first_dialled = false;  // The first edge that was asked needed a new connection.
   };
 
+  void file_wait(const Owed& owed, Duration shown);
   void settle(Duration time, const char* outcome, bool kept);
 
   Witness& witness_;

@@ -32,7 +32,10 @@ class ViewerChecker final : public ViewerEvents {
   void on_absorbed(Time now) override;
   void on_refused(Time now, std::string_view reason, Duration retry) override;
   void on_dialled(Time now) override;
-  void on_asked(Time /*now*/, std::string_view edge) override { starts_.on_asked(edge); }
+  void on_asked(Time now, std::string_view edge) override { starts_.on_asked(now - start_, edge); }
+  void on_answered(Time now, std::string_view edge, Time opened, Duration round_trip) override {
+    starts_.on_answered(now - start_, edge, opened - start_, round_trip);
+  }
   void on_handover_offered(Time now) override;
   void on_handover_completed(Time /*now*/) override { ++witness_.findings.handovers_completed; }
   void on_feed_halted(Time now) override;

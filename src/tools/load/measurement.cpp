@@ -59,11 +59,13 @@ static void from_json(const nlohmann::json& in, Usage& usage) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, students, connections, handovers_offered,
-                                   handovers_completed, first_frame_by_way, slow_starts,
-                                   frames_received, frames_shown, overtaken, continues, rewinds,
-                                   refusals, first_frame, first_frame_from_buffer, acknowledgement,
-                                   socket_rate_error, screen_rate_error, violations,
-                                   screen_rate_violations, examples, suspicions, outages, usage)
+                                   handovers_completed, first_frame_by_way, first_frame_by_action,
+                                   start_stages, slow_start_stages, slow_starts,
+                                   slow_starts_by_edge, frames_received, frames_shown, overtaken,
+                                   continues, rewinds, refusals, first_frame,
+                                   first_frame_from_buffer, acknowledgement, socket_rate_error,
+                                   screen_rate_error, violations, screen_rate_violations, examples,
+                                   suspicions, outages, usage)
 
 }  // namespace convoy::check
 
@@ -77,7 +79,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_ro
                                    top_lecture, part_count, parts, nodes, findings, servers, edges,
                                    last_hop_bytes, lag, threads, cpu, busiest_thread)
 
-constexpr const char* kFormat = "convoy-measurement-4";
+constexpr const char* kFormat = "convoy-measurement-5";
 
 void Measurement::add(const Measurement& other) {
   const auto run_of = [](const Measurement& m) {

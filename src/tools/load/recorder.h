@@ -24,6 +24,9 @@ class Recorder final : public ViewerEvents {
   void on_refused(Time now, std::string_view reason, Duration retry) override;
   void on_dialled(Time now) override { next_.on_dialled(now); }
   void on_asked(Time now, std::string_view edge) override { next_.on_asked(now, edge); }
+  void on_answered(Time now, std::string_view edge, Time opened, Duration round_trip) override {
+    next_.on_answered(now, edge, opened, round_trip);
+  }
   void on_handover_offered(Time now) override { next_.on_handover_offered(now); }
   void on_handover_completed(Time now) override { next_.on_handover_completed(now); }
   void on_feed_halted(Time now) override;

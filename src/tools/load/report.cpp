@@ -31,6 +31,19 @@ Report quantiles(const check::Histogram& histogram) {
           {"max", millis(histogram.max)}};
 }
 
+Report waits(const std::map<std::string, check::Histogram>& by_name) {
+  Report report = Report::object();
+  for (const auto& [name, times] : by_name) {
+    std::uint64_t slow = 0;
+    for (const auto& [micros, count] : times.counts) {
+      if (Duration(micros) > check::kSlowStart) slow += count;
+    }
+    report[name] = quantiles(times);
+    report[name]["slow"] = slow;
+  }
+  return report;
+}
+
 Report by_promise(const check::PromiseCounts& counts) {
   Report report;
   for (std::size_t i = 0; i < counts.counts.size(); ++i) {
@@ -170,16 +183,12 @@ class ReportBuilder {
 
   Report slow_starts() const {
     Report report{{"over_ms", millis(check::kSlowStart)},
-                  {"by_way", Report::object()},
+                  {"by_way", waits(findings_.first_frame_by_way)},
+                  {"by_action", waits(findings_.first_frame_by_action)},
+                  {"by_stage", waits(findings_.start_stages)},
+                  {"slow_by_stage", waits(findings_.slow_start_stages)},
+                  {"by_edge", findings_.slow_starts_by_edge},
                   {"by_second", Report::object()}};
-    for (const auto& [way, times] : findings_.first_frame_by_way) {
-      std::uint64_t slow = 0;
-      for (const auto& [micros, count] : times.counts) {
-        if (Duration(micros) > check::kSlowStart) slow += count;
-      }
-      report["by_way"][way] = quantiles(times);
-      report["by_way"][way]["slow"] = slow;
-    }
     const std::vector<std::int64_t>& seconds = findings_.slow_starts.seconds;
     for (std::size_t second = 0; second < seconds.size(); ++second) {
       if (seconds[second] > 0) report["by_second"][std::to_string(second)] = seconds[second];

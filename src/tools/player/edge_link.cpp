@@ -14,6 +14,7 @@ EdgeLink::EdgeLink(Context& context, Time now, Address address, const wire::Play
 }
 
 void EdgeLink::on_open(Time now) {
+  opened_ = now;
   context_.handshake = std::min(now - dialled_, context_.handshake.value_or(Duration::max()));
   context_.round_trip = std::min(context_.round_trip, (now - dialled_) / 2);
 }

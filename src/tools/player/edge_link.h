@@ -14,6 +14,7 @@ class EdgeLink {
 
   LinkId id() const { return id_; }
   const Address& address() const { return address_; }
+  Time opened() const { return opened_; }
 
   void on_open(Time now);
   // Silence counts from `now`.
@@ -34,6 +35,7 @@ class EdgeLink {
   Address address_;
   LinkId id_;
   Time dialled_;
+  Time opened_;
   Time heard_;
   Time sent_;
   Time frames_due_;

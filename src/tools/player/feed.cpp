@@ -162,6 +162,8 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
     watch_.on_link_changed();
     if (!play.save) listener_.on_link_changed(now);
   }
+  context_.events.on_answered(now, link_->address(), link_->opened(),
+                              context_.network.path(link).value_or(PathState{}).round_trip);
   reception_.on_admitted(now, play, admitted, *link_);
   stalled_link_.reset();
   server_.clear();

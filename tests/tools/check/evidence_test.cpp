@@ -31,6 +31,29 @@ TEST_F(Evidence, ALateStartNamesItsWaitAndTheEdgesThatWereAsked) {
   EXPECT_EQ(findings.slow_starts.sum(0s, 1min), 1);
 }
 
+TEST_F(Evidence, ASlowStartIsSplitIntoTheStagesOfTheEdgeThatAnswered) {
+  play(0);
+  flow(1s);
+  events.on_seek(now, 900);
+  events.on_feed_halted(now);
+  events.on_asked(now, "edge:2");
+  events.on_asked(now += 150ms, "edge:3");
+  const Time opened = now += 30ms;
+  events.on_answered(now += 7ms, "edge:3", opened, 9ms);
+  admit(900, false, "edge:3");
+  now += 2ms;
+  show_first_frame();
+  std::map<std::string, Duration> stages;
+  for (const auto& [stage, times] : findings.slow_start_stages) stages[stage] = times.max;
+  EXPECT_EQ(stages, (std::map<std::string, Duration>{{"before_asking", 150ms},
+                                                     {"opening", 30ms},
+                                                     {"answer_after_opening", 7ms},
+                                                     {"frame", 2ms},
+                                                     {"tcp_round_trip", 9ms}}));
+  EXPECT_EQ(findings.first_frame_by_action["seek"].max, 189ms);
+  EXPECT_EQ(findings.slow_starts_by_edge["edge:3"], 1);
+}
+
 TEST_F(Evidence, AShortWindowSpansTheDelayAndNamesAHandoverBesideIt) {
   play(0);
   flow(20s);
