@@ -11,15 +11,17 @@ constexpr Duration kMemory = 3min;
 // A bottleneck shows only by filling, so a ceiling is tested again, but seldom. One that has
 // doubled with no trouble was wrong, or its cause has gone.
 constexpr Duration kCeilingDoubles = 5 * kMemory;
-// A light load is mostly the cost of waking threads, which more work would not add to. Believing it
-// would make a node look the roomier the more it is given. So what is measured says what more work
-// would cost only from this share on, and in full from twice that.
-constexpr double kTellingShare = 0.2;
+// A light load is mostly the cost of waking threads, which more work would not add to, and which
+// varies with a machine's neighbours. It may be all of the first share, and is gone by the second.
+constexpr double kIdleShare = 0.25;
+constexpr double kTellingShare = 0.4;
+
+double fading(Duration elapsed) { return std::exp(-to_seconds(elapsed) / to_seconds(kMemory)); }
 
 }  // namespace
 
 void SlowSum::add(double value, Duration elapsed) {
-  sum_ = sum_ * std::exp(-to_seconds(elapsed) / to_seconds(kMemory)) + value * to_seconds(elapsed);
+  sum_ = sum_ * fading(elapsed) + value * to_seconds(elapsed);
 }
 
 double Capacity::load(double work, Demand demand) const {
@@ -38,19 +40,17 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
   ceiling_ = ceiling_lasts_ > 0s ? ceiling_ * regrowth : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
-  weight_.add(reading.done, elapsed);
   work_.add(reading.done * reading.done, elapsed);
   share_.add(reading.done * reading.share, elapsed);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();
-  const double mean_work = work_.value() / weight_.value();
   // The lesser of the two, as one reading may be a spike and a light load's price is no guide.
   peak_share_ =
-      std::max(std::min(reading.share, mean_price * reading.done), peak_share_ / regrowth);
-  const double of_more =
-      std::lerp(price_, mean_price, std::clamp(peak_share_ / kTellingShare - 1, 0.0, 1.0));
-  price_ = usable_ / (mean_work + (usable_ - mean_price * mean_work) / of_more);
+      std::max(std::min(reading.share, mean_price * reading.done), peak_share_ * fading(elapsed));
+  // The list stands until the readings disprove it, either way.
+  const double for_work = (peak_share_ - kIdleShare) / (kTellingShare - kIdleShare) * kTellingShare;
+  price_ = std::min(mean_price, std::max(price_, mean_price * for_work / peak_share_));
 }
 
 }  // namespace convoy

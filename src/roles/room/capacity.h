@@ -40,7 +40,6 @@ class Capacity {
 
  private:
   double usable_;
-  SlowSum weight_;
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();

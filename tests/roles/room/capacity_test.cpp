@@ -22,6 +22,21 @@ TEST(Capacity, DoesNotGrowWithALightLoadThatIsMostlyWakeUps) {
   EXPECT_NEAR(room_of(few), room_of(many), 0.15 * room_of(many));
 }
 
+// As on virtual machines that are an eighth full, before and after a failure's victims come.
+TEST(Capacity, IgnoresWhatNeighboursAddToALightLoad) {
+  Capacity capacity(kUsable);
+  for (const double share : {0.18, 0.28, 0.22, 0.26, 0.16}) {
+    run(capacity, 4min, 0.11, share);
+    EXPECT_DOUBLE_EQ(room_of(capacity), kUsable);
+  }
+}
+
+TEST(Capacity, GrowsOnAMachineThatIsFasterThanTheList) {
+  Capacity capacity(kUsable);
+  run(capacity, 1min, 0.4, 0.2);
+  EXPECT_NEAR(room_of(capacity), 2 * kUsable, 1e-6);
+}
+
 TEST(Capacity, IsNotClosedByABurstOnANodeThatWasAlmostIdle) {
   Capacity capacity(kUsable);
   run(capacity, 5min, 0.001, 0.03);
