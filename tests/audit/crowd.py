@@ -93,7 +93,7 @@ def check_fault(fault: Fault, viewers: list[Findings]) -> list[Violation]:
 
 def check_caps(viewers: list[Findings], slots: int, end: float) -> list[Violation]:
     by_server = defaultdict(list)
-    for (_, server), span in stream_spans(viewers).items():
+    for (_, server), span in stream_spans(replace(v, streams=v.stays) for v in viewers).items():
         by_server[server].append(span)
     peaks = {server: most_at_once(spans, 0, end) for server, spans in by_server.items() if server}
     return [Violation("cap", 0, f"{s} fed {n:g} streams") for s, n in peaks.items() if n > slots]

@@ -1,6 +1,7 @@
 """Order and content at the socket, and where the frames came from."""
 
 from findings import Findings, Handover, Run
+from history import History
 from record import (
     ACTIONS,
     FRAME_BYTES,
@@ -12,8 +13,8 @@ from record import (
 )
 
 
-def follow_socket(events: list[Event], end: float, found: Findings) -> list[Run]:
-    lecture, server, acted = -1, "", False
+def follow_socket(events: list[Event], history: History, found: Findings) -> list[Run]:
+    lecture, server, life, acted, end = -1, "", "", False, history.end
     due: int | None = None
     runs = [run := Run(FRAME_RATE, end=end)]
     for time, kind, values in events:
@@ -33,12 +34,13 @@ def follow_socket(events: list[Event], end: float, found: Findings) -> list[Run]
                 run.end = time
             slots = run.nominal / FRAME_RATE
             found.streams.setdefault((values[1], server), [time, time, slots])[1] = time
+            found.stays.setdefault((values[1] + life, server), [time, time, slots])[1] = time
         elif kind in ACTIONS:
             lecture, acted = int(values[0]) if kind == "play" else lecture, True
         elif kind in ("absorbed", "refused"):
             acted = False
         elif kind == "served_by":
-            server = values[1]
+            server, life = values[1], f" in life {history.returns(values[1], time)}"
         elif kind == "rewound":
             due = int(values[0])
         elif kind == "feed_halted" or (kind == "feed_started" and values[3] == "false"):

@@ -69,6 +69,8 @@ class Findings:
     recovery_waits: list[float] = field(default_factory=list)
     acknowledgements: list[float] = field(default_factory=list)
     streams: dict[Stream, list[float]] = field(default_factory=dict)  # First, last, and its slots.
+    # The same, with a key of its own for a stream that returns to a server which had failed.
+    stays: dict[Stream, list[float]] = field(default_factory=dict)
     readable: dict[int, set[int]] = field(default_factory=dict)  # What a "continue" may find.
     edges: list[tuple[float, str]] = field(default_factory=list)  # From when each served them.
     losses: list[tuple[float, str]] = field(default_factory=list)  # Of the feed, with the cause.

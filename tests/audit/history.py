@@ -60,6 +60,11 @@ class History:
     def never_had_quorum(self, start: float, end: float) -> bool:
         return any(lost < start and end < back for lost, back in self.without_quorum)
 
+    def returns(self, server: str, time: float) -> int:
+        """How often the stream server has come back from a failure by then."""
+        backs = (f.until for f in self.faults if server in f.stream_servers and f.via is None)
+        return sum(back is not None and back <= time for back in backs)
+
     def write(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self), indent=1))
 

@@ -237,6 +237,19 @@ class CrowdTest(unittest.TestCase):
         viewers = [judge_viewer("ada", changed(s.faster(), "served_by", 15, "e", "fast"), CALM)]
         self.assertEqual([v.text for v in check_caps(viewers, 1, 31)], ["fast fed 2 streams"])
 
+    def test_a_stream_holds_no_slot_between_its_servers_failure_and_its_return(self) -> None:
+        def broken(history: History, returns: float) -> list[str]:
+            back = added(honest(stream=1), event(returns, "served_by", "edge", "stream-1"))
+            meanwhile = [event(20, "play", 7, 0, 100), *s.feed(20, 0)]
+            meanwhile += s.receive(20, 25, 0, stream=9)
+            viewers = [judge_viewer("ada", events, history) for events in (back, meanwhile)]
+            return [violation.text for violation in check_caps(viewers, 1, 29)]
+
+        restarted = History(31, [replace(FAULT, until=19)])
+        self.assertEqual(broken(restarted, returns=26), [])
+        self.assertEqual(broken(restarted, returns=24), ["stream-1 fed 2 streams"])
+        self.assertEqual(broken(CALM, returns=26), ["stream-1 fed 2 streams"])
+
     def test_companions_go_back_to_one_frame(self) -> None:
         for frames, broken in (((300, 300), 0), ((300, 351), 1)):
             viewers = [judge_viewer("ada", s.rewinding(frame), NO_QUORUM) for frame in frames]

@@ -24,7 +24,7 @@ def judge_viewer(student: str, events: list[Event], history: History) -> Finding
     check_answers(notes, edge_failures, history, found)
 
     follow_edges(events, found)
-    socket = follow_socket(events, history.end, found)
+    socket = follow_socket(events, history, found)
     screen = Screen(found, continues)
     saving = Saving(screen, edge_failures, found)
     for event in events:
