@@ -17,6 +17,11 @@ constexpr double kMaxDrift = 0.05;
 // A stream gets no more than this at once, besides its lead-in. So a burst of new streams is spread
 // out, and the turns of a server that has fallen behind do not grow until edges give it up.
 constexpr Duration kMostAtOnce = kRun + 2 * kTick;
+// A blackout would starve a stream that lacks part of its lead. So this many new streams in a tick,
+// which is no burst, get the rest straight after their first frames.
+constexpr int kWholeLeadsATick = 4;
+// Far more than two clocks drift apart.
+constexpr int kClockDriftOneIn = 1000;
 // A delivery leaves once it has this much, so that both ends copy and encrypt it inside the
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
@@ -54,6 +59,12 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     return;
   }
   EdgeLink& edge = found->second;
+  // Orders that were held up must not set their streams back, which would come out of the lead.
+  const Duration since_last(orders_.sent_micros() - edge.sent_micros);
+  edge.orders_due =
+      edge.sent_micros == 0
+          ? now
+          : std::min(now, edge.orders_due + since_last + since_last / kClockDriftOneIn);
   edge.heard = now;
   edge.sent_micros = orders_.sent_micros();
   edge.promised_millislots = orders_.promised_millislots();
@@ -65,7 +76,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   for (const Pace& pace : orders_.pace()) {
     const auto stream = edge.streams.find(pace.stream());
     if (stream == edge.streams.end() || !std::isfinite(pace.position() + pace.drift())) continue;
-    stream->second.anchor_time = now;
+    stream->second.anchor_time = edge.orders_due;
     stream->second.anchor_position = pace.position();
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
@@ -75,9 +86,16 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
     if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, link);
-    if (stream != edge.streams.end()) append_due_frames(now, stream->first, stream->second);
+    if (stream != edge.streams.end())
+      append_due_frames(now, stream->first, stream->second, kMostAtOnce);
   }
   send_delivery(now, link);
+  for (const Open& request : orders_.open()) {
+    const auto stream = edge.streams.find(request.stream());
+    if (stream == edge.streams.end() || ++opened_this_tick_ > kWholeLeadsATick) continue;
+    append_due_frames(now, stream->first, stream->second, kLead);
+    if (delivery_bytes_ > 0) send_delivery(now, link);
+  }
 }
 
 void StreamServer::on_close(Time now, LinkId link) {
@@ -89,6 +107,7 @@ Time StreamServer::poll(Time now) {
   if (edges_.empty()) return kNever;
   if (now < next_tick_) return next_tick_;
   review_room(now);
+  opened_this_tick_ = 0;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
     const bool congested = edge->second.congested || room_.congested(now);
@@ -100,7 +119,7 @@ Time StreamServer::poll(Time now) {
     }
     for (auto& [id, stream] : edge->second.streams) {
       if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, edge->first);
-      append_due_frames(now, id, stream);
+      append_due_frames(now, id, stream, kMostAtOnce);
     }
     send_delivery(now, edge->first);
     ++edge;
@@ -230,13 +249,12 @@ void StreamServer::release(const Stream& stream) {
   if (--stats_.streams == 0) work_ = {};  // Rounding errors end here.
 }
 
-void StreamServer::append_due_frames(Time now, StreamId id, Stream& stream) {
+void StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
   double horizon =
       stream.anchor_position + stream.rate * to_seconds(now + kLead - stream.anchor_time);
   const double needed = horizon;
   if (now >= stream.runs_from && stream.next < needed) horizon += stream.rate * to_seconds(kRun);
-  horizon = std::min(horizon,
-                     std::max(stream.next, stream.first) + stream.rate * to_seconds(kMostAtOnce));
+  horizon = std::min(horizon, std::max(stream.next, stream.first) + stream.rate * to_seconds(most));
   Run* run = nullptr;
   int count = 0;
   bool behind = false;

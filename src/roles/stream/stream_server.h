@@ -66,6 +66,7 @@ class StreamServer : public LinkHandler, public Actor {
     std::map<StreamId, Stream> streams;
     Time heard;
     std::int64_t sent_micros = 0;
+    Time orders_due;  // When the latest would have come by the link's quickest transit.
     std::uint64_t promised_millislots = 0;
     bool congested = false;
     double shed_share = 0;  // Not yet told.
@@ -79,7 +80,7 @@ class StreamServer : public LinkHandler, public Actor {
   bool has_room(std::uint64_t millislots, const stream_link::Open& request) const;
   void open(Time now, EdgeLink& edge, const stream_link::Open& request);
   void release(const Stream& stream);
-  void append_due_frames(Time now, StreamId id, Stream& stream);
+  void append_due_frames(Time now, StreamId id, Stream& stream, Duration most);
   void send_delivery(Time now, LinkId link);
 
   Network& network_;
@@ -94,6 +95,7 @@ class StreamServer : public LinkHandler, public Actor {
   stream_link::Delivery delivery_;  // Likewise.
   std::size_t delivery_bytes_ = 0;
   Time next_tick_;
+  int opened_this_tick_ = 0;
   StreamServerStats stats_;
 };
 

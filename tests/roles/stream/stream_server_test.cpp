@@ -34,7 +34,8 @@ class StreamServerTest : public ::testing::Test, public LinkHandler, public Acto
     return next_beat;
   }
 
-  void send(const Orders& orders) {
+  void send(Orders orders) {
+    orders.set_sent_micros(edge_host.now().time_since_epoch().count());
     edge_host.send(link, Encoding::kBinary, make_bytes(orders.SerializeAsString()));
   }
   void open(int count, Demand demand, SpeedPercent speed = kNormalSpeed, LectureId lecture = 1) {
@@ -93,6 +94,28 @@ TEST_F(StreamServerTest, AnOldStreamGoesInRunsAndNeverHasLessThanItsLead) {
     EXPECT_LE(frames[1], frames_in(age + kLead + kRun + kTick, kNormalSpeed));
   }
   EXPECT_NEAR(runs, 50, 1);
+}
+
+TEST_F(StreamServerTest, ANewStreamHasItsWholeLeadAtOnceUnlessABurstIsOpening) {
+  open(1, Demand::kNew);
+  EXPECT_EQ(frames[1], frames_in(kLead, kNormalSpeed));
+  open(50, Demand::kNew);
+  EXPECT_GT(frames[51], 0);
+  EXPECT_LE(frames[51], frames[1] / 2);
+}
+
+TEST_F(StreamServerTest, AnOrderThatWasHeldUpTakesNothingFromTheLead) {
+  open(1, Demand::kNew);
+  world.run_for(1s);
+  Orders held;
+  held.set_sent_micros(edge_host.now().time_since_epoch().count());
+  held.add_pace()->set_stream(1);
+  held.mutable_pace(0)->set_position(kFramesPerSecond);
+  next_beat = kNever;
+  world.run_for(400ms);
+  edge_host.send(link, Encoding::kBinary, make_bytes(held.SerializeAsString()));
+  world.run_for(600ms);
+  EXPECT_GE(frames[1], frames_in(2s + kLead - kTick, kNormalSpeed));
 }
 
 TEST_F(StreamServerTest, NeverRunsMoreThanFivePercentFast) {
