@@ -46,8 +46,9 @@ constexpr Duration kMostCostlyWorkTime = 40ms;
 
 constexpr int kViewerUnsentBytes = 16 << 10;
 // A lost packet and its lost repair cost two timeouts, which must fit into the rate budget's delay.
-// The kernel's 200 ms leaves room for one. This is still above a delayed acknowledgement's 40 ms.
-constexpr Duration kViewerResendWait = 60ms;
+// The kernel's 200 ms leaves room for one, and makes a short blackout between nodes outlast a
+// stream's lead. This is still above a delayed acknowledgement's 40 ms.
+constexpr Duration kResendWait = 60ms;
 
 constexpr rlim_t kMostFilesPrepared = 1 << 17;
 
@@ -263,6 +264,7 @@ Address EventLoop::listen_nodes(const Address& address, LinkHandler& handler) {
       address, state_->serve(State::always(nullptr), state_->counters.nodes, make_link));
   // One link carries hundreds of streams. Reno and Cubic would read a little loss as a full link.
   listener.use_congestion_control("bbr", "lost packets will slow its links");
+  listener.resend_after(kResendWait);
   return listener.address();
 }
 
@@ -281,7 +283,7 @@ Address EventLoop::listen_viewers(ViewerPort port, ViewerLinkHandler& handler) {
   // BBR spaces packets out, and every 10 s holds them back to measure the path. Reno sends a frame
   // at once, and needs no privilege.
   listener.use_congestion_control("reno", "frames may arrive unevenly");
-  listener.resend_after(kViewerResendWait);
+  listener.resend_after(kResendWait);
   listener.give_way(state_->caught_up);
   return listener.address();
 }

@@ -65,8 +65,8 @@ void Listener::resend_after(Duration least_wait) {
   if (::setsockopt(acceptor_.native_handle(), IPPROTO_TCP, kLeastTimeoutOption, &micros,
                    sizeof micros) != 0) {
     spdlog::info(
-        "this kernel lacks TCP_RTO_MIN_US, so lost packets delay frames from {} longer, unless the "
-        "route to viewers has `rto_min {}ms`",
+        "this kernel lacks TCP_RTO_MIN_US, so lost packets delay messages from {} longer, unless "
+        "the route to its peers has `rto_min {}ms`",
         address_, least_wait / 1ms);
   }
 }
