@@ -1,6 +1,7 @@
 #include "protocol/routing/reserve.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace convoy {
 namespace {
@@ -30,6 +31,25 @@ double newcomer_level(std::span<const Holding> pool, double reserve_nodes) {
     (filled < room - reserve ? low : high) = level;
   }
   return high;
+}
+
+std::vector<double> newcomer_levels(std::span<const Holding> pool, double reserve_nodes,
+                                    double step) {
+  const double level = newcomer_level(pool, reserve_nodes);
+  const auto part_of = [&](const Holding& node) {
+    return std::fmod(std::max(level * node.room - node.used, 0.0), step);
+  };
+  double parts = 0;
+  for (const Holding& node : pool) parts += part_of(node);
+  std::vector<double> levels;
+  for (const Holding& node : pool) {
+    const double part = part_of(node);
+    const bool gets_a_step = part > 0 && parts >= step;
+    parts -= gets_a_step ? step : 0;
+    // The half keeps rounding from taking the step away again.
+    levels.push_back(gets_a_step ? level + (step - part + 0.5) / node.room : level);
+  }
+  return levels;
 }
 
 }  // namespace convoy

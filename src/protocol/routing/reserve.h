@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace convoy {
 
@@ -21,5 +22,10 @@ struct Holding {
 // keeps a reserve that covers `reserve_nodes` times its largest node. It falls as nodes pass it
 // with owed demand, so an empty node takes no newcomer until the reserve is whole again.
 double newcomer_level(std::span<const Holding> pool, double reserve_nodes);
+
+// The same for each node, where demand comes in whole steps. With one level, each node would stop
+// up to a step short of it. So the first few get those parts, put together.
+std::vector<double> newcomer_levels(std::span<const Holding> pool, double reserve_nodes,
+                                    double step);
 
 }  // namespace convoy

@@ -58,8 +58,8 @@ bool ServerLinks::has_room(const Server& server, std::uint64_t millislots, Deman
   const std::uint64_t needed = server.used_millislots + millislots;
   return server.answering && needed <= server.total_millislots + server.margin_millislots &&
          (demand == Demand::kOwed ||
-          fits_below_reserve(millislots, server.used_millislots + server.promised_millislots,
-                             server.total_millislots, newcomer_level_));
+          fits_below_reserve(millislots, server.taken_millislots(), server.total_millislots,
+                             server.newcomer_level));
 }
 
 bool ServerLinks::has_room(std::uint64_t millislots, Demand demand) const {
@@ -100,13 +100,18 @@ void ServerLinks::review_reserve(Time now) {
   std::vector<Holding> pool;
   for (const auto& [address, server] : servers_) {
     if (!server.answering) continue;
-    pool.push_back({static_cast<double>(server.used_millislots + server.promised_millislots),
+    pool.push_back({static_cast<double>(server.taken_millislots()),
                     any_stays && server.retiring() ? 0.0 : server.total_millislots});
   }
   for (const auto& [address, orphans] : orphaned_) {
     pool.push_back({.used = static_cast<double>(orphans.second)});
   }
-  newcomer_level_ = convoy::newcomer_level(pool, directory_.reserve_nodes());
+  const std::vector<double> levels =
+      newcomer_levels(pool, directory_.reserve_nodes(), /*step=*/1000);
+  auto level = levels.begin();
+  for (auto& [address, server] : servers_) {
+    if (server.answering) server.newcomer_level = *level++;
+  }
 }
 
 std::size_t ServerLinks::answering() const {
@@ -231,8 +236,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   network_.reset(server.link);
   by_link_.erase(std::exchange(server.link, 0));
   if (std::exchange(server.answering, false)) {
-    orphaned_[server.entry.address] = {now + promise::kRecovery,
-                                       server.used_millislots + server.promised_millislots};
+    orphaned_[server.entry.address] = {now + promise::kRecovery, server.taken_millislots()};
     if (!orphans_fit()) short_until_ = now + promise::kRecovery;
     review_reserve(now);
   }

@@ -30,6 +30,7 @@ class ServerLinks : public LinkHandler {
     std::uint64_t total_millislots = 0;
     std::uint64_t margin_millislots = 0;
     std::uint64_t promised_millislots = 0;
+    double newcomer_level = 0;  // The share of its room that new demand may fill.
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
     std::set<StreamId> streams;  // Open or opening here, by their ids on this link.
@@ -37,6 +38,7 @@ class ServerLinks : public LinkHandler {
     bool urgent = false;  // The orders should not wait for the next beat.
 
     bool retiring() const { return entry.draining || !listed; }
+    std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
     // Until when it is known to have both spoken and listened.
     Time in_touch() const { return std::min(heard, owes_since); }
   };
@@ -60,8 +62,6 @@ class ServerLinks : public LinkHandler {
   Server* pick(Time now, std::uint64_t millislots, Demand demand, const std::vector<LinkId>& except,
                std::optional<LectureId> cached);
   std::size_t answering() const;
-  // The share of each server's room that new demand may fill.
-  double newcomer_level() const { return newcomer_level_; }
   bool has_room(const Server& server, std::uint64_t millislots, Demand demand) const;
   bool has_room(std::uint64_t millislots, Demand demand) const;
   std::uint64_t free_millislots() const;
@@ -97,7 +97,6 @@ class ServerLinks : public LinkHandler {
   stream_link::Delivery delivery_;  // Reused, to keep its memory.
   // What servers that have just failed carried, for all edges, and until when it needs a place.
   std::map<Address, std::pair<Time, std::uint64_t>> orphaned_;
-  double newcomer_level_ = 0;
   Time short_until_ = Time::min();
   bool congested_ = false;
   Time last_heard_;

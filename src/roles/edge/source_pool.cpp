@@ -14,8 +14,9 @@ using namespace stream_link;
 constexpr Duration kOpeningRound = 10ms;
 // Each server refuses at once, so this bounds the work of a refusal rather than its time.
 constexpr std::size_t kMostServersTried = 6;
-// Per beat. A draining server empties in a second or two without a burst elsewhere.
-constexpr int kMovesPerBeat = 30;
+// Of a draining server's streams, one in this many moves at a time. Each holds two slots meanwhile,
+// which newcomers and victims would miss.
+constexpr std::size_t kMovingOneIn = 8;
 // While victims outnumber the slots, those who watch alone leave the rest of each server free. A
 // large audience takes longer to gather and to save, and would otherwise find it full.
 constexpr double kLoneVictimLevel = 0.95;
@@ -106,7 +107,7 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   open.set_first(std::max(source.next, request.first));
   open.set_lead_in(source.next < request.first);
   if (demand == Demand::kNew) {
-    open.set_newcomer_level(links_.newcomer_level());
+    open.set_newcomer_level(server->newcomer_level);
   } else if (!moving && request.viewers <= 1 && links_.short_for_victims(now) &&
              now < request.deadline - kLastChance) {
     open.set_newcomer_level(kLoneVictimLevel);
@@ -316,14 +317,19 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
 }
 
 void SourcePool::move_some(Time now, const ServerLinks::Server& from) {
-  int moves = kMovesPerBeat;
+  std::size_t moves = 1 + from.streams.size() / kMovingOneIn;
   for (const StreamId tap : from.streams) {
     const StreamId stream = stream_of_tap_.at(tap);
     Source& source = *sources_.at(stream);
-    if (source.trial.server != nullptr || !source.started()) continue;
-    // A server whose cache was cold a moment ago has been fetching since.
-    if (source.starving_since == kNever) source.starved_on.clear();
-    if (try_server(now, stream, source) && --moves == 0) return;
+    if (!source.started()) continue;
+    // One that the other servers cannot read must not hold up the rest.
+    const bool stuck = !source.starved_on.empty();
+    if (source.trial.server == nullptr) {
+      // A server whose cache was cold a moment ago has been fetching since.
+      if (source.starving_since == kNever) source.starved_on.clear();
+      if (!try_server(now, stream, source)) continue;
+    }
+    if (!stuck && --moves == 0) return;
   }
 }
 

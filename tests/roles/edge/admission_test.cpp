@@ -85,6 +85,30 @@ TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {
   EXPECT_FALSE(victim.frames.empty());
 }
 
+// Each of ten servers of 15 slots keeps a slot and a half.
+TEST_F(Admitting, NewcomersGetEverySlotBeyondTheReserve) {
+  start(10, 15);
+  for (Frame i = 0; i < 150; ++i) play(i * 500);
+  world.run_for(1s);
+  EXPECT_EQ(streams_served(), 135U);
+}
+
+// Of the 270 slots that stay, 30 are the reserve and 220 are in use.
+TEST_F(Admitting, ADrainingServersMovesLeaveNewcomersTheirSlots) {
+  start(10, 30);
+  for (Frame i = 0; i < 220; ++i) play(i * 400);
+  world.run_for(2s);
+  directory.servers[0].draining = true;
+  ++directory.changes;
+  for (LectureId lecture = 10; lecture < 22; ++lecture) {
+    connect({.request = 1, .lecture = lecture, .frame = 0});
+    world.run_for(20ms);
+  }
+  world.run_for(1s);
+  EXPECT_EQ(servers.at("stream0").stats().streams, 0U);
+  EXPECT_EQ(streams_served(), 232U);
+}
+
 TEST_F(Admitting, AViewerWithAStreamToThemselvesMaySeekInAFullCluster) {
   fill_up_to_the_reserve();
   Client& client = clients.front();
