@@ -34,6 +34,22 @@ TEST(Stranded, AnEdgeThatCannotSaveGivesUpItsViewersAndTakesNoMore) {
   EXPECT_EQ(simulation.findings(early).rewinds + simulation.findings(late).rewinds, 0);
 }
 
+// Its handovers may take half of the free slots at a time, so they go in three rounds.
+TEST(Stranded, AnEdgeOfLoneViewersInAFullClusterIsEmptyInLittleOverSevenSeconds) {
+  Simulation simulation(kSeed, {.edges = 4, .stream_servers = 20, .slots = 30});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed, "l");
+  builder.add_loners(500, 1s, 3s, 100);
+  const std::size_t audience = simulation.add({builder.build(), 20s});
+  simulation.run_until(9s);
+  EdgeNode& edge = cluster.busiest_edge();
+  cut_from_two_replicas(cluster, edge);
+  simulation.run_until(16200ms);
+  EXPECT_EQ(edge.load(), 0);
+  cluster.repair(edge);
+  finish_with_no_harm_to(simulation, {audience});
+}
+
 TEST(Stranded, VictimsOfAStreamServerLeaveItRatherThanGoBack) {
   Simulation simulation(kSeed, {});
   Cluster& cluster = simulation.cluster();

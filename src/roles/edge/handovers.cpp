@@ -17,9 +17,9 @@ Time Handovers::poll(Time now) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
-  const std::size_t most_offers = most_streams_on_offer();
+  std::size_t offers_left = most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
-    if (offers_.size() >= most_offers) break;
+    if (offers_left == 0) break;
     if (!may_offer(now, stream)) continue;
     const GroupKey group = stream.group().routed();
     const std::vector<Viewer*>& members = stream.members();
@@ -33,6 +33,7 @@ Time Handovers::poll(Time now) {
                                                                stream.schedule().position(now));
     if (!edge || ends_too_soon(now, stream)) continue;
     mover_.on_offer(count);
+    --offers_left;
     offer(now, *table_.find(id),
           {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
   }
@@ -57,10 +58,13 @@ void Handovers::settle_offers(Time now) {
 // A stream that is handed over takes a second slot for a while. A failure's victims need those
 // more, so moves take half of the free ones at most, and only a drain takes several out of the
 // reserve.
-std::size_t Handovers::most_streams_on_offer() const {
+std::size_t Handovers::most_new_offers() const {
   const ServerLinks& servers = table_.sources().links();
-  if (!directory_.draining() && !servers.has_room(1000, Demand::kNew)) return 1;
-  return std::max<std::size_t>((servers.free_millislots() / 1000 + offers_.size()) / 2, 1);
+  const std::size_t open = std::ranges::count_if(
+      offers_, [&](const auto& offer) { return table_.streams().contains(offer.first); });
+  const bool may_take_several = directory_.draining() || servers.has_room(1000, Demand::kNew);
+  const std::size_t half = may_take_several ? (servers.free_millislots() / 1000 + open) / 2 : 0;
+  return std::max<std::size_t>({half, 1, open}) - open;
 }
 
 bool Handovers::may_offer(Time now, const SharedStream& stream) const {

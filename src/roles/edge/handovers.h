@@ -26,7 +26,7 @@ class Handovers {
   };
 
   void settle_offers(Time now);
-  std::size_t most_streams_on_offer() const;
+  std::size_t most_new_offers() const;
   bool may_offer(Time now, const SharedStream& stream) const;
   void offer(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers,
              const Address& edge);
