@@ -25,7 +25,7 @@ void EdgeWatch::doubt() {
 }
 
 void EdgeWatch::on_link_changed() {
-  doubted_ = false;
+  doubted_ = expects_answer_ = false;
   save_sent_ = kNever;
 }
 

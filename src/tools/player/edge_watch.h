@@ -11,6 +11,7 @@ class EdgeWatch {
   explicit EdgeWatch(const Context& context) : context_(context) {}
 
   bool doubted() const { return doubted_; }
+  bool expects_answer() const { return expects_answer_; }
   Time loss_deadline(const EdgeLink& link) const;
   // For an edge that owes frames or an answer.
   Time doubt_deadline(const EdgeLink& link, bool flowing) const;
@@ -18,6 +19,8 @@ class EdgeWatch {
   void doubt();
   void trust() { doubted_ = false; }
   void on_link_changed();
+  // The edge owes one even if a rival's refusal ends the request first.
+  void expect_answer(bool expected) { expects_answer_ = expected; }
   void on_save_sent(Time now) { save_sent_ = std::min(save_sent_, now); }
   void on_save_answered() { save_sent_ = kNever; }
   // kNever if it has begun to come, or is not to be timed.
@@ -34,6 +37,7 @@ class EdgeWatch {
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
   int doubts_in_a_row_ = 0;
   bool doubted_ = false;
+  bool expects_answer_ = false;
 };
 
 }  // namespace convoy::player

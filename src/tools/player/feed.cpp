@@ -36,7 +36,10 @@ void Feed::withdraw(Time now) {
 }
 
 void Feed::halt(Time now) {
-  if (link_ && (flow_ != Flow::kStopped || asked_present_edge())) link_->send(now, wire::Halt{});
+  if (link_ && (flow_ != Flow::kStopped || asked_present_edge())) {
+    link_->send(now, wire::Halt{});
+    watch_.expect_answer(false);
+  }
   requester_.withdraw();
   end_frames(now, Flow::kStopped);
 }
@@ -78,6 +81,7 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
     return is_present(link) ? lose_link(now, "malformed") : on_close(now, link);
   }
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
+  if (is_present(link)) watch_.expect_answer(false);
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
     if (control && is_any_of<wire::Detached, wire::Interrupted>(*control))
@@ -106,10 +110,12 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     tell(now, requester_.on_refused(now, link, *refused, must_wait));
   } else if (is_any_of<wire::Saved, wire::Unsaved, wire::Ticket>(message)) {
     watch_.on_save_answered();
-    // An edge that has sent its viewers away may be the only one that cannot reach the store.
+    // An edge that the viewer has left, or that has sent its viewers away, may be the only one that
+    // cannot reach the store.
     const auto* unsaved = std::get_if<wire::Unsaved>(&message);
     const bool no_quorum = unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kNoQuorum;
-    if (!no_quorum || link != stalled_link_) listener_.on_notice(now, message);
+    if (!no_quorum || (is_present(link) && link != stalled_link_))
+      listener_.on_notice(now, message);
   } else if (is_present(link)) {
     on_present_edge(now, message);
   } else if (const auto* source = std::get_if<wire::Source>(&message)) {
@@ -316,7 +322,10 @@ void Feed::advance(Time now) {
   }
   const bool owed = is_owed();
   requester_.advance(now, trusted_link());
-  if (!owed && asked_present_edge()) link_->hear(now);
+  if (!owed && asked_present_edge()) {
+    link_->hear(now);
+    watch_.expect_answer(true);
+  }
   tell(now, requester_.give_up_if_exhausted(now));
   if (!link_) return;
   if (flow_ == Flow::kStray && !asked_present_edge()) {

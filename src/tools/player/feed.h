@@ -81,7 +81,7 @@ class Feed {
   EdgeLink* trusted_link() const { return watch_.doubted() ? nullptr : link_.get(); }
   bool is_present(LinkId link) const { return link_ && link_->id() == link; }
   bool splicing() const { return splice_.old_link() != nullptr; }
-  bool is_owed() const { return flowing() || asked_present_edge(); }
+  bool is_owed() const { return flowing() || asked_present_edge() || watch_.expects_answer(); }
   Time doubt_deadline() const;
 
   void on_control(Time now, LinkId link, const wire::EdgeMessage& message);

@@ -10,6 +10,8 @@ import { HEDGE_MS, IDLE_SILENCE_MS, SAVE_ANSWER_MS, SILENCE_MS } from "./timing.
  */
 export class EdgeWatch {
   doubted = false;
+  /** The edge owes one even if a rival's refusal ends the request first. */
+  expectsAnswer = false;
   private firstFrame?: { wait: Wait; limit: number };
   /** Since the oldest save after the edge last answered one. */
   private saveWait?: Wait;
@@ -47,7 +49,7 @@ export class EdgeWatch {
   }
 
   onLinkChanged(): void {
-    this.doubted = false;
+    this.doubted = this.expectsAnswer = false;
     this.saveWait = undefined;
   }
 

@@ -113,7 +113,10 @@ export class Feed implements LinkEvents {
   }
 
   halt(): void {
-    if (this.flow !== "stopped" || this.askedPresentEdge) this.link?.send({ type: "halt" });
+    if (this.flow !== "stopped" || this.askedPresentEdge) {
+      this.link?.send({ type: "halt" });
+      this.watch.expectsAnswer = false;
+    }
     this.requester.withdraw();
     this.endFrames("stopped");
   }
@@ -152,7 +155,10 @@ export class Feed implements LinkEvents {
     }
     const { owed } = this;
     this.requester.advance(this.trustedLink);
-    if (!owed && this.askedPresentEdge) this.link?.startWaiting();
+    if (!owed && this.askedPresentEdge) {
+      this.link?.startWaiting();
+      watch.expectsAnswer = true;
+    }
     this.tell(this.requester.giveUpIfExhausted());
     if (this.flow === "stray" && !this.askedPresentEdge) {
       this.link?.send({ type: "halt" });
@@ -171,6 +177,7 @@ export class Feed implements LinkEvents {
   }
 
   onMessage(link: Link, message: EdgeMessage | Frames): void {
+    if (link === this.link) this.watch.expectsAnswer = false;
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
       if (message.type === "detached" || message.type === "interrupted") return this.loseLink();
@@ -185,9 +192,11 @@ export class Feed implements LinkEvents {
       case "unsaved":
       case "ticket":
         this.watch.onSaveAnswered();
-        // An edge that has sent its viewers away may be the only one that cannot reach the store.
-        if (link === this.stalledLink && "reason" in message && message.reason === "no_quorum")
-          return;
+        // An edge that the viewer has left, or that has sent its viewers away, may be the only one
+        // that cannot reach the store.
+        if (link !== this.link || link === this.stalledLink) {
+          if ("reason" in message && message.reason === "no_quorum") return;
+        }
         return this.listener.onNotice(message);
       case "pass":
         if (link === this.link) this.requester.pass = message.pass;
@@ -218,7 +227,7 @@ export class Feed implements LinkEvents {
   }
 
   private get owed(): boolean {
-    return this.flowing || this.askedPresentEdge;
+    return this.flowing || this.askedPresentEdge || this.watch.expectsAnswer;
   }
 
   private onAdmitted(link: Link, admitted: Message<"admitted">): void {
