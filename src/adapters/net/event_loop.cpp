@@ -92,7 +92,7 @@ struct EventLoop::State {
     Time end = now() + kBatchTime;
     bool catching_up = false;
     while (true) {
-      batch.drained = io.poll_one() == 0;
+      batch.drained = !connections.poller.serve_one() && io.poll_one() == 0;
       if (!batch.drained) ++batch.events;
       const Time time = now();
       if (time - std::exchange(batch.heard_until, time) > kStall && !catching_up) {

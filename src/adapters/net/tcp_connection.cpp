@@ -12,7 +12,6 @@ namespace convoy::net {
 namespace {
 
 namespace asio = boost::asio;
-using boost::system::error_code;
 using Status = Transfer::Status;
 
 // So much is written at once, while it is still in the processor's cache. Less waits for the end of
@@ -22,6 +21,8 @@ constexpr std::size_t kBytesWorthAWrite = 32 << 10;
 // to the message instead.
 constexpr std::size_t kMostBytesCarriedOver = 128 << 10;
 constexpr char kTlsHandshakeRecord = 22;
+
+std::string describe(int error) { return std::generic_category().message(error); }
 
 }  // namespace
 
@@ -73,33 +74,40 @@ void ConnectionTable::do_costly_work(Duration for_reads, Duration for_handshakes
 
 TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, std::unique_ptr<Protocol> protocol,
                              Traffic& traffic)
-    : table_(table),
-      protocol_(std::move(protocol)),
-      traffic_(&traffic),
-      socket_(table.executor),
-      id_(id) {
+    : table_(table), protocol_(std::move(protocol)), traffic_(&traffic), id_(id) {
   protocol_->attach(*this);
   ++traffic_->connections;
 }
 
-void TcpConnection::adopt(int socket) {
-  // Asio uses the protocol only to open a socket and to build options, and IPv6 changes neither.
-  error_code error;
-  socket_.assign(asio::ip::tcp::v4(), socket, error);
-  if (!error) return;
-  ::close(socket);
-  abort(error.message());
+TcpConnection::~TcpConnection() {
+  if (socket_ >= 0) ::close(socket_);
+}
+
+void TcpConnection::on_ready(bool readable, bool writable) {
+  readable = readable && std::exchange(awaiting_readable_, false);
+  writable = writable && std::exchange(awaiting_writable_, false);
+  if (!readable && !writable) return;
+  if (phase_ == Phase::kDialling) {
+    on_connected();
+  } else if (phase_ == Phase::kUndecided) {
+    on_first_byte();
+  } else if (phase_ == Phase::kShakingHands) {
+    submit_handshake_step();
+  } else {
+    if (writable) request_flush();
+    if (readable || encrypted_) read();  // It may have been a read that had to answer.
+  }
+  watch();
 }
 
 void TcpConnection::start_accepted(const Tls& tls) {
-  if (phase_ == Phase::kEnded) return;
   greeting_ = true;
   {
     const Stopwatch watch(&table_.greeting_time);
     start(tls, {});
   }
   if (phase_ != Phase::kShakingHands) return read();
-  await_handshake_step(Socket::wait_read);
+  await_readable();
   auto& unfinished = table_.unfinished_handshakes;
   unfinished.insert(id_);
   // Refusing the newest instead would let peers that never finish keep everyone else out.
@@ -109,54 +117,63 @@ void TcpConnection::start_accepted(const Tls& tls) {
 }
 
 void TcpConnection::start_accepted_either_way(Tls tls) {
-  socket_.async_wait(Socket::wait_read, [self = shared_from_this(), tls = std::move(tls)](auto) {
-    if (self->phase_ == Phase::kEnded) return;
-    char first = 0;
-    ::recv(self->socket_.native_handle(), &first, 1, MSG_PEEK | MSG_DONTWAIT);
-    self->start_accepted(first == kTlsHandshakeRecord ? tls : nullptr);
-  });
+  tls_ = std::move(tls);
+  phase_ = Phase::kUndecided;
+  await_readable();
+}
+
+void TcpConnection::on_first_byte() {
+  char first = 0;
+  ::recv(socket_, &first, 1, MSG_PEEK | MSG_DONTWAIT);
+  const Tls tls = std::move(tls_);
+  start_accepted(first == kTlsHandshakeRecord ? tls : nullptr);
 }
 
 void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
   dialled_ = address;
   const auto target = parse_address(address);
   if (!target) return abort("an address has the form host:port");
-  resolver.resolve(target->host, [self = shared_from_this(),
-                                  dial = Dial{target->host, target->port, std::move(tls)}](
-                                     const Resolver::Addresses& addresses) mutable {
-    dial.untried.assign(addresses.rbegin(), addresses.rend());
-    self->connect_next(std::move(dial), "the host is unknown");
+  tls_ = std::move(tls);
+  dial_ = std::make_unique<Dial>(Dial{target->host, target->port});
+  resolver.resolve(target->host, [self = shared_from_this()](const Resolver::Addresses& addresses) {
+    self->dial_->untried.assign(addresses.rbegin(), addresses.rend());
+    self->connect_next("the host is unknown");
   });
 }
 
-void TcpConnection::connect_next(Dial dial, std::string last_failure) {
+void TcpConnection::connect_next(std::string last_failure) {
   if (phase_ != Phase::kDialling) return;
-  if (dial.untried.empty()) return abort(std::move(last_failure));
-  const asio::ip::tcp::endpoint endpoint(dial.untried.back(), dial.port);
-  dial.untried.pop_back();
-  error_code ignored;
-  socket_.close(ignored);
-  socket_.async_connect(
-      endpoint, [self = shared_from_this(), dial = std::move(dial)](error_code error) mutable {
-        if (error || self->phase_ != Phase::kDialling) {
-          return self->connect_next(std::move(dial), error.message());
-        }
-        self->socket_.non_blocking(true, error);
-        if (!error) self->socket_.set_option(asio::ip::tcp::no_delay(true), error);
-        if (error) return self->abort(error.message());
-        self->start(dial.tls, dial.host);
-        if (self->phase_ == Phase::kShakingHands) return self->submit_handshake_step();
-        self->await_readable();
-      });
+  while (!dial_->untried.empty()) {
+    const asio::ip::tcp::endpoint endpoint(dial_->untried.back(), dial_->port);
+    dial_->untried.pop_back();
+    close_socket();
+    socket_ = ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    const int on = 1;
+    if (socket_ >= 0 && ::setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) == 0 &&
+        (::connect(socket_, endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS)) {
+      return await_writable();
+    }
+    last_failure = describe(errno);
+  }
+  abort(std::move(last_failure));
+}
+
+void TcpConnection::on_connected() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(socket_, SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) return connect_next(describe(error));
+  start(std::exchange(tls_, nullptr), std::exchange(dial_, nullptr)->host);
+  phase_ == Phase::kShakingHands ? submit_handshake_step() : await_readable();
 }
 
 void TcpConnection::start(const Tls& tls, const std::string& host) {
   if (!tls) {
-    channel_ = std::make_unique<PlainChannel>(socket_.native_handle());
+    channel_ = std::make_unique<PlainChannel>(socket_);
     return open();
   }
   channel_.reset();
-  handshake_ = std::make_unique<TlsSession>(tls, socket_.native_handle(), host);
+  handshake_ = std::make_unique<TlsSession>(tls, socket_, host);
   phase_ = Phase::kShakingHands;
 }
 
@@ -173,12 +190,6 @@ void TcpConnection::start_tls(const Tls& tls) {
   start(tls, dialled_.empty() ? "" : parse_address(dialled_)->host);
 }
 
-void TcpConnection::await_handshake_step(Socket::wait_type readiness) {
-  socket_.async_wait(readiness, [self = shared_from_this()](error_code /*error*/) {
-    if (self->phase_ == Phase::kShakingHands) self->submit_handshake_step();
-  });
-}
-
 void TcpConnection::submit_handshake_step() {
   // A node has few links, and none should wait behind viewers or on a thread of low priority.
   if (began_plain_) return on_handshake_step(handshake_->shake_hands());
@@ -192,8 +203,8 @@ void TcpConnection::on_handshake_step(Transfer transfer) {
   lent_to_pool_.reset();
   if (phase_ == Phase::kEnded) return release();
   if (transfer.status == Status::kEnded) return abort(std::move(transfer.failure));
-  if (transfer.status == Status::kWantsRead) return await_handshake_step(Socket::wait_read);
-  if (transfer.status == Status::kWantsWrite) return await_handshake_step(Socket::wait_write);
+  if (transfer.status == Status::kWantsRead) return await_readable();
+  if (transfer.status == Status::kWantsWrite) return await_writable();
   table_.unfinished_handshakes.erase(id_);
   channel_ = TlsSession::into_channel(std::move(handshake_));
   encrypted_ = true;
@@ -209,34 +220,31 @@ void TcpConnection::on_handshake_step(Transfer transfer) {
   }
 }
 
+std::optional<asio::ip::address> TcpConnection::remote_address() const {
+  asio::ip::tcp::endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  if (::getpeername(socket_, endpoint.data(), &size) != 0) return std::nullopt;
+  return endpoint.address();
+}
+
 std::string TcpConnection::peer() const {
   if (!dialled_.empty()) return dialled_;
-  error_code error;
-  const auto endpoint = socket_.remote_endpoint(error);
-  return error ? "a peer" : endpoint.address().to_string();
+  const auto address = remote_address();
+  return address ? address->to_string() : "a peer";
 }
 
 bool TcpConnection::is_confidential() const {
-  error_code error;
-  const auto endpoint = socket_.remote_endpoint(error);
-  return encrypted_ || (!error && endpoint.address().is_loopback());
+  return encrypted_ || remote_address().value_or(asio::ip::address()).is_loopback();
 }
 
 void TcpConnection::await_readable() {
-  if (phase_ == Phase::kEnded || std::exchange(awaiting_readable_, true)) return;
-  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](error_code /*error*/) {
-    self->awaiting_readable_ = false;
-    self->read();
-  });
+  awaiting_readable_ = phase_ != Phase::kEnded;
+  watch();
 }
 
 void TcpConnection::await_writable() {
-  if (std::exchange(awaiting_writable_, true)) return;
-  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](error_code /*error*/) {
-    self->awaiting_writable_ = false;
-    self->request_flush();
-    if (self->encrypted_) self->read();  // It may have been a read that had to answer.
-  });
+  awaiting_writable_ = phase_ != Phase::kEnded;
+  watch();
 }
 
 void TcpConnection::queue_read() {
@@ -313,7 +321,7 @@ void TcpConnection::send(Encoding encoding, Bytes&& message) {
 
 std::shared_ptr<const SocketGauge> TcpConnection::gauge() {
   if (!gauge_) gauge_ = std::make_shared<SocketGauge>();
-  gauge_->set_socket(socket_.native_handle());
+  gauge_->set_socket(socket_);
   publish();
   return gauge_;
 }
@@ -357,16 +365,15 @@ void TcpConnection::write_backlog() {
   }
   if (phase_ == Phase::kFinishing && std::exchange(shut_down_when_written_, false)) {
     channel_->send_close_notice();
-    error_code ignored;
-    socket_.shutdown(Socket::shutdown_send, ignored);
+    ::shutdown(socket_, SHUT_WR);
   }
 }
 
 void TcpConnection::set_timeout(Duration timeout) {
   if (phase_ == Phase::kEnded) return;
-  timer_ = std::make_shared<asio::steady_timer>(socket_.get_executor(), timeout);
+  timer_ = std::make_shared<asio::steady_timer>(table_.executor, timeout);
   // Cancelling misses a timer that has just fired. If it is still alive, so is its one owner.
-  timer_->async_wait([this, timer = std::weak_ptr(timer_)](error_code /*error*/) {
+  timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto /*error*/) {
     if (!timer.expired()) abort("timed out");
   });
 }
@@ -388,8 +395,8 @@ void TcpConnection::finish(Duration grace, FirstToClose first) {
 }
 
 void TcpConnection::reset() {
-  error_code ignored;
-  socket_.set_option(Socket::linger(true, 0), ignored);
+  const linger at_once{1, 0};
+  ::setsockopt(socket_, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
   abort({});
 }
 
@@ -403,11 +410,16 @@ void TcpConnection::abort(std::string failure) {
   if (!lent_to_pool_ || table_.handshake_pool.withdraw(*lent_to_pool_)) release();
 }
 
+void TcpConnection::close_socket() {
+  awaiting_readable_ = awaiting_writable_ = false;
+  watch();
+  if (socket_ >= 0) ::close(std::exchange(socket_, -1));
+}
+
 void TcpConnection::release() {
   if (gauge_) gauge_->set_socket(-1);
-  error_code ignored;
-  socket_.close(ignored);
-  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+  close_socket();
+  asio::post(table_.executor, [self = shared_from_this()] {
     --self->traffic_->connections;
     self->table_.by_id.erase(self->id_);
     self->protocol_->on_end(EventLoop::now(), self->failure_);

@@ -9,6 +9,7 @@
 
 #include "adapters/net/connection.h"
 #include "adapters/net/handshake_pool.h"
+#include "adapters/net/poller.h"
 #include "adapters/net/resolver.h"
 #include "adapters/net/socket_gauge.h"
 #include "adapters/net/tls_session.h"
@@ -21,7 +22,6 @@ void retry_evenly(int socket);
 class TcpConnection;
 
 using Executor = boost::asio::io_context::executor_type;
-using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, Executor>;
 
 // The connections of one loop. They share their buffers, so an idle one holds none.
 struct ConnectionTable {
@@ -38,6 +38,7 @@ struct ConnectionTable {
   void do_costly_work(Duration for_reads, Duration for_handshakes);
 
   Executor executor;
+  Poller poller{executor};
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
@@ -50,14 +51,19 @@ struct ConnectionTable {
   HandshakePool handshake_pool;  // Last, so that its threads end before the connections do.
 };
 
-// Asio says when the socket is ready, and this reads and writes it directly.
-class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+// The poller says when the socket is ready, and this reads and writes it directly.
+class TcpConnection final : public Connection,
+                            private Poller::Watcher,
+                            public std::enable_shared_from_this<TcpConnection> {
  public:
   TcpConnection(ConnectionTable& table, LinkId id, std::unique_ptr<Protocol> protocol,
                 Traffic& traffic);
+  TcpConnection(const TcpConnection&) = delete;
+  TcpConnection& operator=(const TcpConnection&) = delete;
+  ~TcpConnection() override;
 
   // Takes a socket that does not block, for one of the next two calls.
-  void adopt(int socket);
+  void adopt(int socket) { socket_ = socket; }
   void start_accepted(const Tls& tls);
   // Speaks TLS only if the peer begins with it.
   void start_accepted_either_way(Tls tls);
@@ -79,7 +85,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::size_t backlog_bytes() const override {
     return outbox_.size() + (channel_ ? channel_->unsent_bytes() : 0);
   }
-  void retry_evenly() override { net::retry_evenly(socket_.native_handle()); }
+  void retry_evenly() override { net::retry_evenly(socket_); }
   void set_timeout(Duration timeout) override;
   void clear_timeout() override { timer_.reset(); }
   void switch_to(std::unique_ptr<Protocol> protocol, Traffic& traffic) override;
@@ -88,23 +94,34 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void abort(std::string failure) override;
 
  private:
-  enum class Phase : std::uint8_t { kDialling, kShakingHands, kOpen, kFinishing, kEnded };
+  enum class Phase : std::uint8_t {
+    kDialling,
+    kUndecided,
+    kShakingHands,
+    kOpen,
+    kFinishing,
+    kEnded
+  };
 
   struct Dial {
     std::string host;
     std::uint16_t port;
-    Tls tls;
     Resolver::Addresses untried;
   };
 
-  void connect_next(Dial dial, std::string last_failure);
+  void on_ready(bool readable, bool writable) override;
+  void connect_next(std::string last_failure);
+  void on_connected();
+  void on_first_byte();
+  std::optional<boost::asio::ip::address> remote_address() const;
+  void close_socket();
   void start(const Tls& tls, const std::string& host);
   void open();
   void release();
-  void await_handshake_step(Socket::wait_type readiness);
   void submit_handshake_step();
   void await_readable();
   void await_writable();
+  void watch() { table_.poller.watch(*this, socket_, awaiting_readable_, awaiting_writable_); }
   void queue_read();
   void read();
   void write_backlog();
@@ -128,7 +145,9 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::uint64_t taken_bytes_ = 0;
   std::shared_ptr<SocketGauge> gauge_;
 
-  Socket socket_;
+  int socket_ = -1;
+  Tls tls_;  // Until it is used, while dialling or undecided.
+  std::unique_ptr<Dial> dial_;
   std::unique_ptr<TlsSession> handshake_;
   bool encrypted_ = false;
   bool greeting_ = false;  // It was accepted, and has sent nothing yet.

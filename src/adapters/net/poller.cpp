@@ -1,0 +1,51 @@
+#include "adapters/net/poller.h"
+
+#include <utility>
+
+#include "base/core/invariant.h"
+
+namespace convoy::net {
+
+Poller::Poller(const boost::asio::io_context::executor_type& executor)
+    : epoll_(executor, ::epoll_create1(EPOLL_CLOEXEC)) {
+  await_ready();
+}
+
+void Poller::watch(Watcher& watcher, int socket, bool reads, bool writes) {
+  const std::uint32_t wanted = (reads ? EPOLLIN : 0U) | (writes ? EPOLLOUT : 0U);
+  const std::uint32_t before = std::exchange(watcher.watched_, wanted);
+  if (wanted == before) return;
+  // A socket in the set reports its failure, whatever it is watched for.
+  const int change = wanted == 0 ? EPOLL_CTL_DEL : before == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  epoll_event event{wanted, {.ptr = &watcher}};
+  invariant(::epoll_ctl(epoll_.native_handle(), change, socket, &event) == 0,
+            "the kernel has memory to watch a socket");
+  if (wanted != 0) return;
+  for (epoll_event& found : unserved_) {
+    if (found.data.ptr == &watcher) found.data.ptr = nullptr;
+  }
+}
+
+bool Poller::serve_one() {
+  if (unserved_.empty()) return false;
+  const epoll_event event = unserved_.front();
+  unserved_ = unserved_.subspan(1);
+  if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
+    const bool failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+    watcher->on_ready(failed || (event.events & EPOLLIN) != 0,
+                      failed || (event.events & EPOLLOUT) != 0);
+  }
+  if (unserved_.empty()) await_ready();
+  return true;
+}
+
+void Poller::await_ready() {
+  epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](auto error) {
+    if (error) return;
+    const int count = ::epoll_wait(epoll_.native_handle(), found_.data(), found_.size(), 0);
+    if (count <= 0) return await_ready();
+    unserved_ = std::span(found_).first(count);
+  });
+}
+
+}  // namespace convoy::net
