@@ -1,6 +1,7 @@
 #include "adapters/crypto/aes_gcm.h"
 
 #include "base/core/invariant.h"
+#include "base/core/prefetch.h"
 
 #ifdef CONVOY_HAS_IPSEC_MB
 
@@ -56,6 +57,8 @@ AesGcm::AesGcm(std::string_view key) : key_(std::make_unique<Key>()) {
 
 AesGcm::~AesGcm() { OPENSSL_cleanse(&key_->tables, sizeof key_->tables); }
 
+void AesGcm::prefetch() const { fetch_early(*key_); }
+
 void AesGcm::seal(const Nonce& nonce, std::string_view associated,
                   std::span<const std::string_view> parts, char* sealed) const {
   gcm_context_data state;
@@ -89,6 +92,7 @@ struct AesGcm::Key {};
 bool AesGcm::is_available() { return false; }
 AesGcm::AesGcm(std::string_view) { invariant(false, "AES-GCM is used only where it is available"); }
 AesGcm::~AesGcm() = default;
+void AesGcm::prefetch() const {}
 void AesGcm::seal(const Nonce&, std::string_view, std::span<const std::string_view>, char*) const {}
 bool AesGcm::open(const Nonce&, std::string_view, std::string_view, char*) const { return false; }
 

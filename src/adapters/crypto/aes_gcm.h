@@ -21,6 +21,8 @@ class AesGcm {
   explicit AesGcm(std::string_view key);
   ~AesGcm();
 
+  // Brings the key into the processor's cache.
+  void prefetch() const;
   // Encrypts the parts as one text. `sealed` has room for them and for the tag behind them.
   void seal(const Nonce& nonce, std::string_view associated,
             std::span<const std::string_view> parts, char* sealed) const;

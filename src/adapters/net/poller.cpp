@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "base/core/prefetch.h"
 
 namespace convoy::net {
 
@@ -30,6 +31,10 @@ bool Poller::serve_one() {
   if (unserved_.empty()) return false;
   const epoll_event event = unserved_.front();
   unserved_ = unserved_.subspan(1);
+  if (unserved_.size() > 1) fetch_early(unserved_[1].data.ptr, sizeof(Watcher));
+  if (!unserved_.empty() && unserved_[0].data.ptr != nullptr) {
+    static_cast<const Watcher*>(unserved_[0].data.ptr)->prefetch();
+  }
   if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
     const bool failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     watcher->on_ready(failed || (event.events & EPOLLIN) != 0,

@@ -7,6 +7,9 @@
 #include <boost/asio/post.hpp>
 
 #include "adapters/net/http_codec.h"
+#include "adapters/net/link.h"
+#include "adapters/net/websocket_frames.h"
+#include "base/core/prefetch.h"
 
 namespace convoy::net {
 namespace {
@@ -81,6 +84,13 @@ TcpConnection::TcpConnection(ConnectionTable& table, LinkId id, std::unique_ptr<
 
 TcpConnection::~TcpConnection() {
   if (socket_ >= 0) ::close(socket_);
+}
+
+void TcpConnection::prefetch() const {
+  fetch_early(*this);
+  // The largest of each kind that a viewer's link has.
+  fetch_early(channel_.get(), sizeof(TlsRecords));
+  fetch_early(protocol_.get(), sizeof(Link) + sizeof(FrameReader));
 }
 
 void TcpConnection::on_ready(bool readable, bool writable) {

@@ -110,6 +110,7 @@ class TcpConnection final : public Connection,
   };
 
   void on_ready(bool readable, bool writable) override;
+  void prefetch() const override;
   void connect_next(std::string last_failure);
   void on_connected();
   void on_first_byte();

@@ -202,6 +202,7 @@ void TlsRecords::send_close_notice() {
 
 Transfer TlsRecords::read(std::span<char> space, std::span<char> scratch) {
   if (end_) return {Status::kEnded, 0, *end_};
+  receiving_.cipher().prefetch();
   scratch = scratch.first(std::min(scratch.size(), space.size()));
   const std::size_t kept = partial_record_.copy(scratch.data(), scratch.size());
   Transfer received = receive_some(socket_, scratch.subspan(kept));

@@ -14,6 +14,9 @@ class ViewerEvents {
  public:
   virtual ~ViewerEvents() = default;
 
+  // No event: some are about to follow, so their memory is worth fetching.
+  virtual void prefetch() const {}
+
   // The viewer's actions. A play without a frame continues from the saved position.
   virtual void on_play(Time, LectureId, std::optional<Frame>, SpeedPercent) {}
   virtual void on_seek(Time, Frame /*target*/) {}

@@ -3,9 +3,9 @@
 #include <boost/container/deque.hpp>
 #include <limits>
 
+#include "base/core/prefetch.h"
 #include "base/core/time.h"
 #include "base/core/types.h"
-#include "roles/edge/prefetch.h"
 
 namespace convoy {
 

@@ -1,7 +1,7 @@
 #include "roles/edge/held_frames.h"
 
 #include "base/core/invariant.h"
-#include "roles/edge/prefetch.h"
+#include "base/core/prefetch.h"
 
 namespace convoy {
 

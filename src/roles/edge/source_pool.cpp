@@ -3,8 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/core/prefetch.h"
 #include "base/core/promises.h"
-#include "roles/edge/prefetch.h"
 
 namespace convoy {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/core/prefetch.h"
 #include "merging/planner/merge_group.h"
 #include "roles/edge/deadlines.h"
 #include "roles/edge/edge_rules.h"
-#include "roles/edge/prefetch.h"
 #include "roles/edge/shared_stream.h"
 #include "roles/edge/source_pool.h"
 

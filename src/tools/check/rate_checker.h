@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "base/core/prefetch.h"
 #include "tools/check/witness.h"
 
 namespace convoy::check {
@@ -23,6 +24,7 @@ class RateChecker {
   void expect_frames(Duration time) { last_ = time; }
   void end_run(Duration time);
   void on_frame(Duration time);
+  void prefetch() const { fetch_ends_early(open_); }
   // Whether a silence would count.
   bool flowing() const { return last_.has_value(); }
   bool silent_for(Duration time, Duration length) const { return !last_ || time - *last_ > length; }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/core/prefetch.h"
+
 namespace convoy::check {
 namespace {
 
@@ -9,6 +11,12 @@ namespace {
 constexpr Duration kFreeze = 150ms;
 
 }  // namespace
+
+void ViewerChecker::prefetch() const {
+  fetch_early(*this);
+  socket_rate_.prefetch();
+  screen_rate_.prefetch();
+}
 
 void ViewerChecker::on_play(Time now, LectureId lecture, std::optional<Frame> frame,
                             SpeedPercent speed) {

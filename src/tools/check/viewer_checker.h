@@ -22,6 +22,7 @@ class ViewerChecker final : public ViewerEvents {
   ViewerChecker(const ViewerChecker&) = delete;
   ViewerChecker& operator=(const ViewerChecker&) = delete;
 
+  void prefetch() const override;
   void on_play(Time now, LectureId lecture, std::optional<Frame> frame,
                SpeedPercent speed) override;
   void on_seek(Time now, Frame target) override;

@@ -2,6 +2,7 @@
 
 #include <boost/container/deque.hpp>
 
+#include "base/core/prefetch.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy::player {
@@ -21,6 +22,7 @@ class Arrivals {
   // For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow
   // answer cannot make a brake let go early.
   std::vector<wire::Late> take_holds(Time now, SpeedPercent speed);
+  void prefetch() const { fetch_ends_early(recent_); }
 
  private:
   struct Arrival {

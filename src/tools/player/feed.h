@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/prefetch.h"
 #include "tools/player/edge_watch.h"
 #include "tools/player/reception.h"
 #include "tools/player/requester.h"
@@ -47,6 +48,10 @@ class Feed {
   bool asked_present_edge() const { return requester_.has_asked(link_.get()); }
   const Reception& reception() const { return reception_; }
   Frame lecture_frames() const { return lecture_frames_; }
+  void prefetch_parts() const {
+    fetch_early(link_.get(), sizeof(EdgeLink));
+    reception_.prefetch();
+  }
 
   // Replaces any request. What is flowing goes on until it is admitted. `near` chooses the edge.
   void ask(Time now, const wire::Play& play, Frame near, bool urgent);

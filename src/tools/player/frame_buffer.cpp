@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/core/prefetch.h"
+
 namespace convoy::player {
 
 void FrameBuffer::Clip::cut_at(Frame frame) {
@@ -17,6 +19,11 @@ std::string_view FrameBuffer::at(Frame frame) const {
   const Frame index = frame - oldest();
   if (digest_ == nullptr) return clip_.payloads[index];
   return {reinterpret_cast<const char*>(&clip_.digests[index]), sizeof(std::uint32_t)};
+}
+
+void FrameBuffer::prefetch(Frame screen) const {
+  fetch_ends_early(clip_.digests);
+  if (holds(screen)) fetch_early(at(screen).data(), 1);
 }
 
 bool FrameBuffer::append(std::string_view payload, Frame screen) {

@@ -20,6 +20,7 @@ class FrameBuffer {
   bool holds(Frame frame) const { return frame >= oldest() && frame < end(); }
   // Requires holds(frame). Valid until the buffer changes.
   std::string_view at(Frame frame) const;
+  void prefetch(Frame screen) const;
 
   // Adds frame end(), and makes room by forgetting frames before `screen`. False if those from
   // `screen` on already take all the memory.

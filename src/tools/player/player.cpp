@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/invariant.h"
+#include "base/core/prefetch.h"
 #include "tools/player/viewing.h"
 
 namespace convoy {
@@ -138,6 +139,11 @@ void Player::on_open(Time now, LinkId link) {
 }
 
 void Player::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
+  fetch_early(*context_);
+  for (const auto& viewing : viewings_) fetch_early(*viewing);
+  context_->events.prefetch();
+  fetch_early(context_->frames.payloads.data(), sizeof(std::string_view));
+  for (const auto& viewing : viewings_) viewing->prefetch_parts();
   on_link(now, link, [&](player::Feed& feed) { feed.on_message(now, link, encoding, message); });
 }
 

@@ -16,6 +16,7 @@ class Reception {
   bool shared() const { return shared_; }
   // The admission was for an action of the viewer's, and has brought no frame.
   bool owed_first_frame() const { return owed_first_frame_; }
+  void prefetch() const { arrivals_.prefetch(); }
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted,
                    EdgeLink& link);

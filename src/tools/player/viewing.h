@@ -21,6 +21,10 @@ class Viewing : private Feed::Listener {
   // Once it has, this viewing's saves supersede those of earlier ones.
   bool has_shown() const { return shown_any_; }
   Feed& feed() { return feed_; }
+  void prefetch_parts() const {
+    feed_.prefetch_parts();
+    buffer_.prefetch(screen_.position());
+  }
 
   // These require watching().
   void pause(Time now);

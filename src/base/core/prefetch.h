@@ -3,8 +3,9 @@
 #include <cstddef>
 #include <type_traits>
 
-// Between two frames, a busy edge's streams and viewers leave the processor's cache. Asking for a
-// whole turn's at once lets the misses overlap, where using them one by one would wait for each.
+// Between two frames, what a busy process knows of a stream or a viewer leaves the processor's
+// cache. Asking for all of it at once lets the misses overlap, where using them one by one would
+// wait for each.
 
 namespace convoy {
 
@@ -24,6 +25,13 @@ template <typename Object>
 void fetch_early(const Object& object) {
   static_assert(std::is_class_v<Object>, "a pointer itself is not worth fetching");
   fetch_early(&object, sizeof(Object));
+}
+
+template <typename Queue>
+void fetch_ends_early(const Queue& queue) {
+  if (queue.empty()) return;
+  fetch_early(&queue.front(), sizeof queue.front());
+  fetch_early(&queue.back(), 2 * sizeof queue.back());
 }
 
 }  // namespace convoy
