@@ -57,8 +57,9 @@ void Paths::send(Time now) {
       record("silent", peer.sent_at(*peer.last), now, name);
     }
     if (now < peer.next_send) continue;
+    // A frame that is due while its sender is stopped waits for that, and then for the path.
+    const Stamp stamp{++peer.sent, peer.next_send};
     peer.next_send += peer.period * (1 + (now - peer.next_send) / peer.period);
-    const Stamp stamp{++peer.sent, now};
     std::memcpy(datagram.data(), &stamp, sizeof stamp);
     // One that cannot be sent is lost, which the peer will record.
     sendto(socket_, datagram.data(), datagram.size(), 0,
