@@ -51,7 +51,8 @@ def stalls(report: Json) -> Iterator[str]:
 
 def starts(players: Json) -> Iterator[str]:
     slow = players["slow_starts"]
-    for way, times in {"all": players["first_frame_ms"], **slow["by_way"]}.items():
+    stages = {f"stage {name}": times for name, times in slow["by_stage"].items()}
+    for way, times in {"all": players["first_frame_ms"], **slow["by_way"], **stages}.items():
         yield (
             f"  first frames, {way}: {times['count']:,}, median {times['p50']:.0f} ms, p99.9 "
             f"{times['p999']:.0f} ms, max {times['max']:.0f} ms; "
