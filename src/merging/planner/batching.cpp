@@ -10,7 +10,7 @@ namespace {
 constexpr Batching kAtFullSpeed{3, 0.001};
 // A chase over this many seconds is mostly cut short by a pause or a seek, so its speed matters
 // less than its writes.
-constexpr double kLongGap = 20;
+constexpr double kLongGap = 8;
 // A fast stream pays for its lead when it next turns slow. A turn at a merge can be foreseen: one
 // that stops batching this many seconds short of its target has repaid a pair when they meet.
 constexpr double kLastStretch = 0.04;
@@ -23,7 +23,7 @@ constexpr double kTurnRatio = 1.3;
 // best k grows as the root of the viewers. These many make it 1.
 constexpr double kViewersPerStep = 30;
 // A longer chase is more often cut short, so its speed matters less. This gap doubles k.
-constexpr double kGapPerStep = 10;
+constexpr double kGapPerStep = 2;
 
 bool may_turn_after_merge(const Lineup& lineup, const Stream& chaser) {
   if (chaser.behind == nullptr) return false;

@@ -112,16 +112,16 @@ TEST_F(MergeGroupTest, AmongSparseStreamsACrowdIsPreferredToANearerLoneViewer) {
 
 TEST_F(MergeGroupTest, AChaserStopsBatchingInTimeToTurnAtFullSpeed) {
   group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
-  group_->add(kStart, 1, 1150, 2);
+  group_->add(kStart, 1, 1075, 2);
   group_->add(kStart, 2, 1000, 3);
-  group_->add(kStart, 3, 725, 2);
-  advance(87s);
+  group_->add(kStart, 3, 875, 2);
+  advance(42500ms);
   EXPECT_EQ(steers_[2].batch, 2);
   EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
-  advance(89s);
+  advance(44400ms);
   EXPECT_EQ(steers_[2].batch, 1);
   EXPECT_TRUE(merges_.empty());
-  advance(89500ms);
+  advance(44900ms);
   EXPECT_THAT(merges_, ElementsAre(Pair(2, 1)));
   EXPECT_NEAR(steers_[2].drift, -0.022, 1e-4);
 }
@@ -140,7 +140,7 @@ TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
   };
   EXPECT_THAT(drifts_with({}), Pair(-22, 45));
   EXPECT_THAT(drifts_with({.unbraked = true}), Pair(-22, 21));
-  EXPECT_THAT(drifts_with({.lagging = true}), Pair(-22, 33));
+  EXPECT_THAT(drifts_with({.lagging = true}), Pair(-22, 21));
   EXPECT_THAT(drifts_with({.rough = true}), Pair(-12, 45));
   EXPECT_THAT(drifts_with({.hurried = true}), Pair(0, 45));
 }
