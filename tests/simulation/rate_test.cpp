@@ -165,29 +165,35 @@ TEST(AStallOf600Ms, OfAnyMachineOrItsNetworkMovesNobody) {
   }
 }
 
-TEST(ABadLink, NeitherSlowsAClassNorLosesItsViewerFromIt) {
+// A fast stream gives back little in a window, so delays that recur would pile up in the brake.
+TEST(OneOfAFastClass, KeepsTheRateWithACoveredDelayInEveryWindow) {
+  constexpr Duration kEnd = 400s;
   Simulation simulation(kSeed, {});
-  Simulation undisturbed(kSeed, {});
-  const auto add_class = [](Simulation& to) {
-    const std::pair audiences{add_viewers(to, 9, 0, kNormalSpeed, 100s, 0s),
-                              add_viewers(to, 1, 0, kNormalSpeed, 100s, 0s)};
-    add_viewers(to, 1, 150, kNormalSpeed, 100s, 0s);
-    return audiences;
-  };
-  add_class(undisturbed);
-  const auto [classmates, unlucky] = add_class(simulation);
-  // The class closes 6 s at 6.7%. With some seeds that takes 2 s longer, whatever the links do.
-  undisturbed.run_until(95s);
-  Duration meeting = 90s;
-  while (undisturbed.peak_streams(meeting, meeting + 100ms) > 1) meeting += 100ms;
-  ASSERT_LE(meeting, 93s);
+  add_viewers(simulation, 30, 1500, kNormalSpeed, kEnd, 0s);
+  const std::size_t classmates = add_viewers(simulation, 19, 0, kNormalSpeed, kEnd, 0s);
+  const std::size_t unlucky = add_viewers(simulation, 1, 0, kNormalSpeed, kEnd, 0s);
   // Each delay hits the burst that the brake makes of the one before.
+  for (Duration at = 5s; at < kEnd - 1s; at += 10200ms) {
+    delay(simulation, simulation.machine_of(unlucky).address(), at, kDelay);
+  }
+  finish_with_no_harm_to(simulation, {classmates, unlucky});
+}
+
+TEST(ABadLink, SlowsAClassOnlyToTheStandingMarginAndKeepsItsViewerInIt) {
+  Simulation simulation(kSeed, {});
+  const std::size_t classmates = add_viewers(simulation, 9, 0, kNormalSpeed, 130s, 0s);
+  const std::size_t unlucky = add_viewers(simulation, 1, 0, kNormalSpeed, 130s, 0s);
+  add_viewers(simulation, 1, 150, kNormalSpeed, 130s, 0s);
+  // Each delay is beyond the budget, and hits the burst that the brake makes of the one before.
   for (Duration at = 5s; at < 80s; at += 10200ms) {
     delay(simulation, simulation.machine_of(unlucky).address(), at, 300ms);
   }
-  simulation.run_until(meeting + 1s);
+  // The class closes 6 s at 4.3% or more while the delays last, and then at 6.7%.
+  simulation.run_until(125s);
+  Duration meeting = 90s;
+  while (simulation.peak_streams(meeting, meeting + 100ms) > 1) meeting += 100ms;
+  EXPECT_LE(meeting, 120s);
   EXPECT_EQ(simulation.peak_streams(3s, meeting), 2);
-  EXPECT_EQ(simulation.peak_streams(meeting + 500ms, meeting + 1s), 1);
   finish_with_no_harm_to(simulation, {classmates});
   EXPECT_EQ(simulation.verdict(unlucky).violations[check::Promise::kOrder], 0);
   EXPECT_EQ(total(simulation.cluster(), &EdgeStats::admitted), 11);

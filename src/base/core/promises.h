@@ -24,9 +24,6 @@ inline constexpr Duration kRoughPathDelay = 360ms;
 inline constexpr Duration kLateFrame = 20ms;
 inline constexpr Duration kQuickestPathDoubt = 8ms;
 inline constexpr Duration kFastMargin = kLateFrame + kQuickestPathDoubt;
-// A brake gives back the margin in each window. Where that is less than the path's delays add, it
-// is this instead.
-inline constexpr Duration kLaggingMargin = 150ms;
 // A brake mends a delay that, with a batch, comes to this, and so makes no longer gap itself. More
 // frames at once would not fit between a window's two limits, and holding them back would only
 // repeat the gap, 10 s later.

@@ -27,8 +27,8 @@ Duration Budget::delay(const Needs& needs) const {
 }
 
 Duration Budget::spacing(const Needs& needs) const {
-  const Duration braked = needs.lagging ? promise::kLaggingMargin : promise::kFastMargin;
-  return kRateWindow + (needs.unbraked ? std::max(delay_, braked) : braked);
+  const Duration standing = needs.unbraked || needs.lagging ? delay_ : 0s;
+  return kRateWindow + std::max(standing, promise::kFastMargin);
 }
 
 double Budget::fastest(const Needs& needs, int batch) const {

@@ -8,8 +8,8 @@ namespace convoy {
 // What a stream's audience needs, beyond viewers on clean paths who report late frames.
 struct Needs {
   bool unbraked = false;  // Somebody does not report, so the fast side needs a standing margin too.
-  bool lagging = false;   // Brakes hold viewers back more and more, and need room to let go.
-  bool rough = false;     // Their paths delay frames often, and now and then for longer.
+  bool lagging = false;   // Somebody's brake is nearly used up, and needs that margin to let go.
+  bool rough = false;     // Somebody's path delays frames often, and now and then for longer.
   bool hurried = false;   // They want to gain on the clock.
   bool frugal = false;    // Their edge has no writes to spare, so it steers only in full batches.
 

@@ -98,8 +98,8 @@ struct MergeGroup::State {
     update_debt(kept);
     update_debt(dropped);
     kept.debt.inherit(dropped.debt);
-    // Nobody who is unbraked may run fast even for a moment. Other needs follow the larger
-    // audience.
+    // Nobody who is unbraked may run fast even for a moment. Other needs can wait for the edge's
+    // next look at the audience.
     kept.needs.unbraked = kept.needs.unbraked || dropped.needs.unbraked;
     lineup.erase(dropped);
     lineup.touch(kept);

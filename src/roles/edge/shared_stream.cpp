@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kLeastHealthyLead = 40ms;
 // Keeps rounding from cutting short a batch that the budget allows exactly.
 constexpr Duration kRoundingRoom = 1ms;
-// A stream is steered for the needs of one viewer in this many. Fewer must not slow a class.
-constexpr std::size_t kHeededShare = 4;
 // Sending reads only the first parts of a Viewer.
 constexpr std::size_t kViewerBytesForAFrame = 64;
 
@@ -50,20 +48,17 @@ Frame SharedStream::earliest_needed() const {
 }
 
 Needs SharedStream::needs(Time now) const {
-  bool unbraked = false;
-  std::size_t lagging = 0;
-  std::size_t rough = 0;
+  Needs all;
   std::size_t hurried = 0;
-  const auto count = [&](const Viewer* viewer) {
+  for (const Viewer* viewer : members_) {
     const Needs own = viewer->path.needs(now);
-    unbraked = unbraked || own.unbraked;
-    lagging += own.lagging ? 1 : 0;
-    rough += own.rough ? 1 : 0;
+    all.unbraked = all.unbraked || own.unbraked;
+    all.lagging = all.lagging || own.lagging;
+    all.rough = all.rough || own.rough;
     hurried += own.hurried ? 1 : 0;
-  };
-  std::ranges::for_each(members_, count);
-  const std::size_t all = std::max<std::size_t>(members_.size(), 1);
-  return {unbraked, lagging * kHeededShare >= all, rough * kHeededShare >= all, hurried * 2 >= all};
+  }
+  all.hurried = hurried > 0 && hurried * 2 >= members_.size();
+  return all;
 }
 
 Demand SharedStream::demand() const {
