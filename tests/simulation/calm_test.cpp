@@ -96,6 +96,44 @@ std::vector<Stall> every_stall() {
 
 INSTANTIATE_TEST_SUITE_P(Calm, Stalls, ::testing::ValuesIn(every_stall()));
 
+class Hiccups : public ::testing::TestWithParam<std::tuple<NodeRole, double>> {};
+
+// For two seconds a link carries only a share of what it did, while viewers keep coming.
+TEST_P(Hiccups, MoveNobodyRefuseNobodyAndLeaveCapacityAsItWas) {
+  const auto [role, share] = GetParam();
+  Shape shape = measured(3);
+  shape.stream_servers = 3;
+  Simulation simulation(kSeed, shape);
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_loners(simulation, 150, 35s);
+  TraceBuilder builder(kSeed);
+  builder.add_loners(30, 10s, 30s, 1000);
+  const std::size_t newcomers = simulation.add({builder.build(), 35s});
+  Host& host = role == NodeRole::kEdge ? cluster.edges[0].host() : cluster.stream_servers[0].host();
+  const auto room = [&] {
+    return cluster.edges[0]->edge.stats().room + cluster.stream_servers[0]->server.report().room;
+  };
+  simulation.run_until(24s);
+  const std::uint64_t bytes = host.bytes_sent();
+  simulation.run_until(25s);
+  const auto before = static_cast<double>(room());
+  host.machine().set_link(share * static_cast<double>(host.bytes_sent() - bytes), 0);
+  simulation.run_until(25s + from_seconds(2 * share));  // What is queued by then takes the rest.
+  host.machine().set_link(1e9, 0);
+  simulation.run_until(34s);
+  EXPECT_NEAR(room(), before, 0.05 * before);
+  EXPECT_EQ(total(cluster, &EdgeStats::detached) + total(cluster, &EdgeStats::interrupted) +
+                total(cluster, &EdgeStats::handovers_offered),
+            0);
+  simulation.finish();
+  EXPECT_THAT(simulation.findings(audience).outages, IsEmpty());
+  EXPECT_THAT(simulation.findings(newcomers).refusals, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Calm, Hiccups,
+                         ::testing::Combine(::testing::Values(NodeRole::kEdge, NodeRole::kStream),
+                                            ::testing::Values(0.6, 0.9)));
+
 // A premiere at a thirtieth of its size, on edges whose every limit is scaled to match.
 TEST(Calm, AHerdOnThirtyTwoRoughEdgesIsAdmittedAndSetsOffNoStorm) {
   constexpr int kLoners = 1280;

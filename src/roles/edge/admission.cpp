@@ -7,8 +7,9 @@ namespace convoy {
 namespace {
 
 // A player's machine may delay an acknowledgement by the first time.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms, .round_trip = 10ms};
-// One in this many is enough to say that frames are late, or that viewers are rushing in.
+constexpr LinkWatch::Tolerance kTolerance{
+    .least_links = 8, .delay = 45ms, .round_trip = 10ms, .backlog = 25ms};
+// One in this many is enough to say that frames are late, or that victims are rushing in.
 constexpr int kTelling = 10;
 // The share of the streams that may go in small messages falls to nothing in this many reviews,
 // and comes back in the second.
@@ -52,8 +53,7 @@ Shortage Admission::take_place(Viewer& viewer) {
   if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request.play.speed);
-  if (request.play.reason == wire::PlayReason::kStart) ++newcomers_;
-  if (request.play.reason == wire::PlayReason::kRecover) ++victims_;
+  if (owed && request.play.reason == wire::PlayReason::kRecover) ++victims_;
   return Shortage::kNone;
 }
 
@@ -83,8 +83,6 @@ bool Admission::look(Time now) {
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
   carried_.frames = stats_.frames_sent;
-  // A link that a rush has overfilled will not recover by itself.
-  carried_.urgent = newcomers_ * kTelling > static_cast<double>(places_taken_);
   if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
   const bool must_shed = room_.look(now, carried_);
   // Full batches halve the packets, which may end the trouble before anybody has to go.
@@ -110,9 +108,7 @@ void Admission::review_streams(Time now) {
 
   const Work work = booked();
   const Duration elapsed = now - std::exchange(reviewed_, now);
-  const double fading = std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
-  newcomers_ *= fading;
-  victims_ *= fading;
+  victims_ *= std::exp(-to_seconds(elapsed) / to_seconds(promise::kRecovery));
   // Connections that a failure has left idle say nothing about what a viewer costs.
   const double flowing_share = places_taken_ > 0 ? sending.frames / places_.frames : 0;
   viewers_.add(static_cast<double>(places_taken_) * flowing_share, elapsed);

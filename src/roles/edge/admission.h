@@ -22,7 +22,7 @@ class Admission {
 
   std::size_t places_taken() const { return places_taken_; }
   void describe(EdgeStats& stats) const;
-  const LinkWatch& links() const { return room_.links(); }
+  const Room& room() const { return room_; }
   // If it sent these copies of its streams, in full batches.
   Room::Load overload(const Work& copies) const { return room_.overload(copies + streams()); }
   // True if the edge must now shed its overload.
@@ -42,8 +42,7 @@ class Admission {
   Work places_;       // Of all who hold one.
   Work each_stream_;  // The mean.
   Room::Carried carried_;
-  double newcomers_ = 0;  // These two are of the last few seconds.
-  double victims_ = 0;
+  double victims_ = 0;  // Of the last few seconds.
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;

@@ -16,8 +16,6 @@ constexpr int kMessageBurst = 200;
 constexpr Duration kSlowAdmission = promise::kStart / 5;
 constexpr Duration kNeverAdmitted = 60s;
 constexpr Duration kNewRetry = 1s;
-// However many wait, their retries come about twice this far apart. Each is a few hundred bytes.
-constexpr Duration kBetweenRetries = 2500us;
 
 }  // namespace
 
@@ -202,7 +200,7 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   const bool victim = request.demand == Demand::kOwed ||
                       (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
   const Duration soonest = std::max(victim ? promise::kVictimRetry : kNewRetry,
-                                    waiting_[request.demand] * kBetweenRetries);
+                                    waiting_[request.demand] * edge_rules::kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);
   // One who is still being fed plays on, and does not ask again.
   if (short_of != Shortage::kNone && !viewer.fed()) {

@@ -26,11 +26,12 @@ Time Connections::poll(Time now) {
   if (now >= next_round_ || next_round_ == kNever) make_rounds(now);
   // The table goes last, to act on what the others have just asked of it.
   plays_.poll(now);
-  const Time early = std::min({next_round_, shedding_.poll(now), handovers_.poll(now),
+  const Time early = std::min({next_round_, shedding_.poll(now),
+                               handovers_.poll(now, admission_.room().in_doubt()),
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // A source lost inside that poll has begun a gathering.
-  return std::min({early, table, plays_.next_look(), recovery_.next_round()});
+  return std::min({early, table, sender_.poll(now), plays_.next_look(), recovery_.next_round()});
 }
 
 bool Connections::stalled(Time now) const {
@@ -44,6 +45,7 @@ void Connections::notice_stall(Time now) {
   spdlog::warn("this process stalled for {:.1f} s: detaching its viewers",
                to_seconds(now - next_round_));
   next_round_ = now;
+  sender_.drop_waiting();
   for (auto& [link, viewer] : viewers_) {
     viewer.conduct.last_heard_ = now;
     if (viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
@@ -73,6 +75,7 @@ void Connections::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
+  sender_.set_link_rate(admission_.room().link_rate());
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
   const bool cut_off = table_.sources().links().answering() == 0;

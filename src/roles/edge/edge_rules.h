@@ -15,4 +15,8 @@ inline constexpr Duration kLookEvery = 1s;
 // Time for a distant player to connect, be admitted and tell the old edge.
 inline constexpr Duration kHandoverNotice = 1500ms;
 
+// However many wait for room, their retries come about twice this far apart. Each is a few hundred
+// bytes.
+inline constexpr Duration kBetweenRetries = 2500us;
+
 }  // namespace convoy::edge_rules

@@ -13,11 +13,12 @@ bool ends_too_soon(Time now, const SharedStream& stream) {
 
 }  // namespace
 
-Time Handovers::poll(Time now) {
+Time Handovers::poll(Time now, bool room_in_doubt) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
-  std::size_t offers_left = most_new_offers();
+  const bool leaving = directory_.draining() || directory_.stranded();
+  std::size_t offers_left = room_in_doubt && !leaving ? 0 : most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
     if (offers_left == 0) break;
     if (!may_offer(now, stream)) continue;

@@ -15,7 +15,8 @@ class Handovers {
   bool offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers);
   // For a draining edge: moves on a viewer who is not a member of any stream.
   void move_on(Time now, Viewer& viewer);
-  Time poll(Time now);
+  // A map that was drawn by a room in doubt is no reason to move anybody.
+  Time poll(Time now, bool room_in_doubt);
 
  private:
   // One that players may still take up.

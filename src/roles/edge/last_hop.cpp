@@ -13,11 +13,13 @@ void UnicastLastHop::send_apart(Time now, const wire::Frames& frames,
                                 std::span<Viewer* const> viewers) {
   Bytes stamped;
   Bytes plain;
+  double bytes = 0;
   for (Viewer* viewer : viewers) {
     const bool reports = viewer->path.reports();
     Bytes& message = reports ? stamped : plain;
     if (!message) message = make_bytes(wire::encode(frames, /*with_stamp=*/reports));
-    sender_.send(now, *viewer, Encoding::kBinary, message);
+    sender_.send(now, *viewer, Encoding::kBinary, message, bytes);
+    bytes += bytes_on_link(message->size());
   }
   sender_.stats().frame_bytes_sent += viewers.size() * frames.payload_bytes();
   if (!frames.lead_in) sender_.stats().frames_sent += viewers.size() * frames.payloads.size();

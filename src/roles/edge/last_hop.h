@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "roles/edge/viewer.h"
+#include "roles/edge/sender.h"
 
 namespace convoy {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/routing/edge_directory.h"
-#include "roles/edge/viewer.h"
+#include "roles/edge/sender.h"
 
 namespace convoy {
 

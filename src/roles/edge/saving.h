@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/core/random.h"
-#include "roles/edge/viewer.h"
+#include "roles/edge/sender.h"
 
 namespace convoy {
 

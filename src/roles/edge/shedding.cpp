@@ -23,7 +23,7 @@ Time Shedding::poll(Time now) {
   if (admission_.look(now) && began_ == kNever) began_ = next_shed_ = now;
   if (now >= next_shed_) shed(now);
   if (now >= next_sweep_ &&
-      admission_.links().share_silent_for(promise::kUnreachable) >= kShareUnreachable) {
+      admission_.room().links().share_silent_for(promise::kUnreachable) >= kShareUnreachable) {
     next_sweep_ = now + promise::kVictimRetry;
     free_slots_of_unreachable(now);
   }
@@ -72,6 +72,9 @@ void Shedding::shed(Time now) {
   const bool may_move = !just_came(newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
+  // With nowhere to go, their retries would only take what they have left to the others.
+  const auto crowd = directory_.others_have_room() ? 0 : std::ssize(newest);
+  retry_within_ = std::max<Duration>(2s, 2 * crowd * edge_rules::kBetweenRetries);
   std::map<StreamId, std::vector<Viewer*>> by_stream;  // 0 for those who are not on one yet.
   for (Viewer* viewer : newest) {
     const bool member = viewer->state() == Viewer::State::kMember;
@@ -104,7 +107,8 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
 }
 
 void Shedding::let_go(Time now, Viewer& viewer) {
-  plays_.let_go(now, viewer, short_of_, random_between(random_, promise::kVictimRetry, 2s));
+  plays_.let_go(now, viewer, short_of_,
+                random_between(random_, promise::kVictimRetry, retry_within_));
   admission_.free_place(viewer);
 }
 

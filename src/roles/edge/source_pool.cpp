@@ -108,6 +108,8 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   open.set_lead_in(source.next < request.first);
   if (demand == Demand::kNew) {
     open.set_newcomer_level(server->newcomer_level);
+  } else if (!source.evicted_from.empty()) {
+    open.set_newcomer_level(1);  // It may use the reserve, but not a server that is in trouble too.
   } else if (!moving && request.viewers <= 1 && links_.short_for_victims(now) &&
              now < request.deadline - kLastChance) {
     open.set_newcomer_level(kLoneVictimLevel);

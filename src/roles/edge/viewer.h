@@ -186,32 +186,4 @@ struct Viewer {
   bool fed() const { return state() >= State::kParked; }
 };
 
-// Sends to viewers, and counts what is sent.
-class Sender {
- public:
-  Sender(Network& network, EdgeStats& stats) : network_(network), stats_(stats) {}
-
-  EdgeStats& stats() { return stats_; }
-
-  void send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message) {
-    viewer.last_sent = now;
-    ++stats_.messages_sent;
-    stats_.bytes_sent += message->size();
-    network_.send(viewer.link, encoding, message);
-  }
-
-  void tell(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
-    send(now, viewer, Encoding::kText, make_bytes(wire::encode(message)));
-  }
-
-  void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message) {
-    const Bytes text = make_bytes(wire::encode(message));
-    for (Viewer* viewer : viewers) send(now, *viewer, Encoding::kText, text);
-  }
-
- private:
-  Network& network_;
-  EdgeStats& stats_;
-};
-
 }  // namespace convoy

@@ -11,6 +11,8 @@ constexpr Duration kMemory = 3min;
 // A bottleneck shows only by filling, so a ceiling is tested again, but seldom. One that has
 // doubled with no trouble was wrong, or its cause has gone.
 constexpr Duration kCeilingDoubles = 5 * kMemory;
+// One that may come from a hiccup rises just slowly enough to be found again with no harm.
+constexpr Duration kDoubtfulCeilingDoubles = 30s;
 // A light load is mostly the cost of waking threads, which more work would not add to, and which
 // varies with a machine's neighbours. It may be all of the first share, and is gone by the second.
 constexpr double kIdleShare = 0.25;
@@ -29,16 +31,22 @@ double Capacity::load(double work, Demand demand) const {
   return std::max(price_ * work / room, overload(work));
 }
 
-void Capacity::lower(double offered, double carried) {
+bool Capacity::in_doubt() const {
+  return ceiling_lasts_ > 0s && ceiling_doubles_ < kCeilingDoubles;
+}
+
+void Capacity::lower(double offered, double carried, bool proven) {
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
-  ceiling_lasts_ = kCeilingDoubles;
+  ceiling_lasts_ = ceiling_doubles_ =
+      proven || ceiling_lasts_ > 0s ? kCeilingDoubles : kDoubtfulCeilingDoubles;
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
-  const double regrowth = std::exp2(to_seconds(elapsed) / to_seconds(kCeilingDoubles));
   ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
-  ceiling_ = ceiling_lasts_ > 0s ? ceiling_ * regrowth : std::numeric_limits<double>::infinity();
+  ceiling_ = ceiling_lasts_ > 0s
+                 ? ceiling_ * std::exp2(to_seconds(elapsed) / to_seconds(ceiling_doubles_))
+                 : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   work_.add(reading.done * reading.done, elapsed);
   share_.add(reading.done * reading.share, elapsed);

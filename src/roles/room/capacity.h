@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 
 #include "base/core/time.h"
@@ -34,15 +35,21 @@ class Capacity {
   // By what was found in trouble alone. Above 1, work must go.
   double overload(double work) const { return work / ceiling_; }
 
+  bool in_doubt() const;
+  // The most work that gets through, as far as is known. It may be infinite.
+  double limit() const { return std::min(1 / price_, ceiling_ / usable_); }
+
   void calibrate(Duration elapsed, const Reading& reading);
-  // Of `offered`, only `carried` gets through, whatever the gauges say.
-  void lower(double offered, double carried);
+  // Of `offered`, only `carried` gets through, whatever the gauges say. Unless that is `proven`,
+  // or a second finding bears it out, it is tested again within seconds.
+  void lower(double offered, double carried, bool proven);
 
  private:
   double usable_;
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();
+  Duration ceiling_doubles_{};
   Duration ceiling_lasts_{};
   double peak_share_ = 0;
   double price_ = 0;

@@ -41,27 +41,34 @@ void LinkWatch::look(Time now) {
   sent_ *= fading;
   resent_ *= fading;
   double late = 0;
+  double bytes = 0;
+  double late_bytes = 0;
   for (auto next = sample_.begin(); next != sample_.end();) {
     Link& link = next->second;
     const std::optional<PathState> path = network_.path(link.id);
-    if (path) examine(now, link, *path);
-    late += path && (link.late || link.slowed) ? 1 : 0;
+    const double delivered = path ? examine(now, link, *path) : 0;
+    bytes += delivered;
+    if (path && (link.late || link.slowed)) {
+      ++late;
+      late_bytes += delivered;
+    }
     next = path ? std::next(next) : sample_.erase(next);
   }
+  bytes_.delivered += bytes;
   const bool most_are_late = late > kMost * static_cast<double>(sample_.size());
   if (most_are_late && now - last_progress_ > kOutage) outage_clears_ = now + kAfterOutage;
   queueing_ = sample_.size() >= tolerance_.least_links && now >= outage_clears_ &&
-              (most_are_late || resent_ > kLossAtBottleneck * sent_ + kLostByChance);
+              (most_are_late || late_bytes > tolerance_.share_of_bytes * bytes ||
+               resent_ > kLossAtBottleneck * sent_ + kLostByChance);
 }
 
 // It times the first byte of a message. The last may wait for a delayed acknowledgement, or for the
 // viewer's own link to carry the rest.
-void LinkWatch::examine(Time now, Link& link, const PathState& path) {
+double LinkWatch::examine(Time now, Link& link, const PathState& path) {
   const PathState last = std::exchange(link.last, path);
   const auto delivered = static_cast<double>(path.acknowledged_bytes - last.acknowledged_bytes);
   // A full window at the other end is a slow reader, and says nothing about the way there.
   const bool excused = path.undelivered_bytes == 0 || path.held_by_peer > last.held_by_peer;
-  bytes_.delivered += delivered;
   bytes_.sent += static_cast<double>(handed_over(path)) - static_cast<double>(handed_over(last));
   if (delivered > 0 || excused) link.heard = now;
   if (delivered > 0) {
@@ -71,7 +78,8 @@ void LinkWatch::examine(Time now, Link& link, const PathState& path) {
     sent_ += static_cast<double>(packets);
     resent_ += static_cast<double>(path.packets_resent - before.packets_resent);
     // Only of several packets is each second one sure to be acknowledged at once.
-    link.slowed = packets > 2 && path.round_trip > link.usual_round_trip + tolerance_.round_trip;
+    link.slowed = (link.slowed || packets > 2) &&
+                  path.round_trip > link.usual_round_trip + tolerance_.round_trip;
   }
   if (!queueing_)
     link.usual_round_trip += (path.round_trip - link.usual_round_trip) / kLooksToGetUsed;
@@ -79,13 +87,14 @@ void LinkWatch::examine(Time now, Link& link, const PathState& path) {
   if (!link.mark && handed_over(path) > handed_over(last)) {
     link.mark = {handed_over(last), now + 2 * path.least_round_trip + tolerance_.delay};
   }
-  if (!link.mark) return;
+  if (!link.mark) return delivered;
   if (excused || path.acknowledged_bytes > link.mark->offset) {
     link.late = link.mark->missed;
     link.mark.reset();
   } else if (now >= link.mark->overdue) {
     link.late = link.mark->missed = true;
   }
+  return delivered;
 }
 
 double LinkWatch::share_silent_for(Duration silence) const {

@@ -14,6 +14,10 @@ class LinkWatch {
     std::size_t least_links = 0;  // Fewer than these prove nothing.
     Duration delay{};             // Beyond twice a link's least round trip.
     Duration round_trip{};        // What that may gain on a link's own past.
+    Duration backlog{};           // What a rush may add to that, in time at the links' whole rate.
+    // Among a few long flows, a bottleneck holds back the largest and spares the rest. So it is
+    // enough that the late links carry more than this share.
+    double share_of_bytes = 1;
   };
   // Totals over the links while they were watched.
   struct Bytes {
@@ -53,7 +57,8 @@ class LinkWatch {
     bool late = false;  // By the latest mark that has a verdict.
   };
 
-  void examine(Time now, Link& link, const PathState& path);
+  // Returns the bytes that it has delivered since the last look.
+  double examine(Time now, Link& link, const PathState& path);
 
   const Network& network_;
   Tolerance tolerance_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <utility>
 
 #include "base/core/promises.h"
@@ -16,12 +17,14 @@ constexpr double kUsableLink = 0.85;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
-// A stall is over by then. It also spans whole batches.
+// A stall is over by then. It also spans whole batches. An overloaded loop cannot wait longer, as
+// its turns grow until its peers give it up.
 constexpr Duration kLasting = 1s;
-// A node that gets this much through is working a burst off.
-constexpr double kKeepingUp = 0.97;
-// Below this, what gets through shows the collapse and not the capacity: players dial anew and
-// TCP repeats itself. If less really fits, the next verdict finds that.
+// A virtual machine's network often carries less for a second or two, and then recovers. One that
+// falls further behind than this is worse than that.
+constexpr Duration kHiccup = 2250ms;
+constexpr Duration kHiccupsBacklog = 850ms;
+// Less than this is taken for a stall in part. If less really fits, the next verdict finds that.
 constexpr double kLeastThrough = 0.4;
 
 }  // namespace
@@ -29,6 +32,7 @@ constexpr double kLeastThrough = 0.4;
 Room::Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& tolerance)
     : gauges_(gauges),
       links_(network, tolerance),
+      tolerated_backlog_(tolerance.backlog),
       processor_(kUsableProcessor),
       link_(kUsableLink) {}
 
@@ -62,7 +66,10 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
-  if (trouble_ == 0s || now < patient_until_) before_trouble_ = *totals_;
+  if (trouble_ == 0s)
+    calm_bytes_ = std::lerp(calm_bytes_, carried.flowing.bytes,
+                            to_seconds(step) / to_seconds(promise::kRecovery));
+  if (trouble_ == 0s || now < patient_until_) start_afresh();
   return troubled && judge_trouble(carried);
 }
 
@@ -90,31 +97,43 @@ void Room::expect_victims(Time now) {
   if (trouble_ == 0s) patient_until_ = now + promise::kRecovery;
 }
 
+void Room::start_afresh() {
+  before_trouble_ = *totals_;
+  most_behind_ = 0;
+  fits_ = {};
+}
+
 bool Room::judge_trouble(const Carried& carried) {
   const Duration lasted = totals_->time - before_trouble_.time;
-  if (std::min(lasted, trouble_) < kLasting) return false;
+  if (std::min(lasted, trouble_) < 2 * kBrief) return false;
   const double sent = totals_->bytes.sent - before_trouble_.bytes.sent;
   const double delivered = totals_->bytes.delivered - before_trouble_.bytes.delivered;
   const Work expected = (totals_->expected - before_trouble_.expected) * (1 / to_seconds(lasted));
   const double through =
       done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
-  if (!(through < kKeepingUp)) {
-    before_trouble_ = *totals_;
-    return false;
-  }
-  // An overloaded loop's turns grow until its peers give it up. But a network often recovers by
-  // itself, so it may fall as far behind as the rate promise allows.
+  const double behind = to_seconds(lasted) * (1 - through);
+  // Later, what gets through shows the collapse and not the capacity: players dial anew and TCP
+  // repeats itself.
+  if (lasted <= kLasting || expected.frames * through > fits_.frames)
+    fits_ = expected * std::max(through, kLeastThrough);
+  if (!(behind > 0) && lasted >= kLasting) start_afresh();
+  // A node that is no further behind than before is working a burst off.
+  if (!(behind > most_behind_)) return false;
+  most_behind_ = behind;
+
+  // A hiccup lets less through than before. A link that carries more than before, and yet falls
+  // behind, has been overfilled, and waiting would only make everyone late.
   const bool by_link = short_of_ == Shortage::kLink;
-  if (by_link && !carried.urgent &&
-      to_seconds(lasted) * (1 - through) <
-          to_seconds(promise::kRateWindow) * promise::kRateTolerance) {
-    return false;
-  }
+  const bool overfilled =
+      by_link && expected.bytes * through > calm_bytes_ && behind > to_seconds(tolerated_backlog_);
+  const bool shrunk = trouble_ == kLasting &&
+                      (!by_link || lasted >= kHiccup || behind > to_seconds(kHiccupsBacklog)) &&
+                      behind > to_seconds(promise::kCoveredDelay);
+  if (!overfilled && !shrunk) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
-  const Work fits = expected * std::max(through, kLeastThrough);
-  by_link ? link_.lower(carried.flowing.bytes, fits.bytes)
-          : processor_.lower(carried.flowing.processor, fits.processor);
+  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, shrunk)
+          : processor_.lower(carried.flowing.processor, fits_.processor, shrunk);
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

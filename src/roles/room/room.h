@@ -29,7 +29,6 @@ class Room {
     Work flowing;
     std::uint64_t frames = 0;  // Sent so far.
     bool late = false;         // Much of its work leaves behind schedule.
-    bool urgent = false;       // Waiting for its link to recover would cost more than shedding.
   };
 
   // With no gauges, only trouble limits the node.
@@ -42,6 +41,11 @@ class Room {
   Shortage guard() const;
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
+
+  // Its room has been lowered by what may have been a hiccup.
+  bool in_doubt() const { return link_.in_doubt(); }
+  // In the bytes of Work. Infinite until it is stated or found.
+  double link_rate() const { return link_.limit(); }
 
   LinkWatch& links() { return links_; }
   const LinkWatch& links() const { return links_; }
@@ -62,17 +66,22 @@ class Room {
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
   void calibrate();
+  void start_afresh();
   bool judge_trouble(const Carried& carried);
 
   Gauges* gauges_;
   LinkWatch links_;
+  Duration tolerated_backlog_;
   Capacity processor_;
   Capacity link_;
   Usage usage_;
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;
-  Duration trouble_{};  // How long it has lasted, less the time since in which it has not.
+  Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
+  double most_behind_ = 0;  // In seconds of work, during it.
+  Work fits_;               // What got through, in each second.
+  double calm_bytes_ = 0;   // What flowed in the last few seconds before it.
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();

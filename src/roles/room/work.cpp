@@ -13,6 +13,10 @@ constexpr int kBatchesPerSecond = 5;
 
 }  // namespace
 
+double bytes_on_link(std::size_t message_bytes) {
+  return kWrite.bytes + kByte.bytes * static_cast<double>(message_bytes);
+}
+
 Work work_of_sending(const LectureInfo& lecture, SpeedPercent speed) {
   const double frame_bytes = lecture.frame_bytes > 0
                                  ? lecture.frame_bytes

@@ -26,8 +26,11 @@ constexpr int kClockDriftOneIn = 1000;
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
 // An edge may delay its acknowledgements by 40 ms, and holds frames in hand that cover the rest.
-constexpr LinkWatch::Tolerance kTolerance{
-    .least_links = 1, .delay = 2 * kTick - 5ms, .round_trip = 2 * kTick};
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 1,
+                                          .delay = kTick - 5ms,
+                                          .round_trip = 2 * kTick,
+                                          .backlog = 2 * kTick,
+                                          .share_of_bytes = 0.25};
 
 }  // namespace
 
@@ -137,9 +140,7 @@ void StreamServer::review_room(Time now) {
       room_.links().offer(now, link);
     }
   }
-  // No viewer notices a stream that moves to another server, so it need not wait.
-  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2, /*urgent=*/true}))
-    return;
+  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
   const Room::Load overload = room_.overload(work_);
   if (overload.share() <= 1) return;
   const double share = 1 - 1 / overload.share();

@@ -53,12 +53,26 @@ TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
 TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
   Capacity capacity(kUsable);
   run(capacity, 1min, 0.01, 0.01);
-  capacity.lower(0.01, 0.005);
+  capacity.lower(0.01, 0.005, /*proven=*/true);
   EXPECT_DOUBLE_EQ(room_of(capacity), kUsable * 0.005);
   run(capacity, 1min, 0.004, 0.004);
   EXPECT_LT(room_of(capacity), 1.05 * kUsable * 0.005);
   run(capacity, 14min, 0.004, 0.004);
   EXPECT_NEAR(room_of(capacity), kUsable, 1e-6);
+}
+
+TEST(Capacity, ForgetsADoubtfulCeilingInHalfAMinuteUnlessItIsFoundAgain) {
+  Capacity once(kUsable);
+  once.lower(0.01, 0.005, /*proven=*/false);
+  run(once, 10s, 0.004, 0.004);
+  EXPECT_TRUE(once.in_doubt());
+  Capacity twice = once;
+  twice.lower(0.0052, 0.005, /*proven=*/false);
+  EXPECT_FALSE(twice.in_doubt());
+  run(once, 20s, 0.004, 0.004);
+  run(twice, 20s, 0.004, 0.004);
+  EXPECT_NEAR(room_of(once), kUsable, 1e-6);
+  EXPECT_LT(room_of(twice), 1.02 * kUsable * 0.005);
 }
 
 }  // namespace

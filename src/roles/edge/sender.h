@@ -1,0 +1,45 @@
+#pragma once
+
+#include <limits>
+#include <unordered_map>
+
+#include "roles/edge/deadlines.h"
+#include "roles/edge/viewer.h"
+
+namespace convoy {
+
+// Sends to viewers, in order, and counts what is sent.
+class Sender {
+ public:
+  Sender(Network& network, EdgeStats& stats) : network_(network), stats_(stats) {}
+
+  EdgeStats& stats() { return stats_; }
+
+  // One of many copies names the bytes that go before it, and waits until the link has had time for
+  // those. So a class's batch does not overflow the link's queue, and none of it arrives later than
+  // it could have.
+  void send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message,
+            double behind_bytes = 0);
+  void tell(Time now, Viewer& viewer, const wire::EdgeMessage& message);
+  void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message);
+
+  void set_link_rate(double bytes_per_second) { link_rate_ = bytes_per_second; }
+  void drop_waiting() { waiting_.clear(); }
+  Time poll(Time now);
+
+ private:
+  struct Waiting {
+    Time due;
+    Encoding encoding;
+    Bytes message;
+  };
+
+  Network& network_;
+  EdgeStats& stats_;
+  double link_rate_ = std::numeric_limits<double>::infinity();
+  // A viewer's next message pushes the waiting one out.
+  std::unordered_map<LinkId, Waiting> waiting_;
+  Deadlines<LinkId> turns_;
+};
+
+}  // namespace convoy
