@@ -7,7 +7,7 @@ from pathlib import Path
 
 CLASS_LECTURE = 7
 CLASS_START = 600
-ARRIVALS_PER_EDGE = 150  # A second. Retries come on top.
+ARRIVALS_PER_EDGE = 200  # A second. Retries come on top.
 SHORTEST_CLIMB = 25
 # After the climb. Each event leaves time to settle, and a whole rate window after that.
 BEFORE_EVENT = 5
@@ -41,6 +41,8 @@ ROWS = {
     "class-seeks": replace(EDGE, rivals=1, merged=True, events=("seek",)),
     "edge-link": LINK,
     "stream-link": SERVER_LINK,
+    "edge-link-hiccup": replace(LINK, demand=0.4, events=("hiccup",)),
+    "stream-link-hiccup": replace(SERVER_LINK, demand=0.5, events=("hiccup",)),
     "edge-core-halved": replace(EDGE, events=("halve",)),
     "edge-link-halved": replace(LINK, stated=True, events=("halve",)),
     "lone-edge-link-halved": replace(LINK, nodes=1, stated=True, events=("halve",)),

@@ -17,6 +17,9 @@ SAMPLE_EVERY = 0.5
 SLOTS_IN_ALL = 900
 # Viewers who come before this share of the limit has are judged apart: none is the newest.
 EARLY_SHARE = 0.25
+# For so long, a link carries this share of what it did.
+HICCUP_SECONDS = 2
+HICCUP_SHARE = 0.6
 
 
 def guess_limit(row: Row, frame_bytes: int, mbit_s: float) -> float:
@@ -32,7 +35,7 @@ def guess_limit(row: Row, frame_bytes: int, mbit_s: float) -> float:
 class Trial:
     def __init__(self, row: Row, folder: Path, options: argparse.Namespace) -> None:
         self.row, self.folder, self.seed = row, folder, options.seed
-        self.mbit_s = 30 if options.frame_bytes < 1000 else 200
+        self.mbit_s = options.mbit_s or (30 if options.frame_bytes < 1000 else 200)
         slots = SLOTS_IN_ALL // row.nodes if row.resource == "slots" else 1_000_000
         settings = [f"stream.slots = {slots}"]
         settings += [f"{row.role}.link_mbit_s = {self.mbit_s}"] if row.stated else []
@@ -112,6 +115,12 @@ class Trial:
         how, _, role = event.partition(" ")
         nodes = {"": self.short, "edge": self.bed.edges, "stream": self.bed.servers}[role]
         node = max(nodes, key=lambda node: self.total(self.samples[-1], [node], "load"))
+        if how == "hiccup":
+            before, after = self.samples[-5], self.samples[-1]
+            sent = after["nodes"][node]["link_bytes"] - before["nodes"][node]["link_bytes"]
+            self.bed.cap(node, HICCUP_SHARE * sent / (after["time"] - before["time"]) / 125_000)
+            time.sleep(HICCUP_SECONDS)
+            return self.bed.cap(node, self.mbit_s)
         if how == "halve" and self.row.resource == "link":
             return self.bed.cap(node, self.mbit_s / 2)
         if how == "halve":
@@ -179,6 +188,12 @@ class Trial:
             "handed_over": self.total(self.samples[-1], self.bed.edges, "handovers_offered"),
             "viewers_at_end": self.total(self.samples[-1], self.bed.edges, "fed_viewers"),
         }
+        if "hiccup" in self.row.events:
+            calm = [sample for sample in self.samples if sample["time"] <= self.plan.events[0][0]]
+            first, last = calm[-1], self.samples[-1]
+            kept = (self.total(last, [n], "room") / self.total(first, [n], "room") for n in self.short)
+            result["least_room_kept"] = round(min(kept), 2)
+            result["handed_over"] -= self.total(first, self.bed.edges, "handovers_offered")
         if "halve" in self.row.events:
             pairs = zip(self.samples, self.samples[1:])
             harmed = [after["time"] for before, after in pairs if harm(after) > harm(before)]
@@ -201,6 +216,7 @@ class Trial:
         both = reports.values()
         return {
             "violations": broken,
+            "early_viewers": reports["early"]["students"],
             "first_frame_max_ms": max(report["first_frame_ms"]["max"] for report in both),
             "victims": sum(report["recovery_ms"]["viewers"] for report in both),
             "recovery_max_ms": max(report["recovery_ms"]["max"] for report in both),
