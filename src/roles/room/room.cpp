@@ -24,6 +24,8 @@ constexpr Duration kLasting = 1s;
 // falls further behind than this is worse than that.
 constexpr Duration kHiccup = 2250ms;
 constexpr Duration kHiccupsBacklog = 850ms;
+// Pauses and departures make a steady load vary by less.
+constexpr double kRush = 1.05;
 // Less than this is taken for a stall in part. If less really fits, the next verdict finds that.
 constexpr double kLeastThrough = 0.4;
 
@@ -67,8 +69,8 @@ bool Room::look(Time now, const Carried& carried) {
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
   if (trouble_ == 0s)
-    calm_bytes_ = std::lerp(calm_bytes_, carried.flowing.bytes,
-                            to_seconds(step) / to_seconds(promise::kRecovery));
+    calm_frames_ = std::lerp(calm_frames_, carried.flowing.frames,
+                             to_seconds(step) / to_seconds(promise::kRecovery));
   if (trouble_ == 0s || now < patient_until_) start_afresh();
   return troubled && judge_trouble(carried);
 }
@@ -121,19 +123,20 @@ bool Room::judge_trouble(const Carried& carried) {
   if (!(behind > most_behind_)) return false;
   most_behind_ = behind;
 
+  const bool by_link = short_of_ == Shortage::kLink;
+  const bool outlasted = trouble_ == kLasting &&
+                         (!by_link || lasted >= kHiccup || behind > to_seconds(kHiccupsBacklog));
+  const bool proven = outlasted && behind > to_seconds(promise::kCoveredDelay);
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
-  const bool by_link = short_of_ == Shortage::kLink;
   const bool overfilled =
-      by_link && expected.bytes * through > calm_bytes_ && behind > to_seconds(tolerated_backlog_);
-  const bool shrunk = trouble_ == kLasting &&
-                      (!by_link || lasted >= kHiccup || behind > to_seconds(kHiccupsBacklog)) &&
-                      behind > to_seconds(promise::kCoveredDelay);
-  if (!overfilled && !shrunk) return false;
+      by_link && behind > to_seconds(tolerated_backlog_) &&
+      (outlasted || link_.in_doubt() || expected.frames * through > kRush * calm_frames_);
+  if (!proven && !overfilled) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
-  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, shrunk)
-          : processor_.lower(carried.flowing.processor, fits_.processor, shrunk);
+  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, proven)
+          : processor_.lower(carried.flowing.processor, fits_.processor, proven);
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

@@ -81,7 +81,7 @@ class Room {
   Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;  // In seconds of work, during it.
   Work fits_;               // What got through, in each second.
-  double calm_bytes_ = 0;   // What flowed in the last few seconds before it.
+  double calm_frames_ = 0;  // What flowed in the last few seconds before it.
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();
