@@ -68,6 +68,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Many tokens are refused as {{ $labels.reason }}. The edges' logs say more."
+      - alert: ConvoyClocksDiffer
+        expr: increase(convoy_refused_tokens_total{reason=~"wrong_clock|not_yet_valid"}[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} refuses students, as its clock and the course platform's differ. Set both."
       - alert: ConvoyPlatformKeysUnreadable
         expr: convoy_platform_answers == 0
         for: 10m

@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "end_to_end/harness.h"
 
 namespace convoy::end_to_end {
@@ -34,6 +36,37 @@ TEST_F(StoreCommands, PositionsSurviveTheReplacementOfEveryReplica) {
     std::ranges::replace(cluster_.config().store.shards.front(), leaving, joining);
     ASSERT_EQ(resume(positions_), positions_) << name;
   }
+}
+
+TEST_F(StoreCommands, AnotherIssuersStudentsInheritNoPlaceAndTheFirstOnesKeepTheirs) {
+  Config::Platform& platform = cluster_.config().platform;
+  // Nothing listens there. These students' tokens need no key of the platform's.
+  platform.keys_url = "https://127.0.0.1:1/keys";
+  const auto serve = [&](const std::string& issuer, const std::string& former = "") {
+    platform.issuer = issuer;
+    platform.former_issuer = former;
+    for (const std::string& edge : nodes_with_role(cluster_.config(), "edge")) {
+      cluster_.inject(edge, SIGKILL);
+      cluster_.start(edge);
+    }
+  };
+  const auto exported = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"positions", "export", "student1"});
+    const nlohmann::json report = nlohmann::json::parse(operate(arguments));
+    EXPECT_EQ(report.at("student"), "student1");
+    return report.at("positions").empty() ? 0 : report["positions"][0].at("frame").get<int>();
+  };
+  serve("https://old.example.edu");
+  EXPECT_EQ(resume(positions_), positions_);
+  serve("https://new.example.edu");
+  EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 0}}));
+  save({{"student1", 5}});
+  EXPECT_EQ(exported({}), 5);
+  operate({"positions", "erase", "student1"});
+  EXPECT_EQ(exported({}), 0);
+  EXPECT_EQ(exported({"--issuer", "https://old.example.edu"}), 331);
+  serve("https://moved.example.edu", "https://old.example.edu");
+  EXPECT_EQ(resume(positions_), positions_);
 }
 
 TEST_F(StoreCommands, AShardIsAddedUnderLoadAndTakesItsShare) {

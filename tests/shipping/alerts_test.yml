@@ -36,6 +36,7 @@ tests:
       - {series: 'convoy_first_frame_seconds_bucket{le="0.25"}', values: 0+100x20 2090+90x39}
       - {series: convoy_certificate_expiry_timestamp_seconds, values: 1211400x60}
       - {series: 'convoy_refused_for_total{short_of="link"}', values: 0x20 5+5x39}
+      - {series: 'convoy_refused_tokens_total{reason="wrong_clock"}', values: 0x35 1x25}
       - {series: 'convoy_let_go_total{short_of="link"}', values: 0x60}
       - {series: 'convoy_slots{node="s1"}', values: 100x60}
       - {series: 'convoy_slots{node="s2"}', values: 100x60}
@@ -54,6 +55,7 @@ tests:
           - {labels: '{alertname="ConvoyShardWithoutQuorum", shard="2"}', value: 1}
           - {labels: '{alertname="ConvoySlowFirstFrames"}', value: 1}
           - {labels: '{alertname="ConvoyCertificateExpires"}', value: 1}
+          - {labels: '{alertname="ConvoyClocksDiffer"}', value: 1}
           - {labels: '{alertname="ConvoyOutOfRoom"}', value: 1}
           - {labels: '{alertname="ConvoySlotsScarce"}', value: 1}
           - {labels: '{alertname="ConvoyEdgeNearlyFull"}', value: 1}

@@ -2,12 +2,15 @@
 
 import { Api, type Lecture } from "../player/api.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
+import { followKeptLink, keepLink, linksCanWork } from "./kept-link.js";
 import { part, Shelf } from "./shelf.js";
 import { findToken } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
 const STREAM_LINE_MS = 500;
 const REFRESH_MS = 20_000;
+
+const offersLinks = await linksCanWork();
 
 function describeStream(diagnostics: Diagnostics | undefined): string {
   if (diagnostics?.edge === undefined) return "";
@@ -29,6 +32,7 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   const player = document.createElement("convoy-player");
   player.setAttribute("lecture", id);
   player.setAttribute("token", token);
+  player.toggleAttribute("nolink", !offersLinks);
   player.addEventListener("ready", (event) => {
     const lecture = (event as CustomEvent<Lecture>).detail;
     document.title = part("#title").textContent = lecture.title;
@@ -39,8 +43,10 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   return player;
 }
 
-function run(token: string): void {
-  const shelf = new Shelf(new Api(new URL(location.href), { token }));
+async function run(token: string): Promise<void> {
+  const api = new Api(new URL(location.href), { token });
+  await followKeptLink(api);
+  const shelf = new Shelf(api);
   const search = part<HTMLInputElement>("#search");
   let searchTimer = 0;
   search.oninput = () => {
@@ -80,5 +86,5 @@ function run(token: string): void {
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
 const token = await findToken();
-if (token) run(token);
-else part("#message").textContent = "Open this page from your course: its link signs you in.";
+if (token) await run(token);
+else part("#message").textContent = keepLink();

@@ -28,6 +28,16 @@ bool teaches(const json& claims) {
          });
 }
 
+void require_clocks_agree(const json& claims, WallTime now) {
+  const double seconds = std::chrono::duration<double>(now.time_since_epoch()).count();
+  const double tolerance = std::chrono::duration<double>(kTimeToReturn).count();
+  require(claims.contains("exp") && claims["exp"].is_number(), fault::kBadExpiry);
+  const double expiry = claims["exp"];
+  require(std::chrono::duration<double>(expiry - seconds) <= kLongestLifetime, fault::kBadExpiry);
+  require(seconds - tolerance < expiry && seconds + tolerance >= claims.value("nbf", 0.0),
+          fault::kWrongClock);
+}
+
 }  // namespace
 
 std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
@@ -41,8 +51,8 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
     const bool alone = claims["aud"].size() == 1;
     require(claims.value("azp", alone ? expected.client_id : "") == expected.client_id,
             fault::kWrongAudience);
-    require_current(claims, now);
     require(crypto::equal_secrets(claims.value("nonce", ""), expected.nonce), fault::kOtherBrowser);
+    require_clocks_agree(claims, now);
     const std::string deployment = lti(claims, "deployment_id");
     require(lti(claims, "message_type") == "LtiResourceLinkRequest" &&
                 lti(claims, "version") == "1.3.0" && !deployment.empty() &&
@@ -55,6 +65,7 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
                   lti(claims, "context", "id"),
                   lti(claims, "context", "label"),
                   lti(claims, "custom", "lecture"),
+                  lti(claims, "custom", "t"),
                   lti(claims, "target_link_uri"),
                   teaches(claims)};
   });

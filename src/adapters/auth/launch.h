@@ -4,14 +4,19 @@
 
 namespace convoy::auth {
 
+// From a login to its launch. The nonce shows that a launch is fresh, so the platform's clock may
+// be off by as much, although Moodle's launches expire after a minute.
+inline constexpr std::chrono::seconds kTimeToReturn = std::chrono::minutes(10);
+
 // What an LTI 1.3 resource link says: who clicked, in which course, and perhaps for which lecture.
 struct Launch {
   StudentId student;
   std::string course_id;
   std::string course_label;  // Empty if the platform withholds it.
-  std::string lecture;       // The custom parameter `lecture`, as text.
-  std::string target;        // The link's address.
-  bool teaches = false;      // In this course.
+  std::string lecture;       // The custom parameters `lecture` and `t`, as text.
+  std::string moment;
+  std::string target;    // The link's address.
+  bool teaches = false;  // In this course.
 };
 
 struct ExpectedLaunch {

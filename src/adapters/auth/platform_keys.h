@@ -14,10 +14,13 @@ struct Jwt;
 class PlatformKeys {
  public:
   PlatformKeys() = default;
+  // For a platform whose keys have not been fetched yet.
+  explicit PlatformKeys(std::string issuer) : issuer_(std::move(issuer)) {}
   // Takes a JSON Web Key Set, and keeps its keys for RS256 (2,048 bits or more) and ES256. Throws
   // std::runtime_error if it has none.
   PlatformKeys(std::string issuer, std::string_view key_set);
 
+  const std::string& issuer() const { return issuer_; }
   std::size_t size() const { return keys_.size(); }
   // Throws a TokenFault unless the platform issued and signed it.
   void require_signed(const Jwt& token) const;

@@ -35,6 +35,9 @@ inline constexpr TokenFault kBadExpiry{"bad_expiry",
 inline constexpr TokenFault kNotYetValid{"not_yet_valid",
     "Your sign-in is not valid yet, so a server's clock is wrong. Please tell your course's "
     "support."};
+inline constexpr TokenFault kWrongClock{"wrong_clock",
+    "The clocks of the course platform and the video service differ, so you cannot be signed in. "
+    "Please tell your course's support."};
 inline constexpr TokenFault kBadSubject{"bad_subject",
     "Your sign-in does not say who you are. Please tell your course's support."};
 inline constexpr TokenFault kNoPermission{"no_permission",
@@ -49,9 +52,9 @@ inline constexpr TokenFault kNotALaunch{"not_a_launch",
     "This is not an LTI 1.3 resource link. Please tell your course's support."};
 // clang-format on
 
-inline constexpr std::array kAll{kMissing,       kExpired,      kMalformed,     kTooLarge,
-                                 kUnknownKey,    kBadAlgorithm, kBadSignature,  kWrongIssuer,
-                                 kWrongAudience, kBadExpiry,    kNotYetValid,   kBadSubject,
-                                 kNoPermission,  kOtherBrowser, kPlatformError, kNotALaunch};
+inline constexpr std::array kAll{
+    kMissing,      kExpired,      kMalformed,     kTooLarge,   kUnknownKey,  kBadAlgorithm,
+    kBadSignature, kWrongIssuer,  kWrongAudience, kBadExpiry,  kNotYetValid, kBadSubject,
+    kNoPermission, kOtherBrowser, kPlatformError, kNotALaunch, kWrongClock};
 
 }  // namespace convoy::auth::fault

@@ -86,6 +86,8 @@ json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys
     platform.require_signed(token);
   } else {
     require_own_signature(token, keys, audience);
+    require(token.claims.value("launched_by", platform.issuer()) == platform.issuer(),
+            fault::kWrongIssuer);
   }
   require_audience(token.claims, name_of(audience));
   require_current(token.claims, now);
@@ -102,10 +104,12 @@ TokenKeys TokenKeys::generate() {
   return TokenKeys({random_token_key(Audience::kAdmin), random_token_key(Audience::kViewer)});
 }
 
-std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry) const {
+std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
+                                    const std::string& launched_by) const {
   json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
   if (grant.preview) claims["preview"] = true;
+  if (!launched_by.empty()) claims["launched_by"] = launched_by;
   return sign(keys_, Audience::kViewer, grant.student, expiry, std::move(claims));
 }
 

@@ -38,8 +38,10 @@ class TokenKeys {
   // Random keys that exist only in memory.
   static TokenKeys generate();
 
-  // Both throw std::invalid_argument for a token that would not verify.
-  std::string issue_viewer(const Grant& grant, WallTime expiry) const;
+  // Both throw std::invalid_argument for a token that would not verify. One that a platform's
+  // launch earned names its issuer, and is void under another, to whom the id means someone else.
+  std::string issue_viewer(const Grant& grant, WallTime expiry,
+                           const std::string& launched_by = {}) const;
   std::string issue_admin(const std::string& name, WallTime expiry,
                           Scope scope = Scope::kMonitor) const;
 

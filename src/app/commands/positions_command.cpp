@@ -9,6 +9,7 @@
 #include "app/cli/config_option.h"
 #include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
+#include "roles/store/issuer_store.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/status_report.h"
 #include "roles/store/student_data.h"
@@ -86,6 +87,20 @@ std::string show_status(Console& console, bool json) {
   return console.run();
 }
 
+// The id under which the issuer's student is stored.
+StudentId stored_id(const Config& config, const std::string& issuer, const StudentId& student) {
+  if (issuer.empty()) return student;
+  Console console(config);
+  Session& session = console.session();
+  session.set_activity("waiting for two replicas to say which issuer was the first");
+  PositionStore::Callback report = [&](Time now, const PositionStore::Result& result) {
+    if (!result.quorum) return session.client().read(now, kFirstIssuer, now + 1s, report);
+    session.end(true, student_prefix(issuer, result.record) + student);
+  };
+  report(EventLoop::now(), {});
+  return console.run();
+}
+
 std::string show_position(Console& console, const PositionKey& key) {
   Session& session = console.session();
   session.set_activity("waiting for two replicas of the position");
@@ -144,6 +159,7 @@ Command::Action define(CLI::App& app) {
   struct Options {
     bool json = false;
     PositionKey key;
+    std::string issuer;
     Replacement replacement;
     std::vector<Address> shard;
     std::string file;
@@ -168,6 +184,9 @@ Command::Action define(CLI::App& app) {
   show->add_option("student", options->key.student)->required()->check(student);
   auto* erase = app.add_subcommand("erase", "Erase all that is stored about a student");
   erase->add_option("student", options->key.student)->required()->check(student);
+  for (CLI::App* command : {get, show, erase}) {
+    command->add_option("--issuer", options->issuer, "For a student of an earlier course platform");
+  }
   auto* replace = app.add_subcommand("replace", "Give a replica's place to a new store node");
   replace->add_option("old", options->replacement.leaving)->required()->check(address);
   replace->add_option("new", options->replacement.joining)->required()->check(address);
@@ -181,8 +200,13 @@ Command::Action define(CLI::App& app) {
       ->add_option("file", options->file)
       ->required();
 
-  return [=, config = add_config_option(app)] {
-    Console console(config());
+  return [=, read_config = add_config_option(app)] {
+    const Config config = read_config();
+    if (StudentId& id = options->key.student; !id.empty()) {
+      id = stored_id(
+          config, options->issuer.empty() ? config.platform.stored_issuer() : options->issuer, id);
+    }
+    Console console(config);
     const std::string message =
         *status    ? show_status(console, options->json)
         : *get     ? show_position(console, options->key)

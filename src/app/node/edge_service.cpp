@@ -11,6 +11,7 @@
 #include "app/node/viewer_api.h"
 #include "app/site/lecture_site.h"
 #include "roles/edge/edge.h"
+#include "roles/store/issuer_store.h"
 #include "roles/store/store_client.h"
 
 namespace convoy::node {
@@ -59,6 +60,8 @@ class EdgeService final : public Service {
       : loop_(context.loop),
         library_(context.config.library),
         store_(loop_, store_seeds(context.config)),
+        positions_(store_, context.config.platform.stored_issuer(),
+                   std::chrono::system_clock::now()),
         member_(loop_, context.membership(NodeRole::kEdge),
                 {.load = [this](Time now) { return edge_.report(store_.shards_reached(now)); },
                  .streams = [this](Time now) { return edge_.sample_streams(now); },
@@ -67,11 +70,11 @@ class EdgeService final : public Service {
                  .shards_reached = [this](Time now) { return store_.shards_reached(now); }}),
         gauges_(make_gauges(context, context.config.edge.link_mbit_s)),
         multicast_(make_multicast(context.config.multicast, loop_)),
-        edge_(loop_, store_, member_, library_,
+        edge_(loop_, positions_, member_, library_,
               {context.capacity(), planner_settings(context.config), &gauges_,
                pass_signer(context.config), multicast_.get()},
               std::random_device()()),
-        api_(context.tokens, member_, library_, store_),
+        api_(context.tokens, member_, library_, positions_),
         site_(library_, context.tokens, [this](auto work) { loop_.post(std::move(work)); }),
         platform_keys_(loop_, context.config.platform, context.tokens),
         lti_(context.config.platform, context.tokens, platform_keys_),
@@ -87,6 +90,7 @@ class EdgeService final : public Service {
     loop_.add(member_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);
+    loop_.add(positions_);
     loop_.add(store_);
   }
 
@@ -98,6 +102,11 @@ class EdgeService final : public Service {
     if (edge_.stats().stream_servers == 0) return "waiting for a stream server";
     if (auto trouble = library_.obstacle()) return trouble;
     return std::nullopt;
+  }
+
+  void describe(Condition& condition) override {
+    condition.trouble =
+        lti_.clocks_differ() ? "refuses launches, as its clock differs from the platform's" : "";
   }
 
   std::uint64_t load() override { return edge_.viewers(); }
@@ -126,7 +135,7 @@ class EdgeService final : public Service {
                   "From a request's arrival to its first frame");
     out.counter("admitted", stats.admitted, "Requests admitted");
     out.counter("slow_admissions", stats.slow_admissions, "Admissions that took over 100 ms");
-    out.counter("refused", stats.refused, "Requests refused");
+    out.counter("refused", stats.refused, "Requests refused, of those that the student may make");
     out.counter("merges", stats.merges, "Streams merged into another");
     out.counter("rate_changes", stats.rate_changes, "Changes of a stream's rate");
     out.counter("frames_sent", stats.frames_sent, "Frames sent, one for each viewer's copy");
@@ -170,6 +179,7 @@ class EdgeService final : public Service {
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;
+  store::IssuerStore positions_;
   Member member_;
   machine::MachineGauges gauges_;
   std::unique_ptr<multicast::UdpSender> multicast_;

@@ -1,5 +1,6 @@
 #include "app/node/lti_tool.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -20,7 +21,7 @@ using net::percent_encode;
 
 constexpr std::string_view kLoginPath = "/lti/login";
 constexpr std::string_view kLaunchPath = "/lti/launch";
-constexpr std::chrono::seconds kTimeToReturn = 10min;
+constexpr std::size_t kLongestFrameName = 100;
 constexpr std::size_t kLoggedBytes = 200;
 constexpr std::size_t kMostLoggedCourses = 10'000;
 
@@ -55,12 +56,32 @@ std::string launch_url_for(const std::string& link) {
   return base.append(kLaunchPath);
 }
 
-std::optional<LectureId> lecture_of(const auth::Launch& launch) {
-  if (!launch.lecture.empty()) return parse_number<LectureId>(launch.lecture);
-  const std::size_t mark = launch.target.find('?');
-  if (mark == std::string::npos) return std::nullopt;
-  const std::string query = launch.target.substr(mark + 1, launch.target.find('#') - mark - 1);
-  return parse_number<LectureId>(net::parse_form(query)["lecture"]);
+// The catalogue's query, for the lecture and the moment that the link names.
+std::string query_for(const auth::Launch& launch) {
+  const std::string address = launch.target.substr(0, launch.target.find('#'));
+  const std::size_t mark = address.find('?');
+  net::HttpFields link = net::parse_form(mark == std::string::npos ? "" : address.substr(mark + 1));
+  const auto lecture =
+      parse_number<LectureId>(launch.lecture.empty() ? link["lecture"] : launch.lecture);
+  if (!lecture) return {};
+  const std::string& moment = launch.moment.empty() ? link["t"] : launch.moment;
+  return fmt::format("?lecture={}{}{}", *lecture,
+                     moment.empty() ? "" : "&t=", percent_encode(moment));
+}
+
+// Not every platform names its storage's frame again with the launch, so the state carries it.
+std::string new_state(const std::string& frame) {
+  const std::string state = auth::random_secret().substr(0, 32);
+  if (frame.empty() || frame.size() > kLongestFrameName) return state;
+  return state + "-" + absl::WebSafeBase64Escape(frame);
+}
+
+// Empty if the platform offered no storage.
+std::string frame_in(const std::string& state) {
+  std::string frame;
+  const std::size_t mark = state.find('-');
+  if (mark != std::string::npos) absl::WebSafeBase64Unescape(state.substr(mark + 1), &frame);
+  return frame;
 }
 
 std::string quoted(const std::string& text) {
@@ -103,7 +124,7 @@ net::HttpResponse LtiTool::log_in(net::HttpFields fields) const {
   if (fields["login_hint"].empty() || fields["target_link_uri"].empty()) {
     return refuse(fault::kNotALaunch, "a login without login_hint or target_link_uri");
   }
-  const std::string state = auth::random_secret().substr(0, 32);
+  const std::string state = new_state(fields["lti_storage_target"]);
   const std::string secret = auth::random_secret();
   std::string url = fmt::format(
       "{}{}scope=openid&response_type=id_token&response_mode=form_post&prompt=none"
@@ -115,7 +136,28 @@ net::HttpResponse LtiTool::log_in(net::HttpFields fields) const {
   if (fields.contains("lti_message_hint")) {
     url += "&lti_message_hint=" + percent_encode(fields["lti_message_hint"]);
   }
-  return redirect(std::move(url), cookie(state, secret, kTimeToReturn));
+  const std::string set_cookie = cookie(state, secret, auth::kTimeToReturn);
+  if (frame_in(state).empty()) return redirect(std::move(url), set_cookie);
+  net::HttpResponse page = storage_page(state, {{"secret", secret}, {"next", url}});
+  page.headers["Set-Cookie"] = set_cookie;
+  return page;
+}
+
+// web/launch/launch.ts does the errand: it stores the secret, or fetches it and posts the launch
+// again.
+net::HttpResponse LtiTool::storage_page(const std::string& state, net::HttpFields errand) const {
+  errand.insert(
+      {{"platform", platform_.login_url}, {"frame", frame_in(state)}, {"key", cookie_name(state)}});
+  std::string encoded;
+  for (const auto& [name, value] : errand) encoded += name + "=" + percent_encode(value) + "&amp;";
+  return {.content_type = "text/html; charset=utf-8",
+          .body = fmt::format(
+              R"(<!doctype html><title>Signing you in</title>)"
+              R"(<script type="module" src="../launch.js"></script><body data-errand="{}">)",
+              encoded),
+          .headers = {{"Cache-Control", "no-store"},
+                      {"Content-Security-Policy",
+                       "default-src 'none'; script-src 'self'; form-action 'self'"}}};
 }
 
 void LtiTool::launch(net::HttpFields fields, std::string_view cookies,
@@ -128,8 +170,14 @@ void LtiTool::launch(net::HttpFields fields, std::string_view cookies,
   if (!fields.contains("id_token")) {
     return reply(refuse(fault::kNotALaunch, "a launch with no id_token, as LTI 1.1 makes"));
   }
-  const Return returned{fields["id_token"], fields["state"],
-                        find_cookie(cookies, cookie_name(fields["state"]))};
+  const bool asked_storage = fields.contains("secret");
+  const Return returned{
+      fields["id_token"], fields["state"],
+      asked_storage ? fields["secret"] : find_cookie(cookies, cookie_name(fields["state"]))};
+  if (returned.secret.empty() && !asked_storage && !frame_in(returned.state).empty()) {
+    return reply(
+        storage_page(returned.state, {{"id_token", returned.id_token}, {"state", returned.state}}));
+  }
   if (returned.secret.empty()) {
     return reply(refuse(fault::kOtherBrowser, "a launch that came without its cookie"));
   }
@@ -149,6 +197,7 @@ std::variant<auth::Launch, TokenFault> LtiTool::verify(const Return& returned) c
 net::HttpResponse LtiTool::conclude(const Return& returned,
                                     const std::variant<auth::Launch, TokenFault>& verdict) {
   if (const auto* found = std::get_if<TokenFault>(&verdict)) {
+    clocks_differ_ |= *found == fault::kWrongClock;
     return refuse(*found, "a launch" + auth::describe_token(returned.id_token));
   }
   const auto& launch = std::get<auth::Launch>(verdict);
@@ -157,6 +206,7 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
     return refuse(fault::kNoPermission, "a launch without a usable course " + platform_.course);
   }
   ++launches_;
+  clocks_differ_ = false;
   // A platform may show its ids nowhere else, and lectures must be filed under them.
   if (logged_courses_.size() < kMostLoggedCourses && logged_courses_.insert(course).second) {
     spdlog::info("first launch from the course with id {} and label {}",
@@ -166,11 +216,10 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
   const Grant grant{launch.student, std::vector<LectureId>(), {course}, launch.teaches};
   const std::string token =
       tokens_.keys(net::EventLoop::now())
-          .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h);
-  const std::optional<LectureId> lecture = lecture_of(launch);
-  return redirect(
-      fmt::format("../{}#token={}", lecture ? fmt::format("?lecture={}", *lecture) : "", token),
-      cookie(returned.state, "", 0s));
+          .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h,
+                        platform_.issuer);
+  return redirect(fmt::format("../{}#token={}", query_for(launch), token),
+                  cookie(returned.state, "", 0s));
 }
 
 net::HttpResponse LtiTool::refuse(const TokenFault& fault, const std::string& detail) const {

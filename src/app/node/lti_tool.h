@@ -9,7 +9,7 @@ namespace convoy::node {
 
 // The tool's side of an LTI 1.3 launch (docs/course-platform.md). It keeps nothing between the two
 // steps, so each may reach a different edge: a cookie holds the secret from which the nonce is
-// made.
+// made. So does the platform's storage in the browser, where that is offered.
 class LtiTool {
  public:
   LtiTool(Config::Platform platform, auth::TokenKeyFile tokens, PlatformKeyFollower& follower)
@@ -18,16 +18,19 @@ class LtiTool {
   // False, with no reply, if the path is not one of its own.
   bool handle(const net::HttpRequest& request, const net::HttpReply& reply);
   std::uint64_t launches() const { return launches_; }
+  // A launch was refused for that, and none has succeeded since.
+  bool clocks_differ() const { return clocks_differ_; }
 
  private:
   struct Return {
     std::string id_token;
     std::string state;
-    std::string secret;  // From the cookie.
+    std::string secret;  // From the cookie, or the platform's storage.
   };
 
   net::HttpResponse log_in(net::HttpFields fields) const;
   void launch(net::HttpFields fields, std::string_view cookies, const net::HttpReply& reply);
+  net::HttpResponse storage_page(const std::string& state, net::HttpFields errand) const;
   std::variant<auth::Launch, TokenFault> verify(const Return& returned) const;
   net::HttpResponse conclude(const Return& returned,
                              const std::variant<auth::Launch, TokenFault>& verdict);
@@ -37,6 +40,7 @@ class LtiTool {
   auth::TokenKeyFile tokens_;
   PlatformKeyFollower& follower_;
   std::uint64_t launches_ = 0;
+  bool clocks_differ_ = false;
   std::set<std::string> logged_courses_;
 };
 

@@ -19,6 +19,7 @@ PlatformKeyFollower::PlatformKeyFollower(net::EventLoop& loop, Config::Platform 
                                          auth::TokenKeyFile tokens)
     : loop_(loop), platform_(std::move(platform)), tokens_(std::move(tokens)) {
   if (platform_.keys_url.empty()) return;
+  tokens_.trust(auth::PlatformKeys(platform_.issuer));
   tls_ = net::make_client_tls(platform_.authority);
   loop_.add(*this);
 }

@@ -74,6 +74,7 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("etcd", "private_key", config.etcd.private_key);
   setting("proxy", "url", config.proxy.url, check_proxy_url);
   setting("platform", "issuer", config.platform.issuer, any_text);
+  setting("platform", "former_issuer", config.platform.former_issuer, any_text);
   setting("platform", "keys_url", config.platform.keys_url, check_platform_url);
   setting("platform", "authority", config.platform.authority);
   setting("platform", "client_id", config.platform.client_id, any_text);

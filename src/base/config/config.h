@@ -51,6 +51,7 @@ struct Config {
   } proxy;
   struct Platform {
     std::string issuer;
+    std::string former_issuer;
     std::string keys_url;
     std::filesystem::path authority;
     std::string client_id;
@@ -58,6 +59,11 @@ struct Config {
     std::vector<std::string> deployments;
     std::string course = "id";
     std::uint32_t hours = 12;
+
+    // The name under which its students' places are stored.
+    const std::string& stored_issuer() const {
+      return former_issuer.empty() ? issuer : former_issuer;
+    }
   } platform;
   struct Keys {
     std::filesystem::path folder;  // An auth::KeyFolder.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/positions/forgetting.h"
+#include "roles/store/issuer_store.h"
 
 namespace convoy::store {
 namespace {
@@ -57,7 +58,9 @@ std::map<LectureId, PositionRecord> StudentData::remaining() const {
 }
 
 std::string StudentData::describe() const {
-  Json report{{"student", student_}, {"positions", Json::array()}, {"opened", Json::array()}};
+  Json report{{"student", without_prefix(student_)},
+              {"positions", Json::array()},
+              {"opened", Json::array()}};
   for (const auto& [lecture, record] : remaining()) {
     if (const std::optional<Frame> frame = record.place()) {
       report["positions"].push_back({{"lecture", lecture},
@@ -82,8 +85,8 @@ void StudentData::erase(Time now) {
     if (!result.quorum) return erase(then);
     const auto count = std::ranges::count_if(
         remaining(), [](const auto& entry) { return entry.second.place().has_value(); });
-    session_.end(true,
-                 fmt::format("erased {} position{} of {}", count, count == 1 ? "" : "s", student_));
+    session_.end(true, fmt::format("erased {} position{} of {}", count, count == 1 ? "" : "s",
+                                   without_prefix(student_)));
   };
   session_.client().write(now, erasure_key(student_), erasure_above(all), done);
 }

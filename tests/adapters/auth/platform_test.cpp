@@ -138,6 +138,13 @@ TEST_F(Platform, IsNotImpersonated) {
   EXPECT_EQ(outcome(own.verify_viewer(content + ".", kNow, keys)), "bad_algorithm");
 }
 
+TEST_F(Platform, ALaunchesTokenIsVoidUnderAnotherIssuer) {
+  const std::string launched = own.issue_viewer({"17"}, kNow + 1h, kIssuer);
+  EXPECT_EQ(outcome(own.verify_viewer(launched, kNow, PlatformKeys(kIssuer))), "accepted");
+  EXPECT_EQ(outcome(own.verify_viewer(launched, kNow, PlatformKeys("https://other.example.edu"))),
+            "wrong_issuer");
+}
+
 TEST_F(Platform, CannotSignForAnOperator) {
   const json patch{{"aud", "convoy-admin"}, {"scope", "operate"}};
   EXPECT_EQ(outcome(own.verify_admin(rsa.sign(token, patch), kNow)), "bad_algorithm");
@@ -154,7 +161,16 @@ TEST_F(Platform, LaunchesOnlyWhatWasAskedFor) {
       {{{lti("deployment_id"), "2"}}, "wrong_audience"},
       {{{"nonce", "earlier"}}, "other_browser"},
       {{{"nonce", nullptr}}, "other_browser"},
-      {{{"exp", 1'799'999'999}}, "expired"},
+      // Moodle's launch, from a clock that is 61 s or 10 minutes behind, and from one that is
+      // ahead.
+      {{{"exp", 1'799'999'999}}, "accepted"},
+      {{{"exp", 1'799'999'460}}, "accepted"},
+      {{{"exp", 1'799'999'400}}, "wrong_clock"},
+      {{{"exp", 1'800'000'660}, {"nbf", 1'800'000'600}}, "accepted"},
+      {{{"exp", 1'800'000'661}, {"nbf", 1'800'000'601}}, "wrong_clock"},
+      {{{"exp", 1'799'000'000}, {"nonce", "earlier"}}, "other_browser"},
+      {{{"exp", 1'800'000'060'000}}, "bad_expiry"},
+      {{{"exp", nullptr}}, "bad_expiry"},
       {{{"sub", nullptr}}, "bad_subject"},
       {{{lti("version"), "1.1"}}, "not_a_launch"},
       {{{lti("resource_link"), nullptr}}, "not_a_launch"}};

@@ -39,7 +39,10 @@ async function startProxy(port: number): Promise<ChildProcess> {
     ...["--certificate", await put("site.pem", (await key("tls.crt")) + (await key("tls.key")))],
     ...["--authority", await put("authority.crt", await cluster.convoy("keys", "authority"))],
   );
-  const file = await put("haproxy.cfg", settings.replace(/^ *(user|group) .*/gm, ""));
+  // As older Safari does in a frame, for the browsers that say so.
+  const noCookies = "$&\n  http-request del-header Cookie if { req.hdr(X-No-Cookies) -m found }";
+  const edited = settings.replace(/^ *(user|group) .*/gm, "").replace(/^ *bind .*/m, noCookies);
+  const file = await put("haproxy.cfg", edited);
   const started = spawn("haproxy", ["-f", file], { stdio: "ignore" });
   for (; ; await sleep(50)) {
     assert.equal(started.exitCode, null);
@@ -57,10 +60,11 @@ async function addLecture(title: string, course: string, ...more: string[]): Pro
 }
 
 /** Returns the tool's frame once the launch has ended, in the catalogue or in a refusal. */
-async function launch(student: string, link: Link): Promise<[Viewer, Frame]> {
-  const viewer = await Viewer.open(browser, platform.pageFor(student, link));
+async function launch(student: string, link: Link, device?: Viewer): Promise<[Viewer, Frame]> {
+  const viewer = device ?? (await Viewer.open(browser, "about:blank"));
+  await viewer.page.goto(platform.pageFor(student, link));
   await viewer.page
-    .frameLocator("iframe")
+    .frameLocator("[name=tool]")
     .locator("#search, pre")
     .first()
     .waitFor({ state: "attached" });
@@ -165,5 +169,99 @@ test("a message that is no launch is refused with its reason", async () => {
   const link = { course: "17", messageType: "LtiDeepLinkingRequest" };
   const [viewer, frame] = await launch("ada", link);
   await frame.getByText("This is not an LTI 1.3 resource link").waitFor();
+  await viewer.close();
+});
+
+test("a launch whose cookie is dropped uses the platform's storage, if that is offered", async () => {
+  const viewer = await Viewer.open(browser, "about:blank");
+  await viewer.page.setExtraHTTPHeaders({ "X-No-Cookies": "1" });
+  for (const storage of ["_parent", "kept", "missing", undefined]) {
+    const [, frame] = await launch("ada", { course: "17", storage }, viewer);
+    const works = storage === "_parent" || storage === "kept";
+    await frame.getByText(works ? "Algebra" : "blocks its cookie").waitFor();
+  }
+  await viewer.page.setExtraHTTPHeaders({});
+  const [, frame] = await launch("ada", { course: "17", storage: "missing" }, viewer);
+  await frame.getByText("Algebra").waitFor();
+  await viewer.close();
+});
+
+test("a platform's clock may be minutes behind, and beyond that the operator is told", async () => {
+  const [viewer, frame] = await launch("ada", { course: "17", clockBehind: 61 });
+  await frame.getByText("Algebra").waitFor();
+  const [, refused] = await launch("ada", { course: "17", clockBehind: 3600 }, viewer);
+  await refused
+    .getByText("The clocks of the course platform and the video service differ")
+    .waitFor();
+  for (
+    let left = 100;
+    !/TROUBLE.*clock differs/.test(await cluster.convoy("status"));
+    await sleep(100)
+  ) {
+    assert(--left > 0, "the status does not say so");
+  }
+  await viewer.close();
+});
+
+test("a teacher's link to a moment keeps its time", async () => {
+  for (const link of [
+    { query: `?lecture=${algebra}&t=20` },
+    { lecture: algebra, moment: "0:20" },
+  ]) {
+    const [viewer, frame] = await launch("tim", { course: "17", ...link });
+    await frame.getByText("Play from 0:20").waitFor();
+    await viewer.close();
+  }
+});
+
+/** Copies a link in one student's launch, opens it as another, and launches again there. */
+async function followCopiedLink(
+  from: Frame,
+  relaunch: (device: Viewer) => Promise<Frame>,
+): Promise<void> {
+  const copied = await from.evaluate(
+    () =>
+      new Promise<string>((resolve) => {
+        navigator.clipboard.writeText = (text) => Promise.resolve(resolve(text));
+        player.currentTime = 12;
+        player.shadowRoot!.getElementById("link")!.click();
+      }),
+  );
+  const friend = await Viewer.open(browser, copied);
+  await friend.page.getByText("This link leads to 0:12 of a lecture.").waitFor();
+  await (await relaunch(friend)).getByText("Play from 0:12").waitFor();
+  // It is followed once.
+  const later = await relaunch(friend);
+  await later.getByText("Algebra").waitFor();
+  assert.equal(later.url(), `${site}/`);
+  await friend.close();
+}
+
+test("a copied link leads to its moment after the next launch", async () => {
+  const inWindow = async (device: Viewer, student: string, lecture?: number): Promise<Frame> => {
+    await device.page.goto(platform.pageFor(student, { course: "17", lecture, newWindow: true }), {
+      waitUntil: "commit",
+    });
+    await device.page.locator("#search").waitFor();
+    return device.page.mainFrame();
+  };
+  const viewer = await Viewer.open(browser, "about:blank");
+  const page = await inWindow(viewer, "una", algebra);
+  await page.locator("#link").waitFor();
+  await followCopiedLink(page, (device) => inWindow(device, "vic"));
+  await viewer.close();
+});
+
+test("a frame offers a link only if the browser lets it work", async (t) => {
+  const [viewer, frame] = await launch("wes", { course: "17", lecture: algebra });
+  await frame.locator("#start").waitFor();
+  const offered = await frame.locator("#link").isVisible();
+  t.diagnostic(`this browser ${offered ? "allows" : "blocks"} other sites' cookies`);
+  assert.equal(offered, await frame.evaluate(() => document.hasStorageAccess()));
+  if (offered)
+    await followCopiedLink(
+      frame,
+      async (device) => (await launch("xan", { course: "17" }, device))[1],
+    );
   await viewer.close();
 });

@@ -7,6 +7,16 @@ import Provider, { type ClientMetadata } from "oidc-provider";
 const LTI = "https://purl.imsglobal.org/spec/lti/claim/";
 const CLIENT = "convoy-tool";
 
+// LTI's storage for tools that have no cookies.
+const STORAGE = `<script>
+  const values = new Map();
+  onmessage = ({ data: { subject, message_id, key, value }, origin, source }) => {
+    if (subject === "lti.put_data") values.set(origin + key, value);
+    const answer = { subject: subject + ".response", message_id, key, value: values.get(origin + key) };
+    source.postMessage(answer, origin);
+  };
+</script>`;
+
 export interface Link {
   course: string;
   /** The custom parameter. */
@@ -14,6 +24,13 @@ export interface Link {
   /** Of the link's address, with its "?". */
   query?: string;
   messageType?: string;
+  /** The custom parameter `t`. */
+  moment?: string;
+  /** The course page offers its tools storage, in itself or in a frame of this name. */
+  storage?: string;
+  newWindow?: boolean;
+  /** By how many seconds the platform's clock is behind. */
+  clockBehind?: number;
 }
 
 function claimsOf(link: Link, target: string): Record<string, unknown> {
@@ -25,7 +42,7 @@ function claimsOf(link: Link, target: string): Record<string, unknown> {
     resource_link: { id: "link-1" },
     roles: ["http://purl.imsglobal.org/vocab/lis/v2/membership#Learner"],
     context: { id: link.course, label: "LABEL", title: "A course" },
-    custom: link.lecture === undefined ? {} : { lecture: `${link.lecture}` },
+    custom: { lecture: link.lecture?.toString(), t: link.moment },
   };
   return Object.fromEntries(Object.entries(claims).map(([name, value]) => [LTI + name, value]));
 }
@@ -39,6 +56,8 @@ export class Platform {
   private readonly server = createServer((request, response) => void this.serve(request, response));
   private provider!: Provider;
   private issuer = "";
+  /** Of a launch. Moodle's is a minute. */
+  private lifetime = 60;
 
   constructor(private readonly tool: string) {}
 
@@ -89,8 +108,8 @@ export class Platform {
       ],
       responseTypes: ["id_token", "none"],
       jwks: { keys: [{ ...privateKey.export({ format: "jwk" }), kid: randomUUID() }] },
-      cookies: { keys: [randomUUID()], long: { sameSite: "lax" } },
-      ttl: { IdToken: 60, Session: 3600, Grant: 3600, Interaction: 3600 },
+      cookies: { keys: [randomUUID()], long: { sameSite: "none" } },
+      ttl: { IdToken: () => this.lifetime, Session: 3600, Grant: 3600, Interaction: 3600 },
       features: { devInteractions: { enabled: false } },
       extraParams: ["lti_message_hint"],
       claims: { openid: ["sub", ...Object.keys(claimsOf({ course: "" }, ""))] },
@@ -119,27 +138,40 @@ export class Platform {
   }
 
   private async serve(request: IncomingMessage, response: ServerResponse): Promise<void> {
+    // With storage, the tool's own page sends its frame back here, which a lax cookie would not follow.
+    // The provider marks none as secure over HTTP, though browsers allow that for localhost.
+    const setHeader = response.setHeader.bind(response);
+    response.setHeader = (name, value) =>
+      setHeader(
+        name,
+        /^set-cookie$/i.test(name) ? [value].flat().map((cookie) => `${cookie}; secure`) : value,
+      );
     const { pathname, searchParams } = new URL(request.url ?? "", this.issuer);
     if (pathname.startsWith("/interaction/")) {
       const { params } = await this.provider.interactionDetails(request, response);
       const login = { accountId: params.login_hint as string };
       return this.provider.interactionFinished(request, response, { login });
     }
+    response.setHeader("Content-Type", "text/html; charset=utf-8");
+    if (pathname === "/storage") return void response.end(STORAGE);
     if (pathname !== "/course") return this.provider.callback()(request, response);
     const { student, link } = JSON.parse(searchParams.get("state") ?? "") as {
       student: string;
       link: Link;
     };
+    this.lifetime = 60 - (link.clockBehind ?? 0);
     const fields = Object.entries({
       iss: this.issuer,
       client_id: CLIENT,
       login_hint: student,
       target_link_uri: this.targetOf(link),
       lti_message_hint: JSON.stringify(link),
+      ...(link.storage && { lti_storage_target: link.storage }),
     }).map(([name, value]) => `<input type=hidden name=${name} value='${value}'>`);
-    response.setHeader("Content-Type", "text/html; charset=utf-8");
-    response.end(`<iframe name=tool width=1000 height=750 allow="autoplay; fullscreen"></iframe>
-      <form method=post target=tool action="${this.tool}/lti/login">${fields.join("")}</form>
-      <script>document.forms[0].submit()</script>`);
+    const storage =
+      link.storage === "_parent" ? STORAGE : `<iframe name=kept src=/storage hidden></iframe>`;
+    response.end(`${storage}<iframe name=tool width=1000 height=750 allow="autoplay; fullscreen"></iframe>
+      <form method=post target=${link.newWindow ? "_self" : "tool"} action="${this.tool}/lti/login">${fields.join("")}</form>
+      <script>onload = () => document.forms[0].submit()</script>`);
   }
 }

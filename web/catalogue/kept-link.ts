@@ -1,0 +1,36 @@
+// A link to a moment signs nobody in. The browser that opens one keeps it for the next launch.
+
+import type { Api } from "../player/api.js";
+import { formatTime, parseTime } from "../player/ui/time.js";
+
+const COOKIE = "convoy-link";
+const KEPT_SECONDS = 3600;
+
+function setCookie(value: string, seconds: number): void {
+  document.cookie = `${COOKIE}=${value}; Max-Age=${seconds}; Secure; SameSite=None`;
+}
+
+/** False in a course page's frame that is cut off from what the site's own tabs have kept. */
+export async function linksCanWork(): Promise<boolean> {
+  return (await document.hasStorageAccess?.()) ?? top === self;
+}
+
+/** Keeps the page's link, and returns what to tell a student who is not signed in. */
+export function keepLink(): string {
+  const query = new URLSearchParams(location.search);
+  const lecture = query.get("lecture") ?? "";
+  if (!/^\d+$/.test(lecture)) return "Open this page from your course: its link signs you in.";
+  const moment = formatTime(parseTime(query.get("t")) ?? 0);
+  setCookie(query.has("t") ? `${lecture}@${moment}` : lecture, KEPT_SECONDS);
+  return `This link leads to ${moment} of a lecture. Open the lectures from your course, which signs you in and takes you there.`;
+}
+
+/** Puts a kept link into the address, if this student may follow it and chose no other lecture. */
+export async function followKeptLink(api: Api): Promise<void> {
+  const [, lecture, t] = new RegExp(`${COOKIE}=(\\d+)(?:@([\\d:]+))?`).exec(document.cookie) ?? [];
+  const chosen = new URLSearchParams(location.search).get("lecture");
+  if (!lecture || (chosen ?? lecture) !== lecture) return;
+  if (!chosen && !(await api.json(`lectures/${lecture}`).catch(() => undefined))) return;
+  setCookie("", 0);
+  history.replaceState(null, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
+}
