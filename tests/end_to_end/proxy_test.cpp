@@ -1,9 +1,13 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <future>
 #include <regex>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/media/frame_file.h"
+#include "adapters/media/media_folder.h"
 #include "adapters/net/http.h"
 #include "end_to_end/harness.h"
 
@@ -39,11 +43,12 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
     ClusterTest::TearDown();
   }
 
-  net::HttpResponse get(const std::string& path, const std::string& token = "") {
+  net::HttpResponse get(const std::string& path, const std::string& token = "",
+                        Duration timeout = 30s) {
     const Config& config = cluster_.config();
     return net::fetch_blocking({.url = config.proxy.url + path,
                                 .headers = {{"authorization", "Bearer " + token}},
-                                .timeout = 30s,
+                                .timeout = timeout,
                                 .tls = net::make_client_tls(config.tls.authority)})
         .response.value_or(net::text_response(0, "no answer"));
   }
@@ -119,6 +124,54 @@ TEST_P(Proxy, ViewersShareStreamsAndNoticeNoDrain) {
 TEST_P(Proxy, ViewersSurviveAKilledEdge) { expect_survival_of(SIGKILL); }
 
 TEST_P(Proxy, ViewersSurviveAFrozenEdge) { expect_survival_of(SIGSTOP); }
+
+TEST_P(Proxy, PostersThatNoEdgeCanReadCostNobodyElseAPage) {
+  const media::MediaFolder library(cluster_.config().library.folder);
+  const media::Storage::Draft draft(library);
+  media::FrameFileWriter frames(draft.path(), 7);
+  frames.append("frame");
+  write_file(draft.path() / "poster.jpg", "poster");
+  const LectureId id = library.publish(draft, {.title = "Stalled",
+                                               .recording = {.frames = 1,
+                                                             .key_interval = 50,
+
+                                                             .renditions = {frames.finish()},
+                                                             .poster_file = "poster.jpg"}});
+  // Reading a pipe that nobody writes to stalls, as a bucket can.
+  const auto poster = library.path_of(id) / "poster.jpg";
+  std::filesystem::remove(poster);
+  ASSERT_EQ(::mkfifo(poster.c_str(), 0600), 0);
+  const std::string path = fmt::format("/v1/lectures/{}", id);
+  const std::string token = token_for({"ada"});
+  for (const std::string edge : {"edge-1", "edge-2", "edge-3"}) {
+    wait_until("it has the lecture",
+               [&] { return get("/edges/" + edge + path, token).status == 200; });
+  }
+  std::vector<std::future<int>> posters(4);
+  for (auto& asked : posters) {
+    asked = std::async(std::launch::async, [&] { return get(path + "/poster", token, 4s).status; });
+  }
+  while (posters.back().wait_for(100ms) != std::future_status::ready) {
+    ASSERT_EQ(get("/").status, 200);
+    ASSERT_EQ(get(path, token).status, 200);
+  }
+  for (auto& asked : posters) EXPECT_NE(asked.get(), 200);
+  // Their reads end.
+  write_file(poster, "");
+}
+
+TEST_P(Proxy, AnEdgeThatHasNoLecturesYetIsPassedOver) {
+  cluster_.stop("edge-1");
+  const local::Process starting(
+      {"env", "CONVOY_LIBRARY_FOLDER=" + (folder_.path() / "absent").string(), CONVOY_PROGRAM,
+       "edge", "--config", cluster_.config_file(), "--name", "edge-1"},
+      cluster_.log_of("edge-1"));
+  const std::string token = token_for({"ada"});
+  wait_until("it answers", [&] {
+    return get("/edges/edge-1/v1/lectures", token).body.starts_with("This edge cannot");
+  });
+  for (int request = 0; request < 9; ++request) EXPECT_EQ(get("/v1/lectures", token).status, 200);
+}
 
 INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),
                          [](const auto& each) { return std::string(each.param); });

@@ -39,7 +39,9 @@ http {{
   map $http_upgrade $convoy_connection {{ default upgrade; "" close; }}
 
   upstream convoy_any_edge {{
-    zone convoy_any_edge 1m;
+    zone convoy_any_edge 8m;
+    # An edge that fails a request is passed over for 5 s. Each is its own backup, or a few requests
+    # that every edge fails, as in an outage of the bucket, would leave none for the others.
 {servers}  }}
 
   server {{
@@ -69,7 +71,8 @@ http {{
     location {prefix}/ {{
       proxy_pass {scheme}://convoy_any_edge/;
       proxy_read_timeout 3s;
-      proxy_next_upstream error timeout non_idempotent;
+      proxy_next_upstream error timeout http_503 non_idempotent;
+      proxy_next_upstream_tries 6;
     }}
   }}
 }}
@@ -101,7 +104,7 @@ backend convoy_any_edge
   balance roundrobin
   option httpchk GET /readyz
   option redispatch 1
-  retry-on conn-failure empty-response response-timeout
+  retry-on conn-failure empty-response response-timeout 503
   http-request replace-path ^\Q{prefix}\E(/.*) \1
 {servers}
 # These have no health check: a draining edge is not ready, and still serves.
@@ -113,7 +116,8 @@ std::string for_nginx(const Plan& plan) {
   std::string servers;
   std::string locations;
   for (const Plan::Edge& edge : plan.edges) {
-    servers += fmt::format("    server {} fail_timeout=5s;\n", edge.address);
+    servers += fmt::format("    server {0} fail_timeout=5s;\n    server {0} backup max_fails=0;\n",
+                           edge.address);
     locations += fmt::format("    location {}/edges/{}/ {{ proxy_pass {}://{}/; }}\n", plan.prefix,
                              edge.name, scheme, edge.address);
   }
