@@ -9,10 +9,6 @@ export interface Counts {
   saved: number;
   unsaved: number;
   recovered: number;
-  refused_slots: number;
-  refused_processor: number;
-  refused_link: number;
-  refused_ceiling: number;
 }
 
 export interface Moment extends Counts {

@@ -3,7 +3,7 @@ import type { Moment, Sighting, Status } from "./api.js";
 import { Convergence } from "./convergence.js";
 import { element, find } from "./dom.js";
 import { showHistory, showLectures, showNodes, showPromises } from "./panels.js";
-import { indicators, shortages } from "./promises.js";
+import { indicators } from "./promises.js";
 
 const TOKEN_KEY = "convoy-admin-token";
 const REFRESH_MS = 900;
@@ -50,7 +50,6 @@ async function refresh(token: string): Promise<void> {
   const broken = promises.filter(({ verdict }) => verdict === "check");
   showTroubles(
     ...status.troubles,
-    ...shortages(moments),
     ...broken.map(({ promise, evidence }) => `${promise}: ${evidence}.`),
   );
   showHistory(moments, status.totals);

@@ -39,8 +39,8 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     return { promise, verdict: blind ? "unknown" : "fine", evidence: blind ?? evidence };
   };
   const breaks = [
-    gain("interrupted") > 0 && `${said("interrupted")} viewers interrupted`,
-    gain("recovered") > 0 && `${said("recovered")} viewers reconnected after a failure`,
+    gain("interrupted") > 0 && `${said("interrupted")} interruptions`,
+    gain("recovered") > 0 && `${said("recovered")} requests to go on after a failure`,
   ].filter(Boolean);
   const busiest = status?.lectures[0];
   return [
@@ -59,19 +59,4 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
         : "no lecture is reported as playing",
     },
   ];
-}
-
-const SHORTAGES = [
-  ["refused_slots", "Stream slots ran out", "Add stream servers."],
-  ["refused_processor", "Processor time ran out", "Add cores or nodes."],
-  ["refused_link", "A node’s network link was full", "Add nodes or bandwidth."],
-  ["refused_ceiling", "An edge reached edge.capacity", "Raise it, or add edges."],
-] as const;
-
-/** A sentence for each thing that has run out in the last minute. */
-export function shortages(history: Moment[]): string[] {
-  const gain = gainsIn(history);
-  return SHORTAGES.filter(([name]) => gain(name) > 0).map(
-    ([name, what, advice]) => `${what}: ${count(gain(name))} requests refused. ${advice}`,
-  );
 }

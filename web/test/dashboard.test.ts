@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Moment, Sighting, Status } from "../dashboard/api.js";
-import { indicators, shortages } from "../dashboard/promises.js";
+import { indicators } from "../dashboard/promises.js";
 import { TRACE_SECONDS, Traces } from "../dashboard/traces.js";
 
 function seen(id: number, time: number, position: number, speed = 100): Sighting {
@@ -17,10 +17,6 @@ function moment(time: number, refused: number): Moment {
     saved: 0,
     unsaved: 0,
     recovered: 0,
-    refused_slots: 0,
-    refused_processor: 0,
-    refused_link: refused,
-    refused_ceiling: 0,
   };
   return { time, refused, viewers: 0, receiving: 0, streams: 0, ...rest };
 }
@@ -75,13 +71,11 @@ function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | u
     .map(({ verdict }) => verdict);
 }
 
-test("a refusal marks the start promise for one minute, and names what ran out", () => {
+test("a refusal marks the start promise for one minute", () => {
   const history = [moment(-20, 0), moment(0, 0), moment(10, 3), moment(50, 3)];
   assert.deepEqual(verdicts(history), ["fine", "fine", "check", "fine"]);
-  assert.match(shortages(history).join(), /link was full: 3 requests refused/);
   history.push(moment(65, 3));
   assert.deepEqual(verdicts(history), ["fine", "fine", "fine", "fine"]);
-  assert.deepEqual(shortages(history), []);
 });
 
 test("no report is never read as fine", () => {

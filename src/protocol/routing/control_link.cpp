@@ -88,7 +88,8 @@ std::optional<GroupLoad> decode_group(const Group& message) {
   }
   return GroupLoad{group_of(message),   frames,
                    message.streams(),   std::move(*crowds),
-                   std::move(*classes), {message.rush_phase(), message.rush_viewers()}};
+                   std::move(*classes), {message.rush_phase(), message.rush_viewers()},
+                   message.receiving()};
 }
 
 }  // namespace
@@ -203,6 +204,7 @@ Report encode(const LoadReport& report) {
     group.set_speed(load.group.speed);
     group.set_frames(load.frames);
     group.set_streams(load.streams);
+    group.set_receiving(load.receiving);
     group.set_rush_phase(load.rush.phase);
     group.set_rush_viewers(load.rush.viewers);
     write(load.crowds, *group.mutable_phase_steps(), *group.mutable_viewers());

@@ -25,6 +25,7 @@ struct StreamSample {
   double drift = 0;
   std::uint32_t viewers = 0;
   Duration age = Duration::max();
+  bool running = true;  // False while it waits for a stream server.
 };
 
 // What one edge needs from the map. It answers from the last map heard and never waits.

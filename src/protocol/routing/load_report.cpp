@@ -55,16 +55,23 @@ Crowd densest(std::vector<Crowd> crowds, Frame frames) {
 
 LoadReport summarise_load(Duration clock, const NodeLoad& load,
                           std::span<const StreamSample> streams) {
-  LoadReport report{.load = load, .streams = static_cast<std::uint32_t>(streams.size())};
+  LoadReport report{.load = load};
+  std::uint32_t viewers = 0;
+  const auto count = [](const StreamSample& stream, auto& figures) {
+    if (!stream.running) return;
+    ++figures.streams;
+    figures.receiving += stream.viewers;
+  };
   std::map<GroupKey, Tally> tallies;
   for (const StreamSample& stream : streams) {
-    report.receiving += stream.viewers;
+    viewers += stream.viewers;
+    count(stream, report);
     if (stream.lecture_frames == 0) continue;
     Tally& tally = tallies[stream.group];
     tally.viewers += stream.viewers;
     tally.load.group = stream.group;
     tally.load.frames = stream.lecture_frames;
-    ++tally.load.streams;
+    count(stream, tally.load);
     const Crowd crowd{phase_of(stream.position, clock, stream.group.speed, stream.lecture_frames),
                       stream.viewers};
     (crowd.viewers < kSmallestClass ? tally.load.crowds : tally.load.classes).push_back(crowd);
@@ -73,13 +80,13 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
 
   std::vector<Tally*> busiest;
   for (auto& [group, tally] : tallies) {
-    if (tally.viewers > report.receiving / kSmallGroupDivisor) busiest.push_back(&tally);
+    if (tally.viewers > viewers / kSmallGroupDivisor) busiest.push_back(&tally);
   }
   std::ranges::stable_sort(busiest, std::greater{}, &Tally::viewers);
   busiest.resize(std::min(busiest.size(), kReportedGroups));
   for (Tally* tally : busiest) {
     for (auto* crowds : {&tally->load.crowds, &tally->load.classes}) {
-      coarsen(*crowds, tally->load.frames, report.receiving / kCrowdsPerEdge + 1);
+      coarsen(*crowds, tally->load.frames, viewers / kCrowdsPerEdge + 1);
     }
     tally->load.rush = densest(std::move(tally->newcomers), tally->load.frames);
     report.groups.push_back(std::move(tally->load));

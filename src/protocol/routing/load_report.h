@@ -21,9 +21,10 @@ struct GroupLoad {
   GroupKey group;
   Frame frames = 0;
   std::uint32_t streams = 0;
-  std::vector<Crowd> crowds;   // Sorted by phase. Those on streams of under kSmallestClass,
-  std::vector<Crowd> classes;  // and the others.
-  Crowd rush;                  // The most who have asked for one place in the last second.
+  std::vector<Crowd> crowds;    // Sorted by phase. Those on streams of under kSmallestClass,
+  std::vector<Crowd> classes;   // and the others.
+  Crowd rush;                   // The most who have asked for one place in the last second.
+  std::uint32_t receiving = 0;  // On `streams`, which leaves out those that wait for a slot.
 };
 
 // An edge's own view of the promises: totals since it started. Only clients can judge the promises.
@@ -32,7 +33,7 @@ struct Indicators {
   std::uint64_t refused = 0;
   std::uint64_t slow_starts = 0;  // First frames that left too late for the start promise.
   std::uint64_t late_frames = 0;  // Frames that left too late for the rate promise's margin.
-  std::uint64_t interrupted = 0;  // Viewers whose frames stopped: interrupted or detached.
+  std::uint64_t interrupted = 0;  // Times that a viewer's frames stopped unasked.
   std::uint64_t saved = 0;
   std::uint64_t unsaved = 0;
   std::uint64_t refused_slots = 0;  // Those of the refusals that name what ran out.
@@ -79,7 +80,7 @@ constexpr std::uint32_t capacity_of(std::uint32_t room, std::uint32_t setting) {
 // What a node tells the director each second. Its size is bounded whatever the node carries.
 struct LoadReport {
   NodeLoad load;
-  std::uint32_t streams = 0;      // An edge's streams,
+  std::uint32_t streams = 0;      // An edge's running streams,
   std::uint32_t receiving = 0;    // the viewers on them,
   std::vector<GroupLoad> groups;  // and its busiest groups.
 };

@@ -61,6 +61,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("rendition", play.rendition);
   io.optional("recording", play.recording);
   io.optional("switching", play.switching);
+  io.optional("lead_in", play.lead_in, true);
   io.optional("reports", play.reports);
   io.optional("reason", play.reason);
   io.optional("viewing", play.viewing);

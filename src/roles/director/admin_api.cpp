@@ -52,18 +52,17 @@ json describe_moment(const Monitor::Moment& moment) {
   return object;
 }
 
-json describe_busiest_groups(const Leader& leader) {
+json describe_busiest_groups(const Leader& leader, Time now) {
   struct Totals {
     std::uint64_t receiving = 0;
     std::uint64_t streams = 0;
     std::uint64_t edges = 0;
   };
   std::map<GroupKey, Totals> totals;
-  for (const auto& [name, report] : leader.edge_reports()) {
-    for (const GroupLoad& load : report.groups) {
+  for (const LoadReport* report : leader.current_reports(now)) {
+    for (const GroupLoad& load : report->groups) {
       Totals& sum = totals[load.group];
-      for (const Crowd& crowd : load.crowds) sum.receiving += crowd.viewers;
-      for (const Crowd& crowd : load.classes) sum.receiving += crowd.viewers;
+      sum.receiving += load.receiving;
       sum.streams += load.streams;
       ++sum.edges;
     }
@@ -89,6 +88,7 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
     nodes.push_back(describe_node(leader.health(), now, entry));
   }
   std::vector<std::string> troubles = leader.health().troubles(now);
+  std::ranges::move(leader.monitor().shortages(), std::back_inserter(troubles));
   if (!director.etcd_answers())
     troubles.emplace_back("etcd does not answer, so no other director could take over.");
   const auto& moments = leader.monitor().moments();
@@ -100,7 +100,7 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
           {"map_version", leader.router().map().version},
           {"totals", describe_moment(moments.empty() ? Monitor::Moment{.clock = leader.clock(now)}
                                                      : moments.back())},
-          {"lectures", describe_busiest_groups(leader)},
+          {"lectures", describe_busiest_groups(leader, now)},
           {"nodes", std::move(nodes)}};
 }
 

@@ -49,6 +49,12 @@ std::string Health::obstacle_of(Time now, const Roster::Entry& node) const {
   return condition != nullptr ? condition->obstacle : "";
 }
 
+// After a freeze its first beat may come without a report.
+bool Health::is_current(Time now, const Roster::Entry& edge) {
+  return edge.link != 0 && now - edge.last_heard <= control::kBeatInterval * 3 / 2 &&
+         now - edge.last_report <= control::kBeatInterval * 5 / 2;
+}
+
 std::vector<NodeName> Health::unheard_edges(Time now) const {
   std::vector<NodeName> names;
   for (const auto& [name, node] : roster_.entries()) {

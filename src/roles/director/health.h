@@ -18,6 +18,8 @@ class Health {
   std::string_view state_of(Time now, const Roster::Entry& node) const;
   // Why the node does not serve, in its own words. Empty if it does, or does not report.
   std::string obstacle_of(Time now, const Roster::Entry& node) const;
+  // Its viewers cannot yet have given up on it, and so are in no other edge's report.
+  static bool is_current(Time now, const Roster::Entry& edge);
   // Edges that may have viewers of whom nothing is known.
   std::vector<NodeName> unheard_edges(Time now) const;
   // Sentences, the gravest first.

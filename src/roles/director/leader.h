@@ -30,7 +30,8 @@ class Leader : public LinkHandler {
   bool has_taken_over() const { return taken_over_; }
   Duration clock(Time now) const { return now.time_since_epoch() + clock_offset_; }
   const Router& router() const { return router_; }
-  const std::map<NodeName, LoadReport>& edge_reports() const { return edge_reports_; }
+  // Those that can be added up without counting a viewer twice.
+  std::vector<const LoadReport*> current_reports(Time now) const;
   Roster& roster() { return roster_; }
   Monitor& monitor() { return monitor_; }
   const Health& health() const { return health_; }

@@ -1,5 +1,7 @@
 #include "roles/director/monitor.h"
 
+#include <fmt/format.h>
+
 namespace convoy {
 namespace {
 
@@ -7,6 +9,19 @@ constexpr std::size_t kMoments = 900;
 constexpr std::size_t kMaxWatchedLectures = 4;
 constexpr Duration kWatchTime = 10s;
 constexpr Duration kSightingLifetime = 3s;
+
+struct Advice {
+  std::uint64_t Indicators::*refused;
+  const char* shortage;
+  const char* remedy;
+};
+
+constexpr std::array<Advice, 4> kAdvice{{
+    {&Indicators::refused_slots, "Stream slots ran out", "Add stream servers."},
+    {&Indicators::refused_processor, "Processor time ran out", "Add cores or nodes."},
+    {&Indicators::refused_link, "A node's network link was full", "Add nodes or bandwidth."},
+    {&Indicators::refused_ceiling, "An edge reached edge.capacity", "Raise it, or add edges."},
+}};
 
 }  // namespace
 
@@ -22,18 +37,32 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
   last = totals;
 }
 
-void Monitor::record_moment(Duration clock, const std::map<NodeName, LoadReport>& reports) {
+void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>& reports) {
   Moment moment{.clock = clock, .indicators = counted_};
-  for (const auto& [name, report] : reports) {
-    moment.viewers += report.load.used;
-    moment.receiving += report.receiving;
-    moment.streams += report.streams;
+  for (const LoadReport* report : reports) {
+    moment.viewers += report->load.used;
+    moment.receiving += report->receiving;
+    moment.streams += report->streams;
   }
   moments_.push_back(moment);
   if (moments_.size() > kMoments) moments_.pop_front();
   std::erase_if(watched_, [&](const auto& entry) { return clock - entry.second > kWatchTime; });
   std::erase_if(sightings_,
                 [&](const auto& entry) { return clock - entry.second.clock > kSightingLifetime; });
+}
+
+std::vector<std::string> Monitor::shortages() const {
+  std::vector<std::string> sentences;
+  if (moments_.empty()) return sentences;
+  const Moment& last = moments_.back();
+  const Moment& first = *std::ranges::lower_bound(moments_, last.clock - 1min, {}, &Moment::clock);
+  for (const auto& [refused, shortage, remedy] : kAdvice) {
+    if (const std::uint64_t count = last.indicators.*refused - first.indicators.*refused) {
+      sentences.push_back(
+          fmt::format("{}: {} requests refused in the last minute. {}", shortage, count, remedy));
+    }
+  }
+  return sentences;
 }
 
 void Monitor::watch(Duration clock, LectureId lecture) {

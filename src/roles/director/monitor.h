@@ -26,8 +26,10 @@ class Monitor {
 
   // Takes an edge's totals, and counts what they have gained.
   void count(const NodeName& edge, const Indicators& totals);
-  void record_moment(Duration clock, const std::map<NodeName, LoadReport>& reports);
+  void record_moment(Duration clock, const std::vector<const LoadReport*>& reports);
   const std::deque<Moment>& moments() const { return moments_; }
+  // A sentence for each thing that has run out in the last minute.
+  std::vector<std::string> shortages() const;
 
   // Has edges report each stream of the lecture for a few seconds. With too many lectures watched,
   // the one asked for longest ago gives way.

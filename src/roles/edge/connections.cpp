@@ -17,6 +17,11 @@ constexpr Duration kSlowAdmission = promise::kStart / 5;
 constexpr Duration kNeverAdmitted = 60s;
 constexpr Duration kNewRetry = 1s;
 
+bool is_final(RefusalReason reason) {
+  return reason == RefusalReason::kNotFound || reason == RefusalReason::kForbidden ||
+         reason == RefusalReason::kReplaced;
+}
+
 }  // namespace
 
 Connections::Connections(Network& network, PositionStore& store, const EdgeDirectory& directory,
@@ -194,7 +199,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
 void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortage short_of) {
   const Viewer::Request request = *std::exchange(viewer.request, std::nullopt);
   if (viewer.state() == Viewer::State::kStranger) admission_.free_place(viewer);
-  ++stats_.refused;
+  if (!is_final(reason)) ++stats_.refused;
   stats_.refused_for.add(short_of);
   // One who is turned away at the door has not shown their pass yet.
   const bool victim = request.demand == Demand::kOwed ||
@@ -234,11 +239,29 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Save& save) {
 void Connections::on_running(Time now, SharedStream& stream) { plays_.on_running(now, stream); }
 
 void Connections::on_no_slot(Time now, SharedStream& stream, Shortage short_of) {
-  plays_.on_no_slot(now, stream, short_of);
+  if (!end_if_withdrawn(now, stream)) plays_.on_no_slot(now, stream, short_of);
 }
 
 void Connections::on_source_lost(Time now, SharedStream& stream) {
-  recovery_.on_source_lost(now, stream);
+  if (!end_if_withdrawn(now, stream)) recovery_.on_source_lost(now, stream);
+}
+
+// Nothing has failed if the recording was replaced or removed. Its viewers learn which when they
+// ask again.
+bool Connections::end_if_withdrawn(Time now, SharedStream& stream) {
+  const LectureId id = stream.group().lecture;
+  const std::optional<LectureInfo> lecture = library_.find(id);
+  if (lecture ? lecture->recording == stream.lecture().recording : library_.unsure_of(id))
+    return false;
+  table_.review(stream);
+  for (Viewer* viewer : stream.take_applicants()) {
+    refuse(now, *viewer, lecture ? RefusalReason::kReplaced : RefusalReason::kNotFound, {});
+  }
+  for (Viewer* viewer : stream.audience()) {
+    plays_.release(*viewer);
+    sender_.tell(now, *viewer, wire::Detached{wire::DetachReason::kNoSlot, {}, Shortage::kMedia});
+  }
+  return true;
 }
 
 void Connections::on_deserted(Time now, SharedStream& stream) { plays_.on_deserted(now, stream); }

@@ -55,6 +55,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
   std::optional<wire::RefusalReason> check_at_door(Time now, Viewer& viewer,
                                                    const wire::Play& play);
+  bool end_if_withdrawn(Time now, SharedStream& stream);
   void stop_waiting(Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
 

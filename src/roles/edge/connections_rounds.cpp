@@ -65,6 +65,7 @@ void Connections::notice_deafness(Time now) {
   if (fed.empty() || network_.read_until(now) - heard < kDeafAfter) return;
   spdlog::warn("this edge hears nobody: resetting the connections of {} viewers", fed.size());
   stats_.detached += fed.size();
+  stats_.cut_short += fed.size();
   for (const LinkId link : fed) {
     network_.reset(link);
     on_close(link);

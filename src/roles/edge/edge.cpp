@@ -23,7 +23,7 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
                          .refused = now.refused,
                          .slow_starts = now.slow_admissions,
                          .late_frames = now.late_frames,
-                         .interrupted = now.interrupted + now.detached,
+                         .interrupted = now.interrupted + now.cut_short,
                          .saved = now.saved,
                          .unsaved = now.unsaved,
                          .refused_slots = now.refused_for.of(Shortage::kSlots),
@@ -44,7 +44,8 @@ std::vector<StreamSample> Edge::sample_streams(Time now) const {
     const double position = stream.running() ? stream.schedule().position(now) : stream.next();
     samples.push_back({stream.group().routed(), stream.lecture().frames, id,
                        std::max(position, 0.0), stream.schedule().drift,
-                       static_cast<std::uint32_t>(stream.audience_size()), now - stream.created});
+                       static_cast<std::uint32_t>(stream.audience_size()), now - stream.created,
+                       stream.running()});
   }
   return samples;
 }

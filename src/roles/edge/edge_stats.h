@@ -37,7 +37,7 @@ struct EdgeStats {
   // Since the process started.
   std::uint64_t admitted = 0;
   std::uint64_t slow_admissions = 0;  // Over 100 ms at the edge.
-  std::uint64_t refused = 0;
+  std::uint64_t refused = 0;          // Not those for a lecture that the student cannot have.
   ShortageCounts refused_for;
   ShortageCounts let_go_for;
   LatencyHistogram first_frames;  // From a request's arrival.
@@ -56,6 +56,7 @@ struct EdgeStats {
   std::uint64_t recovered = 0;  // Viewers who came from a failed edge, or back after a detach.
   std::uint64_t rewound = 0;
   std::uint64_t detached = 0;
+  std::uint64_t cut_short = 0;  // Of those, the viewers to whom frames were flowing.
   std::uint64_t handovers_offered = 0;
   std::uint64_t protocol_errors = 0;
 };

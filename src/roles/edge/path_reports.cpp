@@ -18,6 +18,7 @@ constexpr double kUsualGain = 0.04;
 void PathReports::begin_run(const wire::Play& play) {
   reports_ = play.reports;
   request_ = play.request;
+  led_in_to_ = play.lead_in ? std::nullopt : play.frame;
   if (play.switching || play.reason == wire::PlayReason::kHandover ||
       play.reason == wire::PlayReason::kRecover) {
     return;

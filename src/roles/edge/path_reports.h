@@ -21,6 +21,7 @@ class PathReports {
   void on_hurry(Time now, const wire::Hurry& hurry);
 
   bool reports() const { return reports_; }
+  bool needs_lead_in_to(Frame first) const { return led_in_to_ != first; }
   const Brake& brake() const { return brake_; }
   Needs needs(Time now) const {
     return {!reports_, now < lagging_until_, now < rough_until_, now < hurried_until_};
@@ -36,6 +37,7 @@ class PathReports {
   Time delayed_at_ = Time::min();
   Time rough_until_ = Time::min();
   Time hurried_until_ = Time::min();
+  std::optional<Frame> led_in_to_;
 };
 
 }  // namespace convoy

@@ -98,18 +98,22 @@ void Plays::release(Viewer& viewer) {
 }
 
 void Plays::detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry) {
-  release(viewer);
-  ++sender_.stats().detached;
-  sender_.tell(now, viewer, wire::Detached{reason, retry});
+  send_off(now, viewer, {reason, retry});
 }
 
 void Plays::let_go(Time now, Viewer& viewer, wire::Shortage short_of, Duration retry) {
   // One who was still waiting for a first frame is refused, in effect.
   EdgeStats& stats = sender_.stats();
   (viewer.state() == Viewer::State::kMember ? stats.let_go_for : stats.refused_for).add(short_of);
-  ++stats.detached;
+  send_off(now, viewer, {wire::DetachReason::kNoSlot, retry, short_of});
+}
+
+void Plays::send_off(Time now, Viewer& viewer, const wire::Detached& word) {
+  ++sender_.stats().detached;
+  if (viewer.state() == Viewer::State::kMember && viewer.seat.stream()->running())
+    ++sender_.stats().cut_short;
   release(viewer);
-  sender_.tell(now, viewer, wire::Detached{wire::DetachReason::kNoSlot, retry, short_of});
+  sender_.tell(now, viewer, word);
 }
 
 void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {

@@ -54,6 +54,7 @@ class Plays {
   };
 
   static Spot spot_of(const Viewer& viewer);
+  void send_off(Time now, Viewer& viewer, const wire::Detached& word);
   void apply(Time now, Viewer& viewer);
   SharedStream& open_for_request(Time now, const Viewer& viewer, bool popular);
   void admit_onto(Time now, Viewer& viewer, SharedStream& stream);

@@ -217,7 +217,11 @@ void SharedStream::admit_waiters(Time now, Frame up_to, LastHop& hop) {
     make_member(viewer, frame);
   }
   if (lead_in_.empty() || up_to == next_) return;
-  send_lead_in(now, std::span(members_).subspan(in_step_before, in_step_ - in_step_before), hop);
+  std::vector<Viewer*> lacking;
+  std::ranges::copy_if(std::span(members_).subspan(in_step_before, in_step_ - in_step_before),
+                       std::back_inserter(lacking),
+                       [&](const Viewer* viewer) { return viewer->path.needs_lead_in_to(next_); });
+  send_lead_in(now, lacking, hop);
 }
 
 void SharedStream::send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop) {

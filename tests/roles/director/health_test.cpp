@@ -44,6 +44,43 @@ TEST_F(ClusterHealth, AFrozenOrDeadEdgeIsTroubleUntilItReturnsOrIsDrained) {
   EXPECT_THAT(after(0s, "troubles"), IsEmpty());
 }
 
+TEST_F(ClusterHealth, WhatRanOutIsTroubleForAMinute) {
+  plane.node("e0").indicators.refused_slots = 3;
+  plane.node("e1").indicators.refused_slots = 4;
+  EXPECT_THAT(
+      after(3s, "troubles"),
+      ElementsAre(
+          "Stream slots ran out: 7 requests refused in the last minute. Add stream servers."));
+  EXPECT_THAT(after(55s, "troubles"), ElementsAre(HasSubstr("slots")));
+  EXPECT_THAT(after(6s, "troubles"), IsEmpty());
+}
+
+TEST_F(ClusterHealth, TheViewersOfAFailedEdgeAreNeverCountedTwice) {
+  const auto seat = [&](const char* edge, std::uint32_t viewers) {
+    plane.node(edge).used = viewers;
+    plane.node(edge).streams = {{.group = {7, 100}, .lecture_frames = 9000, .viewers = viewers}};
+  };
+  // Freezes of several lengths, at every place between two reports. Players leave after 700 ms.
+  for (int step = 0; step < 20; ++step) {
+    seat("e0", 70);
+    seat("e1", 0);
+    plane.world.run_for(5s + 53ms);
+    plane.world.host("e0").freeze();
+    plane.world.run_for(750ms);
+    seat("e1", 70);
+    plane.world.run_for(step % 4 * 700ms + 500ms);
+    seat("e0", 0);
+    plane.world.host("e0").wake();
+    plane.world.run_for(2s);
+    const nlohmann::json history = plane.get("history");
+    for (const auto& moment : std::vector(history.end() - 6, history.end())) {
+      EXPECT_LE(moment.at("viewers"), 70) << step;
+      EXPECT_LE(moment.at("receiving"), 70) << step;
+    }
+    EXPECT_EQ(history.back().at("receiving"), 70) << step;
+  }
+}
+
 TEST_F(ClusterHealth, AnOrderlyStopIsTroubleOnlyWhenNoEdgeIsLeft) {
   for (const char* edge : {"e0", "e1"}) {
     EXPECT_THAT(after(2s, "troubles"), IsEmpty());

@@ -57,6 +57,17 @@ TEST_F(Renditions, ALeadInComesInSmallMessages) {
   }
 }
 
+TEST_F(Renditions, APlayerThatHoldsTheLeadInIsSparedItAndItsCompanionIsNot) {
+  start();
+  const Client& holder = connect({.lecture = 0, .frame = 49, .rendition = 1, .lead_in = false});
+  const Client& companion = connect({.lecture = 0, .frame = 49, .rendition = 1});
+  world.run_for(1s);
+  EXPECT_EQ(streams_served(), 1U);
+  EXPECT_EQ(holder.lead_in.size(), 0U);
+  EXPECT_EQ(holder.frames.at(0).frame, 49U);
+  EXPECT_EQ(companion.lead_in.size(), 24U);
+}
+
 TEST_F(Renditions, OneThatTheLectureLacksIsNotFound) {
   start();
   const Client& client = connect({.lecture = 7, .frame = 0, .rendition = 1});
