@@ -38,6 +38,8 @@ export class HttpError extends Error {
   constructor(
     readonly status: number,
     readonly body = "",
+    /** The time until the lecture's release, if that is the reason. */
+    readonly opensIn?: number,
   ) {
     super(`HTTP status ${status}`);
   }
@@ -131,7 +133,9 @@ export class Api {
       response = await this.askAnyEdge(path);
     }
     if (response.ok) return response;
-    const error = new HttpError(response.status, await response.text());
+    const wait = response.status === 403 && Number(response.headers.get("Retry-After"));
+    const opensIn = wait ? 1000 * wait : undefined;
+    const error = new HttpError(response.status, await response.text(), opensIn);
     if (error.status === 401) this.refusal = error.body.trim();
     throw error;
   }

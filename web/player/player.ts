@@ -7,6 +7,7 @@ import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
+import { Release } from "./release.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
@@ -46,6 +47,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   /** A page may set this before the element is defined, so it has no initial value here. */
   declare refreshToken?: () => Promise<string>;
   session?: Session;
+  /** Present while the lecture waits for its release. */
+  release?: Release;
   private readonly controls = new Controls(
     this.attachShadow({ mode: "open", delegatesFocus: true }),
     this,
@@ -123,7 +126,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   play(): void {
     const { session } = this;
     this.playWhenReady = !session;
-    if (!session) return;
+    if (!session) return this.release?.onPlayPressed();
     const sound = this.presentation?.sound;
     sound?.wake();
     if (!sound?.mayBeBlocked) return session.play();
@@ -182,7 +185,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.lifetime?.abort();
     this.session?.close();
     this.presentation?.close();
-    this.session = this.presentation = undefined;
+    this.session = this.presentation = this.release = undefined;
     this.device.follow(undefined);
     this.controls.notice.hide();
     this.controls.render();
@@ -197,6 +200,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!signal.aborted) {
       try {
+        // Until then, looking costs the store nothing.
+        if (this.release?.due === false) await api.json(`lectures/${lecture}`);
         const session = await Session.open(api, this.sessionOptions());
         const decodable = await canDecode(session.lecture);
         if (decodable && !signal.aborted) return this.present(api, session);
@@ -207,12 +212,29 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (signal.aborted) return;
         const final = messageForFinalError(error);
         this.controls.notice.show(final ?? MESSAGES.unreachable);
+        if (error instanceof HttpError && error.opensIn !== undefined) {
+          await this.awaitRelease(error.opensIn, signal);
+          continue;
+        }
+        this.release = undefined;
+        this.controls.render();
         // The page's `refreshToken` may do better next time.
         const renewable = error instanceof HttpError && error.status === 401 && this.refreshToken;
         if (final && !renewable) return;
         await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }
+  }
+
+  private awaitRelease(opensIn: number, signal: AbortSignal): Promise<void> {
+    const onDue = (): void => {
+      if (signal.aborted) return;
+      this.controls.notice.hide();
+      this.controls.render();
+    };
+    this.release = new Release({ wantsToPlay: () => this.playWhenReady, onDue });
+    this.controls.render();
+    return this.release.wait(opensIn);
   }
 
   private sessionOptions(): SessionOptions {
@@ -235,6 +257,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private present(api: Api, session: Session): void {
     this.session = session;
+    this.release = undefined;
     const { notice } = this.controls;
     notice.hide();
     this.presentation = new Presentation(api, session.lecture, {
@@ -250,7 +273,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.onPreferences(this.controls.preferences);
     // The page may have set these while the lecture was loading.
     const frame = this.startFrame();
-    if (frame !== undefined) session.seek(frame);
+    if (frame !== undefined) session.startAt(frame);
     const { speed } = this.controls.preferences;
     if (speed !== session.speed) void session.setSpeed(speed);
     this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
@@ -307,10 +330,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { session } = this;
     this.animation = 0;
     if (session?.paused === false) session.tick();
-    if (session?.viewing) {
-      session.viewing.ladder.shownWidth = this.shownWidth;
-      this.presentation?.refresh(session.viewing);
-    }
+    session?.setShownWidth(this.shownWidth);
+    if (session) this.presentation?.refresh(session);
     this.controls.render(this.presentation?.outdated);
   }
 

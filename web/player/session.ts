@@ -2,10 +2,12 @@ import { type Api, delay, HttpError, type Lecture, type Start } from "./api.js";
 import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
+import { Ladder } from "./core/ladder.js";
 import { type Offer, OtherPlace } from "./core/other-place.js";
 import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
+import { type Still, Stills } from "./core/stills.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
 import { WarmSocket } from "./warm-socket.js";
 
@@ -31,6 +33,12 @@ export class Session implements Environment {
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
   private readonly routes: Routes;
+  private readonly ladder: Ladder;
+  private readonly stills: Stills;
+  /** A page shows pictures, and has said how wide. */
+  private displayed = false;
+  /** The student has chosen a place, so it is worth a picture before the first play too. */
+  private sought = false;
   private readonly timers: number[];
   /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
   private savedPosition: number;
@@ -62,6 +70,15 @@ export class Session implements Environment {
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
+    this.ladder = new Ladder(lecture.renditions ?? [], lecture.key_interval, this.routes.path);
+    // The warm connection is kept for the play.
+    const apart: Environment = {
+      now: () => this.now(),
+      random: () => this.random(),
+      dial: (edge, first, events) =>
+        this.adopt(api.openSocket(edge, JSON.stringify(first)), events),
+    };
+    this.stills = new Stills(apart, this.routes, this.ladder, lecture);
     api.otherEdges = this.routes.all();
     const behindProxy = api.otherEdges.some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
@@ -69,7 +86,7 @@ export class Session implements Environment {
     const unsaved = options.departures.unsavedPosition(lecture.id);
     this.otherPlace = new OtherPlace(lecture.frames);
     this.otherPlace.note(unsaved ?? this.savedPosition, "earlier");
-    if (options.frame !== undefined) this.seek(options.frame);
+    if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
       window.setInterval(() => this.tick(), TICK_MS),
       window.setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS),
@@ -90,6 +107,17 @@ export class Session implements Environment {
 
   get offer(): Offer | undefined {
     return this.otherPlace.offerAt(this.position);
+  }
+
+  /** What to show in place of the viewing's picture. */
+  get still(): Still | undefined {
+    return this.stills.best;
+  }
+
+  /** In the screen's pixels. */
+  setShownWidth(width: number): void {
+    this.ladder.shownWidth = width;
+    this.displayed = this.lecture.picture !== null || this.lecture.synthetic;
   }
 
   /** For a page that is ready, and waits for the student. */
@@ -125,8 +153,14 @@ export class Session implements Environment {
     this.act((viewing) => viewing.pause());
   }
 
-  seek(frame: number): void {
+  /** Before the first play. It leaves the poster, so opening a page costs no stream. */
+  startAt(frame: number): void {
     this.options.frame = Math.min(Math.max(Math.round(frame), 0), this.lecture.frames);
+  }
+
+  seek(frame: number): void {
+    this.startAt(frame);
+    this.sought = true;
     this.act((viewing) => viewing.seek(Math.round(frame)));
   }
 
@@ -166,6 +200,8 @@ export class Session implements Environment {
       near: position,
       speed,
       limits,
+      ladder: this.ladder,
+      still: () => this.still?.buffer,
       device: options.departures.device,
       mayReplace: (stored) => !(this.mustAsk = !this.otherPlace.mayReplace(stored, this.position)),
       onTrouble,
@@ -189,6 +225,7 @@ export class Session implements Environment {
     const { departures } = this.options;
     departures.tick(this.viewing);
     if (this.viewing) this.watchPlace(this.viewing);
+    this.sharpen();
     if (!this.closed) this.options.onTick();
     else if (departures.settled) this.timers.forEach((timer) => clearInterval(timer));
   }
@@ -205,7 +242,10 @@ export class Session implements Environment {
     const warm = this.warm?.take(edge);
     this.warm = undefined;
     warm?.send(JSON.stringify(first));
-    const socket = warm ?? this.api.openSocket(edge, JSON.stringify(first));
+    return this.adopt(warm ?? this.api.openSocket(edge, JSON.stringify(first)), events);
+  }
+
+  private adopt(socket: WebSocket, events: SocketEvents): Socket {
     socket.binaryType = "arraybuffer";
     // The WebSocket of the headless player cannot remove listeners by a signal.
     let listening = true;
@@ -236,6 +276,15 @@ export class Session implements Environment {
     this.viewing.tick();
     action(this.viewing);
     this.tick();
+  }
+
+  private sharpen(): void {
+    const { viewing, paused, position, lecture } = this;
+    const stands = viewing ? !viewing.stopped && (paused || viewing.jumping) : this.sought;
+    if (!stands || !this.displayed || this.closed || position >= lecture.frames)
+      return this.stills.clear();
+    const mayFetch = paused && !viewing?.awaitsPicture;
+    this.stills.follow(viewing?.pictured ?? position, viewing?.buffer, mayFetch);
   }
 
   /** Where a first viewing starts. Absent leaves that to the store. */

@@ -80,6 +80,17 @@ bool is_open(const Lecture& lecture, const Grant& grant) {
   return grant.preview || lecture.released();
 }
 
+// The wait is by this clock, since a student's may be wrong.
+HttpResponse not_open_yet(const Lecture& lecture) {
+  const std::int64_t wait =
+      lecture.release - std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  HttpResponse refusal =
+      net::text_response(403, "This lecture opens at " + media::time_text(lecture.release));
+  refusal.headers = {{"Retry-After", std::to_string(std::max<std::int64_t>(wait, 1))},
+                     {"Access-Control-Expose-Headers", "Retry-After"}};
+  return refusal;
+}
+
 // `course` is the one by which the viewer has it.
 json describe_to(const Grant& grant, const Lecture& lecture) {
   json description = describe(lecture);
@@ -228,7 +239,7 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
   } else if (!lecture) {
     send(net::text_response(404, "There is no such lecture"));
   } else if (!is_open(*lecture, *grant)) {
-    send(net::text_response(403, "This lecture opens at " + media::time_text(lecture->release)));
+    send(not_open_yet(*lecture));
   } else if (target->part == Part::kDescription) {
     send({.body = describe_to(*grant, *lecture).dump()});
   } else {

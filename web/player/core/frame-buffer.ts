@@ -1,4 +1,4 @@
-import { FRAMES_PER_SECOND } from "./protocol.js";
+import { FRAMES_PER_SECOND, renditionOf } from "./protocol.js";
 
 export interface BufferLimits {
   seconds: number;
@@ -67,6 +67,19 @@ export class FrameBuffer {
 
   at(frame: number): Uint8Array | undefined {
     return this.clip.payloads.get(frame);
+  }
+
+  /** Absent unless the frame can be decoded. */
+  renditionAt(frame: number): number | undefined {
+    const payload = frame >= this.oldest ? this.at(frame) : undefined;
+    return payload && renditionOf(payload);
+  }
+
+  /** The frames from the key frame up to this one, if they are all here. */
+  leadInTo(frame: number): Uint8Array[] | undefined {
+    if (frame < this.oldest || frame > this.end) return undefined;
+    const key = this.keyBefore(frame);
+    return Array.from({ length: frame - key }, (_, index) => this.at(key + index)!);
   }
 
   keyBefore(frame: number): number {

@@ -1,5 +1,12 @@
 import type { Path } from "./path.js";
-import { type Frames, nominalPeriod, NORMAL_SPEED, STANDARD_RENDITION } from "./protocol.js";
+import {
+  bytesOf,
+  type Frames,
+  nominalPeriod,
+  NORMAL_SPEED,
+  STANDARD_RENDITION,
+} from "./protocol.js";
+import { SCREEN_ALLOWANCE_MS, SHOW_BY_MS } from "./timing.js";
 
 /** One size of a lecture, as docs/lectures.md describes it. */
 export interface Rendition {
@@ -25,6 +32,10 @@ const KEY_FRAME_SHARE = 0.4;
 // A step up sends a burst, which may lose a packet. TCP mends that within about this time.
 const LOSS_MS = 400;
 const LOSSES_IN_A_STEP = 5;
+// A link with less jitter is unlikely to be one that loses packets.
+const LOSSY_JITTER_MS = 6;
+// Enough for the stream to be hurried too, so that a step up can come with the second key frame.
+const HEADROOM_MS = 2 * SCREEN_ALLOWANCE_MS;
 const FIRST_BAN_MS = 10_000;
 // After this much good service a failure is a first one again.
 const PARDON_MS = 30_000;
@@ -42,6 +53,8 @@ export class Ladder {
   private probes: { kbit_s: number; delay: number }[] = [];
   /** The size of a message with no key frame, for each frame in it. */
   private plainFrameBytes = 0;
+  /** The mean delay of messages that no key frame has held up. */
+  private jitter = 0;
   private ban = { from: Infinity, until: -Infinity, length: 0 };
   private stalledAt = -Infinity;
   private stalledTwice = false;
@@ -58,6 +71,35 @@ export class Ladder {
     const sure = this.sureCapacity;
     const quick = (rung: Rendition): boolean => this.leadInBits(rung, frame) / sure <= LEAD_IN_MS;
     return this.idOf(this.highest(now, (rung) => this.fits(rung, speed) && quick(rung)));
+  }
+
+  /**
+   * Whether a play or a change of speed can go on in the rendition that is on the screen, whose key
+   * frame has this size. A new run starts with little cushion, which the next one must not overdraw.
+   */
+  sustains(now: number, rendition: number, speed: number, keyBytes: number): boolean {
+    const index = this.rungs.findIndex(({ id }) => id === rendition);
+    if (index <= 0) return true;
+    const unseen = (this.probes.at(-1)?.delay ?? Infinity) < 2 * UNSEEN_DELAY_MS;
+    const inTime = (8 * keyBytes) / this.capacity <= SHOW_BY_MS + SCREEN_ALLOWANCE_MS;
+    return index <= this.highest(now, (rung) => (unseen || this.fits(rung, speed)) && inTime);
+  }
+
+  /** The sharpest that the screen can use, whatever the link. */
+  get filling(): number {
+    return this.idOf(this.sharpest);
+  }
+
+  /** 0 for no picture at all. */
+  widthOf(rendition: number | undefined): number {
+    if (rendition === undefined) return 0;
+    return this.rungs.find(({ id }) => id === rendition)?.width ?? Infinity;
+  }
+
+  /** A paused picture comes as fast as the link can carry it, and so is a probe too. */
+  noteBurst(bytes: number, delay: number): void {
+    const kbit_s = (8 * bytes) / (delay + UNSEEN_DELAY_MS);
+    this.probes = [...this.probes, { kbit_s, delay }].slice(-PROBES_KEPT);
   }
 
   /** For a paused viewer, who has more time, and wants to read the slide. */
@@ -87,22 +129,26 @@ export class Ladder {
     const present = this.rungs.findIndex(({ id }) => id === frames.rendition);
     const keyBytes = this.probe(frames);
     // A lossy link often falls behind and catches up, which is what the cushion is for.
-    const struggling = (this.path.fallingBehind && lead < this.path.delay) || this.stalledTwice;
+    const overfull = this.path.fallingBehind || this.isTooMuch(this.rungs[present], speed);
+    const struggling = (overfull && lead < this.path.delay) || this.stalledTwice;
     this.stalledTwice = false;
     if (present > 0 && struggling) return this.retreat(now, present);
+    const fitting = this.highest(now, (rung) => this.fits(rung, speed));
+    const hoped = this.probes.length > 0 ? fitting : this.sharpest;
+    this.path.headroom = hoped > present && present >= 0 ? HEADROOM_MS : 0;
     // Just after a key frame, little has to be sent twice.
     if (present < 0 || keyBytes === 0) return undefined;
     const ratio = ({ mean_kbit_s }: Rendition): number =>
       mean_kbit_s / this.rungs[present]!.mean_kbit_s;
     const keyDelay = (rung: Rendition): number => (8 * keyBytes * ratio(rung)) / this.capacity;
-    const fitting = this.highest(now, (rung) => this.fits(rung, speed));
     // The cushion must be ready for the larger key frames before they come.
     if (fitting > present) this.path.expectDelay(keyDelay(this.rungs[present + 1]!));
     // Delays that the key frames do not explain are losses, which keep TCP's window small.
     const lossy = Math.max(this.path.usualDelay - keyDelay(this.rungs[present]!), 0);
     const spare = ({ mean_kbit_s }: Rendition): number => {
       const load = Math.min(mean_kbit_s / this.capacity, 1);
-      return lead - Math.min(this.path.cushion, LOSS_MS + LOSSES_IN_A_STEP * load * lossy);
+      const forLosses = Math.min(this.path.cushion, LOSS_MS + LOSSES_IN_A_STEP * load * lossy);
+      return lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS, 1) ** 2;
     };
     // Key frames that are too small to be delayed prove nothing, and only a try will tell.
     const unseen = this.probes.some(({ delay }) => delay < 2 * UNSEEN_DELAY_MS);
@@ -144,6 +190,12 @@ export class Ladder {
     return (peak_kbit_s * speed) / NORMAL_SPEED <= USABLE_SHARE * this.capacity;
   }
 
+  /** By each of the last two probes, so that one outage is not enough. */
+  private isTooMuch(rung: Rendition | undefined, speed: number): boolean {
+    const needed = ((rung?.mean_kbit_s ?? 0) * speed) / NORMAL_SPEED;
+    return this.probes.slice(-2).filter(({ kbit_s }) => kbit_s < needed).length === 2;
+  }
+
   private highest(now: number, passes: (rung: Rendition, index: number) => boolean): number {
     let index = Math.min(this.sharpest, now < this.ban.until ? this.ban.from - 1 : Infinity);
     while (index > 0 && !passes(this.rungs[index]!, index)) index--;
@@ -162,19 +214,17 @@ export class Ladder {
   }
 
   /** The size of the key frame among these, or 0. */
-  private probe({ first, payloads }: Frames): number {
-    const bytes = payloads.reduce((sum, { length }) => sum + length, 0);
+  private probe(frames: Frames): number {
+    const { first, payloads } = frames;
     const key = payloads[(this.keyInterval - (first % this.keyInterval)) % this.keyInterval];
     if (!key) {
-      this.plainFrameBytes = bytes / payloads.length;
+      this.plainFrameBytes = bytesOf(frames) / payloads.length;
+      if (first % this.keyInterval >= this.keyInterval / 2)
+        this.jitter += (this.path.delay - this.jitter) / 8;
       return 0;
     }
     const { delay, calibrated } = this.path;
-    if (calibrated) {
-      const kbit_s =
-        (8 * Math.max(key.length - this.plainFrameBytes, 0)) / (delay + UNSEEN_DELAY_MS);
-      this.probes = [...this.probes, { kbit_s, delay }].slice(-PROBES_KEPT);
-    }
+    if (calibrated) this.noteBurst(Math.max(key.length - this.plainFrameBytes, 0), delay);
     return key.length;
   }
 }

@@ -19,6 +19,8 @@ export class Path {
   delay = 0;
   /** The most that a second's messages are late by, on average. */
   usualDelay: number;
+  /** A cushion that is wanted for now, for a step up to larger key frames. */
+  headroom = 0;
   private worstDelay: number;
   /** A run's first frames queue behind its lead-in, which says nothing about the link. */
   private leastOfRun = Infinity;

@@ -41,7 +41,7 @@ export class Playhead {
   constructor(private readonly path: Path) {}
 
   get cushion(): number {
-    return this.leastCushion + this.path.cushion;
+    return this.leastCushion + Math.max(this.path.cushion, this.path.headroom);
   }
 
   get moving(): boolean {

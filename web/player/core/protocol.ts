@@ -27,6 +27,7 @@ export interface Play {
   frame?: number;
   rendition?: number;
   switching?: boolean;
+  lead_in?: boolean;
   reports?: boolean;
   recording?: number;
   viewing?: number;
@@ -80,6 +81,11 @@ export type RefusalReason =
   | "replaced"
   | "no_media";
 
+/** Asking again cannot help. */
+export function isFinal(reason: string): boolean {
+  return reason === "not_found" || reason === "forbidden" || reason === "replaced";
+}
+
 export type EdgeMessage =
   | {
       type: "admitted";
@@ -129,6 +135,10 @@ export interface Frames {
   stamp?: number;
   /** It is off its stream's schedule. */
   apart: boolean;
+}
+
+export function bytesOf(frames: Frames | undefined): number {
+  return frames?.payloads.reduce((sum, { length }) => sum + length, 0) ?? 0;
 }
 
 const HEADER_BYTES = 20;

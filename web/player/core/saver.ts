@@ -75,6 +75,11 @@ export class Saver {
     this.awaited = 0;
   }
 
+  giveUp(): void {
+    this.unsettled = undefined;
+    this.waitingSince = Infinity;
+  }
+
   /** A failure makes all its victims save at once, and they would stay in step for good. */
   fallOutOfStep(): void {
     this.wantedAt -= this.environment.random() * RECOVERY_MS;
@@ -136,7 +141,6 @@ export class Saver {
   private giveWay(position: number | undefined): void {
     this.superseded = true;
     this.elsewhere = position;
-    this.unsettled = undefined;
-    this.waitingSince = Infinity;
+    this.giveUp();
   }
 }

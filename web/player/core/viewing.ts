@@ -5,7 +5,15 @@ import { Ladder, type Rendition } from "./ladder.js";
 import { Backoff } from "./pacing.js";
 import { Place, type PlaceTrouble } from "./place.js";
 import type { Playhead } from "./playhead.js";
-import { type Frames, type Message, nominalPeriod, type Play, renditionOf } from "./protocol.js";
+import {
+  bytesOf,
+  type Frames,
+  isFinal,
+  type Message,
+  nominalPeriod,
+  type Play,
+  renditionOf,
+} from "./protocol.js";
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Saver, type SaverOptions } from "./saver.js";
@@ -42,6 +50,10 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   near: number;
   speed: number;
   limits: BufferLimits;
+  /** What the page has learnt of its link. */
+  ladder?: Ladder;
+  /** Frames of a paused picture that is sharper than the buffer's. */
+  still?: () => FrameBuffer | undefined;
   onTrouble: (trouble: Trouble) => void;
 }
 
@@ -53,6 +65,10 @@ interface Jump {
   optional: boolean;
   /** It may use the room that is kept for victims. */
   afterFailure?: true;
+  /** It is only for a sharper picture. If it is refused, the buffer plays. */
+  refines?: true;
+  /** The frames before `target` that the player holds, and has not asked for. */
+  leadIn?: Uint8Array[];
   retryAt?: number;
 }
 
@@ -106,7 +122,8 @@ export class Viewing implements FeedListener {
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
     this.saver.press();
     this.place = new Place(this.saver, routes.path);
-    this.ladder = new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
+    this.ladder =
+      options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
     this.playhead = this.place.playhead;
     this.backoff = new Backoff(environment);
     this.playingSpeed = speed;
@@ -134,6 +151,17 @@ export class Viewing implements FeedListener {
   /** Absent for the saved position. */
   get jumpTarget(): number | undefined {
     return this.jump?.target;
+  }
+
+  /** The frame that belongs on the screen, or will when the jump is admitted. */
+  get pictured(): number {
+    const { position } = this;
+    return position === this.playhead.position ? (this.place.onScreen ?? position) : position;
+  }
+
+  /** That frame is on its way. */
+  get awaitsPicture(): boolean {
+    return this.awaitsAnswer || (this.feed.flowing && this.feed.reception.owesFirstFrame);
   }
 
   /** A stream is arriving, or has been asked for. */
@@ -177,8 +205,11 @@ export class Viewing implements FeedListener {
     this.paused = false;
     this.saver.press();
     this.actedAt = this.environment.now();
-    if (!this.jump) this.move(this.position, this.speed, false);
-    else if (this.jump.retryAt !== undefined) this.askJump(this.jump);
+    const { jump, position: target, speed } = this;
+    if (jump) return jump.retryAt === undefined ? undefined : this.askJump(jump);
+    const sharper = this.options.still?.() && this.canShow(target) && this.goOn(target, speed);
+    if (sharper) this.askJump({ target, speed, optional: false, refines: true });
+    else this.move(target, speed, false);
   }
 
   seek(frame: number): void {
@@ -224,7 +255,7 @@ export class Viewing implements FeedListener {
   /** Gives up the last save too. */
   abandon(): void {
     this.stop();
-    this.saver.unsettled = undefined;
+    this.saver.giveUp();
   }
 
   tick(): void {
@@ -232,6 +263,8 @@ export class Viewing implements FeedListener {
     const now = this.environment.now();
     if (this.place.gated) this.tryGate();
     this.advanceScreen();
+    // A pause can come before the first frame of a run has been shown.
+    if (this.paused && !this.jump && !this.ended) this.place.onScreen ??= this.position;
     this.feed.advance();
     if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
     if (!this.jump) {
@@ -272,20 +305,30 @@ export class Viewing implements FeedListener {
     this.framesAt = Infinity;
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
+    if (this.jump.leadIn) {
+      this.buffer.continueFrom(admitted.frame - this.jump.leadIn.length);
+      this.buffer.append(this.jump.leadIn, admitted.frame);
+    }
     this.jump = undefined;
     this.patient = this.interrupted = this.place.gated = false;
     this.playingSpeed = play.speed;
     this.place.moveTo(admitted.frame);
     if (this.ended) this.paused = true;
     if (!this.paused) return this.runScreen();
-    this.place.onScreen ??= admitted.frame;
     this.place.save(admitted.frame);
   }
 
   onRefused(reason: Refusal, retry: number): void {
-    if (reason === "not_found" || reason === "forbidden" || reason === "replaced") {
-      this.abandon();
+    if (isFinal(reason)) {
+      // The place holds for a new recording, but only an edge that has admitted it can save that.
+      if (reason === "replaced" && this.feed.edge !== undefined && !this.stopped) this.stop();
+      else this.abandon();
       return this.options.onTrouble({ kind: "refused", reason, retrying: false });
+    }
+    if (this.jump?.refines) {
+      const { position, speed } = this;
+      this.jump = undefined;
+      return this.move(position, speed, false);
     }
     const retryAt = this.backoff.afterFailure(retry);
     // The old video is no better off with no edge in reach, so the student's wish stands.
@@ -324,6 +367,8 @@ export class Viewing implements FeedListener {
     this.framesAt = this.environment.now();
     const held = this.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
     if ((this.interrupted && !held) || afterSilence) this.place.gateIfStalled(this.buffer.end);
+    const atOnce =
+      !this.patient && (leadIn ?? frames).first === this.buffer.keyBefore(frames.first);
     this.patient = false;
     this.interrupted = held;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
@@ -331,8 +376,10 @@ export class Viewing implements FeedListener {
     // A stream that was opened for a paused viewer's picture has done its job.
     const previewed = this.paused && !this.jump && frames.first === playhead.position;
     const full = afterProgress(this.bufferState(playhead.position)).kind === "halt";
-    if (previewed || (full && !this.jump)) return this.halt();
     const now = this.environment.now();
+    if (previewed && atOnce)
+      this.ladder.noteBurst(bytesOf(frames) + bytesOf(leadIn), now - this.admittedAt);
+    if (previewed || (full && !this.jump)) return this.halt();
     const lead = playhead.leadOf(frames.first, now);
     this.feed.noteShortfall(playhead.moving ? playhead.shortfall(lead) : 0);
     const better = this.ladder.afterFrames(now, frames, this.playingSpeed, lead);
@@ -448,11 +495,28 @@ export class Viewing implements FeedListener {
 
   private askJump(jump: Jump): void {
     const { target: frame, speed, afterFailure: after_failure } = jump;
-    this.jump = { ...jump, retryAt: undefined };
     const [{ ladder }, now] = [this, this.environment.now()];
-    const rendition = this.paused ? ladder.forStill(now, frame) : ladder.forJump(now, frame, speed);
+    const fresh = this.paused ? ladder.forStill(now, frame) : ladder.forJump(now, frame, speed);
+    const held = this.paused || frame === undefined ? undefined : this.goOn(frame, speed);
+    const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
+    const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
+    this.jump = { ...jump, leadIn, retryAt: undefined };
     const play = { ...this.identity(), frame, speed, rendition, after_failure };
-    this.feed.ask(play, this.position, true);
+    this.feed.ask({ ...play, lead_in: leadIn && false }, this.position, true);
+  }
+
+  /** How to go on from `frame` in the rendition of the picture that is held, if the link allows. */
+  private goOn(
+    frame: number,
+    speed: number,
+  ): { rendition: number; leadIn: Uint8Array[] } | undefined {
+    const held = this.options.still?.() ?? this.buffer;
+    const last = Math.min(frame, held.end - 1);
+    const [rendition, leadIn] = [held.renditionAt(last), held.leadInTo(frame)];
+    if (rendition === undefined || !leadIn) return undefined;
+    const keyBytes = held.at(held.keyBefore(last))!.length;
+    const sustained = this.ladder.sustains(this.environment.now(), rendition, speed, keyBytes);
+    return sustained ? { rendition, leadIn } : undefined;
   }
 
   /** Frames that go on from the buffer's last must be of its rendition. */

@@ -1,5 +1,6 @@
 import type { FrameBuffer } from "../core/frame-buffer.js";
 import type { Place } from "../core/place.js";
+import type { Still } from "../core/stills.js";
 import type { Viewing } from "../core/viewing.js";
 
 // Up to here, late frames get a refresh of the display each, and so catch up unseen.
@@ -12,6 +13,7 @@ export interface PictureSource {
   prepare(buffer: FrameBuffer, frame: number): void;
   /** False if it is not ready yet. */
   paint(buffer: FrameBuffer, frame: number): boolean;
+  /** Frees all that it holds. It can be prepared again. */
   close(): void;
 }
 
@@ -19,6 +21,8 @@ export interface PictureSource {
 export class Painter {
   private cut?: Place["cut"];
   private next = 0;
+  private still?: Still;
+  private stillPainted = false;
 
   constructor(
     private readonly source: PictureSource,
@@ -27,6 +31,7 @@ export class Painter {
 
   /** Call at each refresh of the display. */
   refresh({ buffer, place }: Viewing): void {
+    this.useStill(undefined);
     const { cut, onScreen = -1 } = place;
     if (cut !== this.cut) this.next = cut.frame;
     this.cut = cut;
@@ -41,7 +46,28 @@ export class Painter {
     place.unpainted = this.next;
   }
 
+  /** Call in place of `refresh`, for as long as the screen stands at that frame. */
+  showStill(still: Still, place: Place | undefined): void {
+    const { buffer, frame } = still;
+    this.useStill(still);
+    if (this.stillPainted) return;
+    this.source.prepare(buffer, frame);
+    this.stillPainted = this.source.paint(buffer, frame);
+    if (!this.stillPainted) return;
+    if (this.cut !== place?.cut || this.next !== frame + 1) this.onPainted(frame);
+    this.cut = place?.cut;
+    this.next = frame + 1;
+  }
+
   close(): void {
     this.source.close();
+  }
+
+  /** Pictures that were decoded ahead are of another rendition. */
+  private useStill(still: Still | undefined): void {
+    if (still === this.still) return;
+    this.source.close();
+    this.still = still;
+    this.stillPainted = false;
   }
 }

@@ -1,6 +1,6 @@
 import { type Api, captionLanguage, delay, type Lecture } from "../api.js";
 import { Backoff } from "../core/pacing.js";
-import type { Viewing } from "../core/viewing.js";
+import type { Session } from "../session.js";
 import { Captions } from "./captions.js";
 import { Painter, type PictureSource } from "./painter.js";
 import { Sound } from "./sound.js";
@@ -75,13 +75,15 @@ export class Presentation {
   }
 
   /** Call at each refresh of the display. */
-  refresh(viewing: Viewing): void {
-    this.painter.refresh(viewing);
+  refresh({ viewing, still, position, lecture }: Session): void {
+    if (still) this.painter.showStill(still, viewing?.place);
+    else if (viewing) this.painter.refresh(viewing);
     const now = performance.now();
-    const behind = viewing.position - (this.painted ?? viewing.position);
+    const behind = position - (this.painted ?? position);
     const current = behind >= 0 && behind <= TRAILING_FRAMES;
     if (current) this.upToDateAt = now;
-    this.outdated = !current && (viewing.ended || now > this.upToDateAt + OLD_PICTURE_MS);
+    this.outdated =
+      !current && (position >= lecture.frames || now > this.upToDateAt + OLD_PICTURE_MS);
   }
 
   setLanguage(wanted: string | undefined): void {

@@ -1,5 +1,6 @@
 import { captionLanguage, type Lecture } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
+import type { Release } from "../release.js";
 import type { Session } from "../session.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
@@ -14,6 +15,7 @@ const IDLE_AFTER_MS = 3000;
 
 export interface ControlsOwner {
   readonly session?: Session;
+  readonly release?: Release;
   play(): void;
   onPreferences(preferences: Preferences): void;
 }
@@ -27,6 +29,15 @@ function setText(element: Element, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** In the browser's own language. */
+function nameOf(language: string): string {
+  try {
+    return new Intl.DisplayNames(undefined, { type: "language" }).of(language) ?? language;
+  } catch {
+    return language;
+  }
+}
+
 /** The player's markup, and what its buttons and keys do. */
 export class Controls implements Commands {
   readonly notice: Notice;
@@ -38,6 +49,8 @@ export class Controls implements Commands {
   private readonly speed: HTMLSelectElement;
   private readonly language: HTMLSelectElement;
   private lecture?: Lecture;
+  /** The student has looked through it, perhaps before the first play. */
+  private browsed?: Session;
   private usingPointer = false;
   private scrubbing = false;
   private activeAt = 0;
@@ -77,12 +90,15 @@ export class Controls implements Commands {
     const paused = session?.paused ?? true;
     const flags = {
       ready: session !== undefined,
+      released: this.owner.release?.due === true,
       paused,
       outdated,
       // Not at every pause: students pause to read the slide.
-      inviting: !session?.viewing || session.viewing.ended,
+      inviting:
+        session?.viewing?.ended ??
+        (!session || session !== this.browsed || session.offer !== undefined),
       waiting: !paused && !session?.viewing?.playhead.moving,
-      idle: !paused && !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
+      idle: !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
       muted: muted || volume === 0,
       captioned: captions,
       "has-captions": Boolean(session?.lecture.captions),
@@ -97,26 +113,27 @@ export class Controls implements Commands {
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(session);
-    if (session) this.renderLecture(session);
+    if (session) return this.renderLecture(session);
+    setText(this.part("invitation"), "Play");
+    setText(this.part("continue"), "");
   }
 
   togglePlay(): void {
-    if (this.owner.session?.paused) this.owner.play();
-    else this.owner.session?.pause();
+    if (this.owner.session?.paused === false) this.owner.session.pause();
+    else this.owner.play();
   }
 
   skip(seconds: number): void {
-    this.owner.session?.seek(this.owner.session.position + seconds * FRAMES_PER_SECOND);
+    this.seek(({ position }) => position + seconds * FRAMES_PER_SECOND);
   }
 
   stepFrame(direction: 1 | -1): void {
-    const { session } = this.owner;
-    session?.pause();
-    session?.seek((session.viewing?.place.onScreen ?? session.position) + direction);
+    this.owner.session?.pause();
+    this.seek(({ viewing, position }) => (viewing?.pictured ?? position) + direction);
   }
 
   seekToShare(share: number): void {
-    this.owner.session?.seek(share * this.owner.session.lecture.frames);
+    this.seek(({ lecture }) => share * lecture.frames);
   }
 
   setSpeed(speed: number): void {
@@ -150,6 +167,11 @@ export class Controls implements Commands {
     else if (document.fullscreenEnabled) void this.frame.requestFullscreen();
   }
 
+  private seek(frameIn: (session: Session) => number): void {
+    this.browsed = this.owner.session;
+    this.browsed?.seek(frameIn(this.browsed));
+  }
+
   private listen(): void {
     const clicks = {
       play: () => this.togglePlay(),
@@ -180,7 +202,7 @@ export class Controls implements Commands {
     for (const type of ["pointermove", "pointerdown", "keydown", "focusin"]) {
       this.frame.addEventListener(type, () => (this.activeAt = performance.now()));
     }
-    this.frame.onkeydown = (event) => handleKey(event, this);
+    this.frame.onkeydown = (event) => handleKey(event, this.root.activeElement, this);
     this.ignoreTapsOnHiddenControls();
     this.keepKeysAfterClicks();
     this.language.onchange = () => this.prefer({ language: this.language.value });
@@ -191,7 +213,7 @@ export class Controls implements Commands {
     // A drag that ends where it began raises no `change`.
     for (const type of ["change", "pointerup", "blur"]) {
       this.scrub.addEventListener(type, () => {
-        if (this.scrubbing) this.owner.session?.seek(this.scrub.valueAsNumber);
+        if (this.scrubbing) this.seek(() => this.scrub.valueAsNumber);
         this.scrubbing = false;
       });
     }
@@ -209,7 +231,13 @@ export class Controls implements Commands {
   private keepKeysAfterClicks(): void {
     const { frame } = this;
     frame.addEventListener("pointerdown", () => (this.usingPointer = true));
-    frame.addEventListener("keydown", () => (this.usingPointer = false));
+    const onKey = ({ target, key }: KeyboardEvent): void => {
+      // An open menu takes its keys itself. This one was clicked, and closed with no change.
+      if (this.usingPointer && target instanceof HTMLSelectElement && key !== "Tab")
+        frame.focus({ preventScroll: true });
+      this.usingPointer = false;
+    };
+    frame.addEventListener("keydown", onKey, { capture: true });
     for (const type of ["click", "change"]) {
       this.part("bar").addEventListener(type, ({ target }) => {
         // A click opens a menu, which would close with its focus.
@@ -238,7 +266,9 @@ export class Controls implements Commands {
   private listLanguages(lecture: Lecture): void {
     this.lecture = lecture;
     const tracks = lecture.caption_tracks ?? [];
-    this.language.replaceChildren(...tracks.map(({ language }) => new Option(language, language)));
+    this.language.replaceChildren(
+      ...tracks.map(({ language }) => new Option(nameOf(language), language)),
+    );
     this.language.value = captionLanguage(lecture, this.preferences.language) ?? "";
   }
 

@@ -34,14 +34,15 @@ const BINDINGS: Record<string, (commands: Commands) => void> = {
 };
 
 /** A focused control keeps the keys that operate it. */
-function belongsToControl({ target, key }: KeyboardEvent): boolean {
-  if (!(target instanceof Element)) return false;
+function belongsToControl(target: Element | null, key: string): boolean {
+  if (!target) return false;
   if (target.matches("button")) return key === " ";
   return target.matches("select, #volume") && (key === " " || key.length > 1);
 }
 
-export function handleKey(event: KeyboardEvent, commands: Commands): void {
-  if (event.ctrlKey || event.metaKey || event.altKey || belongsToControl(event)) return;
+export function handleKey(event: KeyboardEvent, focused: Element | null, commands: Commands): void {
+  if (event.ctrlKey || event.metaKey || event.altKey || belongsToControl(focused, event.key))
+    return;
   const binding = BINDINGS[event.key.toLowerCase()];
   if (binding) binding(commands);
   else if (/^\d$/.test(event.key)) commands.seekToShare(Number(event.key) / 10);

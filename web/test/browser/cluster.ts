@@ -100,7 +100,7 @@ export class Cluster {
   }
 
   /** Edges find a new lecture a moment after it is stored. */
-  private async awaitLecture(id: string): Promise<void> {
+  async awaitLecture(id: string): Promise<void> {
     const headers = { Authorization: `Bearer ${await this.convoy("token", "ingest")}` };
     const get = this.origin.startsWith("https") ? https.get : http.get;
     // The cluster's certificate is self-signed.

@@ -3,8 +3,9 @@ import { execFileSync } from "node:child_process";
 import { cp, writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
+import type { Status } from "../../dashboard/api.js";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { launchBrowser, type PageOptions, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -22,7 +23,12 @@ after(async () => {
 });
 
 /** Once the edge gives a description that `holds`. */
-async function open(context: TestContext, id: number | string, holds = /id/): Promise<Viewer> {
+async function open(
+  context: TestContext,
+  id: number | string,
+  holds = /id/,
+  options?: PageOptions,
+): Promise<Viewer> {
   const token = await cluster.convoy("token", `student-${++students}`);
   const headers = { Authorization: `Bearer ${token}` };
   while (
@@ -31,7 +37,7 @@ async function open(context: TestContext, id: number | string, holds = /id/): Pr
     await new Promise((resolve) => setTimeout(resolve, 100));
   }
   const attributes = `lecture="${id}" token="${token}"`;
-  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes);
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes, options);
   context.after(() => viewer.close());
   return viewer;
 }
@@ -40,6 +46,13 @@ function record(name: string, picture: string, ...options: string[]): string {
   const file = cluster.path(name);
   execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", picture, ...options, file]);
   return file;
+}
+
+/** All that turns the dashboard red, apart from a slow machine. */
+async function faults(): Promise<unknown> {
+  const { troubles, totals } = JSON.parse(await cluster.convoy("status", "--json")) as Status;
+  const { interrupted, recovered, refused, unsaved } = totals;
+  return { troubles, interrupted, recovered, refused, unsaved };
 }
 
 async function assertColour(viewer: Viewer, wanted: number[]): Promise<void> {
@@ -93,14 +106,54 @@ test("a replaced recording is offered, and never spliced onto the old one", asyn
   const newer = record("new.mp4", "color=blue:s=96x96:d=60");
   const viewer = await open(t, id, /recording/);
   await viewer.play();
+  const known = await faults();
   await cluster.convoy("lectures", "replace", id, newer);
   await viewer.page.getByRole("status").getByText("has a new recording").waitFor();
   await assertColour(viewer, [255, 0, 0]);
+  // Nothing has failed, for the student or for the operator.
+  await viewer.until(() => player.diagnostics?.saved === player.currentTime);
+  await viewer.page.waitForTimeout(3500);
+  assert(await viewer.page.getByText("isn’t being saved").isHidden());
+  assert.deepEqual(await faults(), known);
   await viewer.page.getByRole("button", { name: "Play it" }).click();
   await viewer.watch(10);
   await assertColour(viewer, [0, 0, 255]);
   assert.equal(await viewer.page.evaluate(() => player.duration), 60);
   assert((await viewer.runStarts(false)).filter((frame) => frame === 0).length === 1);
+});
+
+test("a removed lecture says so, and is no fault of the cluster's", async (t) => {
+  const id = await cluster.convoy("ingest", record("gone.mp4", "color=red:s=160x90:d=120"));
+  const viewer = await open(t, id, /recording/);
+  await viewer.play();
+  const known = await faults();
+  await cluster.convoy("lectures", "remove", id);
+  await viewer.page.getByRole("status").getByText("isn’t available").waitFor();
+  await viewer.page.waitForTimeout(3500);
+  assert(await viewer.page.getByText("isn’t being saved").isHidden());
+  assert.deepEqual(await faults(), known);
+});
+
+test("a page that came early offers Play at the release, whatever its own clock says", async (t) => {
+  const id = await cluster.convoy(
+    "ingest",
+    record("premiere.mp4", "color=red:s=160x90:d=5"),
+    "--release",
+    "2099-01-01T12:00Z",
+  );
+  const release = 1000 * Math.ceil(Date.now() / 1000 + 6);
+  const time = new Date(release).toISOString().replace(".000", "");
+  await cluster.convoy("lectures", "edit", id, "--release", time);
+  const viewer = await open(t, id, new RegExp(time), { script: "Date.now = () => 0" });
+  await viewer.page.getByRole("status").getByText("This lecture opens on").waitFor();
+  const asked: string[] = [];
+  viewer.page.on("request", (request) => asked.push(request.url()));
+  await viewer.page.locator("#start").waitFor();
+  t.diagnostic(`offered ${Date.now() - release} ms after the release`);
+  assert(Date.now() >= release && Date.now() < release + 2000);
+  assert.deepEqual(asked, []);
+  await viewer.play();
+  await assertColour(viewer, [255, 0, 0]);
 });
 
 test("a teacher plays a lecture before its release, and its card follows an edit", async (t) => {

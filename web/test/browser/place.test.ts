@@ -139,6 +139,8 @@ test("a tap on the hidden seek bar only brings the controls back", async (t) => 
   const attributes = `lecture="3" token="${await newToken()}"`;
   const viewer = await embed(t, attributes, { width: 390, touch: true });
   await viewer.page.locator("#start").tap();
+  await viewer.page.getByLabel("Full screen").tap();
+  await viewer.until(() => document.fullscreenElement);
   const { x, y, width } = (await viewer.page.getByLabel("Position").boundingBox())!;
   const barOpacity = (wanted: string): boolean =>
     getComputedStyle(player.shadowRoot!.querySelector("#bar")!).opacity === wanted;

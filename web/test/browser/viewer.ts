@@ -13,6 +13,7 @@ export interface Painted {
   frame: number;
   /** The number that the canvas's pixels show. */
   pixels: number;
+  width: number;
   at: number;
 }
 
@@ -67,11 +68,13 @@ function watchAndListen(bars: number): void {
   const strip = new OffscreenCanvas(bars, 1).getContext("2d", { willReadFrequently: true })!;
   strip.imageSmoothingEnabled = false;
   const look = (event: Event): void => {
-    strip.drawImage(player.shadowRoot!.querySelector("canvas")!, 0, 0, bars, 1);
+    const canvas = player.shadowRoot!.querySelector("canvas")!;
+    strip.drawImage(canvas, 0, 0, bars, 1);
     const { data } = strip.getImageData(0, 0, bars, 1);
     let pixels = 0;
     for (let bit = 0; bit < bars; bit++) pixels += Number(data[4 * bit]! > 128) << bit;
-    painted.push({ frame: (event as CustomEvent<number>).detail, pixels, at: performance.now() });
+    const frame = (event as CustomEvent<number>).detail;
+    painted.push({ frame, pixels, width: canvas.width, at: performance.now() });
   };
   window.addEventListener("frame", look, { capture: true });
   window.GainNode = class extends GainNode {
