@@ -1,5 +1,5 @@
 // Replays a trace with the web player's own session and core against a real cluster, and prints a
-// record as `convoy load --record` does. docs/player.md describes the plan that it reads.
+// record as `convoy load --record` does. web/README.md describes the plan that it reads.
 
 import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";

@@ -265,3 +265,20 @@ test("a frame offers a link only if the browser lets it work", async (t) => {
     );
   await viewer.close();
 });
+
+test("a copied link works in the frame of a course page on the same site", async () => {
+  const token = await cluster.convoy("token", "yara", "--course", "17");
+  const inFrame = async ({ page }: Viewer, query = ""): Promise<Frame> => {
+    const body = `<iframe name=tool width=1000 height=750 src="${site}/${query}#token=${token}">`;
+    await page.route(`${site}/course`, (route) =>
+      route.fulfill({ contentType: "text/html", body }),
+    );
+    await page.goto(`${site}/course`);
+    return page.frame("tool")!;
+  };
+  const viewer = await Viewer.open(browser, "about:blank");
+  const frame = await inFrame(viewer, `?lecture=${algebra}`);
+  await frame.locator("#link").waitFor();
+  await followCopiedLink(frame, inFrame);
+  await viewer.close();
+});
