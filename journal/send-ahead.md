@@ -100,3 +100,20 @@ came back: it lets shorter chases batch.
 
 Choosing the batch from the tree's own measure of urgency did not help. With the tree steering every lecture, it needed 8.4 to
 9.8 writes on a fifth of release night. The two steering rules with the gap needed 8.0, for no more streams.
+
+## Fewer writes on a full-size night
+
+On virtual machines the tunnels cost more than the edges, and their queues make the slow starts. Edges sent two frames a message on average there.
+Most single frames went to small streams that wait, slowly, for a chaser who is many seconds behind.
+
+Streams per playing viewer and writes, simulated on seed 3. The night is taken from 300 to 1,200 s on 44 edges, and the steady runs over 900 or 1,200 s.
+
+| *v*, *g*, and the gap from which a chase sends full batches | Night: cluster | New lecture | Writes | `brief`, no buffer | Writes | `study` | Writes |
+|---|---|---|---|---|---|---|---|
+| 30, 10 s, 20 s, as before | 48.99% | 4.86% | 11.3 | 10.97% | 18.8 | 3.98% | 12.7 |
+| **30, 2 s, 8 s** | 49.31% | 4.88% | 8.1 | 11.02% | 16.6 | 4.03% | 10.0 |
+| 8, 4 s, 8 s | 49.36% | 4.90% | 7.6 | 11.10% | 13.2 | 4.08% | 9.3 |
+| 30, 10 s, 20 s, and every slow stream sends 1.4 frames more | 49.28% | 4.97% | 8.4 | | | | |
+| 30, 4 s, 2 s, and 2.4 frames more | 50.08% | 5.13% | 6.2 | | | | |
+
+We took the second row, which costs the fewest streams for most of the gain. It leaves crowded lectures alone, where promise 5 has little room.
