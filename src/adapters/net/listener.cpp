@@ -13,8 +13,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr int kAcceptsPerTurn = 32;
-// A loop that never catches up still takes this many, this often.
-constexpr int kAcceptsWhenBehind = 8;
+// A loop that never catches up still takes a turn this often.
 constexpr Duration kLongestGivingWay = 100ms;
 constexpr Duration kPauseAfterFailure = 50ms;
 constexpr int kQueuedConnections = 65535;  // The kernel lowers it to net.core.somaxconn.
@@ -73,8 +72,8 @@ void Listener::resend_after(Duration least_wait) {
 
 Time Listener::poll(Time now) {
   if (now >= resume_at_) {
-    behind_ = caught_up_ != nullptr && !*caught_up_;
-    if (behind_ && now < resume_at_ + kLongestGivingWay) return resume_at_ + kLongestGivingWay;
+    const bool behind = caught_up_ != nullptr && !*caught_up_;
+    if (behind && now < resume_at_ + kLongestGivingWay) return resume_at_ + kLongestGivingWay;
     resume_at_ = kNever;
     acceptor_.async_wait(asio::socket_base::wait_read, [this](boost::system::error_code error) {
       if (error != asio::error::operation_aborted) accept_some();
@@ -85,7 +84,7 @@ Time Listener::poll(Time now) {
 
 void Listener::accept_some() {
   resume_at_ = EventLoop::now();
-  for (int count = 0; count < (behind_ ? kAcceptsWhenBehind : kAcceptsPerTurn); ++count) {
+  for (int count = 0; count < kAcceptsPerTurn; ++count) {
     const int socket =
         ::accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (socket < 0) {

@@ -43,7 +43,6 @@ class Listener final : public Actor {
   Address address_;
   OnAccept on_accept_;
   const bool* caught_up_ = nullptr;
-  bool behind_ = false;
   Time resume_at_{};  // kNever while it waits for a connection.
   ThrottledLog log_;
 };

@@ -68,7 +68,6 @@ void ConnectionTable::do_costly_work(Duration for_reads, Duration for_handshakes
     costly_reads.pop_front();
     connection->read_from_queue();
   }
-  if (!costly_reads.empty() || !handshake_pool.needs_caller()) return;
   for (const Time end = EventLoop::now() + for_handshakes;
        handshake_pool.needs_caller() && EventLoop::now() < end;) {
     handshake_pool.step_on_caller();
