@@ -23,6 +23,8 @@ class Row:
     stated: bool = False  # The config gives the link's rate.
     demand: float = 3  # Times the limit.
     merged: bool = False  # Everyone is in one class. Otherwise most have a stream of their own.
+    closed: bool = False  # Each edge admits one viewer, so all that it sends is for those who wait.
+    hiccup: float = 0.6  # What a link then carries, of what it did before.
     events: tuple[str, ...] = ()
 
 
@@ -38,10 +40,12 @@ ROWS = {
     "stream-half-processor": SERVER,
     "edge-link-stated": replace(LINK, stated=True),
     "stream-link-stated": replace(SERVER_LINK, stated=True),
+    "waiting-crowd": replace(LINK, stated=True, closed=True),
     "class-seeks": replace(EDGE, rivals=1, merged=True, events=("seek",)),
     "edge-link": LINK,
     "stream-link": SERVER_LINK,
     "edge-link-hiccup": replace(LINK, demand=0.4, events=("hiccup",)),
+    "edge-link-mild-hiccup": replace(LINK, demand=0.4, hiccup=0.85, events=("hiccup",)),
     "stream-link-hiccup": replace(SERVER_LINK, demand=0.5, events=("hiccup",)),
     "edge-core-halved": replace(EDGE, events=("halve",)),
     "edge-link-halved": replace(LINK, stated=True, events=("halve",)),

@@ -37,7 +37,7 @@ def main() -> int:
     parser.add_argument("rows", nargs="*", help=f"default: {' '.join(ROWS)}")
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "build/convoy")
     parser.add_argument("--frame-bytes", type=int, default=7500)
-    parser.add_argument("--mbit-s", type=float, help="of each short link. Default: 200, or 30 with small frames")
+    parser.add_argument("--mbit-s", type=float, help="of a link: 200, or 30 with small frames")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--limit", type=int, help="about how many viewers the short nodes hold")
     parser.add_argument("--seed", type=int, default=1)

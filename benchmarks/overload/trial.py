@@ -17,9 +17,7 @@ SAMPLE_EVERY = 0.5
 SLOTS_IN_ALL = 900
 # Viewers who come before this share of the limit has are judged apart: none is the newest.
 EARLY_SHARE = 0.25
-# For so long, a link carries this share of what it did.
 HICCUP_SECONDS = 2
-HICCUP_SHARE = 0.6
 
 
 def guess_limit(row: Row, frame_bytes: int, mbit_s: float) -> float:
@@ -39,6 +37,7 @@ class Trial:
         slots = SLOTS_IN_ALL // row.nodes if row.resource == "slots" else 1_000_000
         settings = [f"stream.slots = {slots}"]
         settings += [f"{row.role}.link_mbit_s = {self.mbit_s}"] if row.stated else []
+        settings += ["edge.capacity = 1"] if row.closed else []
         edges, servers = 3, row.nodes
         if row.role == "edge":
             edges, servers = row.nodes, 6 if row.resource == "processor" else 2
@@ -116,9 +115,7 @@ class Trial:
         nodes = {"": self.short, "edge": self.bed.edges, "stream": self.bed.servers}[role]
         node = max(nodes, key=lambda node: self.total(self.samples[-1], [node], "load"))
         if how == "hiccup":
-            before, after = self.samples[-5], self.samples[-1]
-            sent = after["nodes"][node]["link_bytes"] - before["nodes"][node]["link_bytes"]
-            self.bed.cap(node, HICCUP_SHARE * sent / (after["time"] - before["time"]) / 125_000)
+            self.bed.cap(node, self.row.hiccup * self.recent_mbit_s(node))
             time.sleep(HICCUP_SECONDS)
             return self.bed.cap(node, self.mbit_s)
         if how == "halve" and self.row.resource == "link":
@@ -139,6 +136,11 @@ class Trial:
 
     def total(self, sample: Sample, nodes: list[str], name: str) -> float:
         return float(sum(sample["nodes"][node].get(name, 0) for node in nodes))
+
+    def recent_mbit_s(self, node: str) -> float:
+        before, after = self.samples[-5], self.samples[-1]
+        sent = self.total(after, [node], "link_bytes") - self.total(before, [node], "link_bytes")
+        return float(sent / (after["time"] - before["time"]) / 125_000)
 
     def admission(self) -> dict[str, Any]:
         """What the nodes hold is their capacity over the least cost of a viewer in any 5 s."""
@@ -188,11 +190,14 @@ class Trial:
             "handed_over": self.total(self.samples[-1], self.bed.edges, "handovers_offered"),
             "viewers_at_end": self.total(self.samples[-1], self.bed.edges, "fed_viewers"),
         }
+        if self.row.closed:
+            most = max(map(self.recent_mbit_s, self.short))
+            result["retries_percent_of_link"] = round(100 * most / self.mbit_s, 1)
         if "hiccup" in self.row.events:
             calm = [sample for sample in self.samples if sample["time"] <= self.plan.events[0][0]]
             first, last = calm[-1], self.samples[-1]
-            kept = (self.total(last, [n], "room") / self.total(first, [n], "room") for n in self.short)
-            result["least_room_kept"] = round(min(kept), 2)
+            rooms = ([self.total(s, [node], "room") for s in (first, last)] for node in self.short)
+            result["least_room_kept"] = round(min(now / then for then, now in rooms), 2)
             result["handed_over"] -= self.total(first, self.bed.edges, "handovers_offered")
         if "halve" in self.row.events:
             pairs = zip(self.samples, self.samples[1:])

@@ -154,6 +154,7 @@ Usage MachineGauges::read(Time now) {
   const double could_have = std::max(open, kFairShare * most);
   return {.processor = std::max(lasting / could_have,
                                 std::min(deciding, lasting) / std::min(could_have, 1.0)),
+          .greeting = (ran - lasting) / could_have,
           .saturated = deciding > kSaturated || ran > kSaturated * open,
           .cores = std::min<double>(most, kMostUsefulCores),
           .bytes_per_second = rate(&Counts::bytes),

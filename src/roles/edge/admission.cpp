@@ -115,8 +115,10 @@ void Admission::review_streams(Time now) {
   processor_.add(work.processor * flowing_share, elapsed);
   bytes_.add(work.bytes * flowing_share, elapsed);
 
-  // Viewers are booked in full batches, so small messages get only the room that nobody has booked.
-  const bool fits = room_.load(work + steering, Demand::kNew).share() < 1;
+  // Viewers are booked in full batches, so small messages get only the room that nobody has booked
+  // and handshakes do not need.
+  const Room::Load load = room_.load(work + steering, Demand::kNew);
+  const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
 }

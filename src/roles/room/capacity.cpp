@@ -38,8 +38,10 @@ bool Capacity::in_doubt() const {
 void Capacity::lower(double offered, double carried, bool proven) {
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
-  ceiling_lasts_ = ceiling_doubles_ =
-      proven || ceiling_lasts_ > 0s ? kCeilingDoubles : kDoubtfulCeilingDoubles;
+  const bool sure = proven || ceiling_lasts_ > 0s;
+  ceiling_doubles_ = sure ? kCeilingDoubles : kDoubtfulCeilingDoubles;
+  // Newcomers may get only half of it, and they too must have had time to pass what got through.
+  ceiling_lasts_ = sure ? kCeilingDoubles : 2 * kDoubtfulCeilingDoubles;
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {

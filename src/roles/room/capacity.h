@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <limits>
 
 #include "base/core/time.h"
@@ -36,8 +35,6 @@ class Capacity {
   double overload(double work) const { return work / ceiling_; }
 
   bool in_doubt() const;
-  // The most work that gets through, as far as is known. It may be infinite.
-  double limit() const { return std::min(1 / price_, ceiling_ / usable_); }
 
   void calibrate(Duration elapsed, const Reading& reading);
   // Of `offered`, only `carried` gets through, whatever the gauges say. Unless that is `proven`,

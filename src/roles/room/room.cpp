@@ -29,6 +29,10 @@ constexpr double kRush = 1.05;
 // Less than this is taken for a stall in part. If less really fits, the next verdict finds that.
 constexpr double kLeastThrough = 0.4;
 
+double share_of_a_byte(const Usage& usage) {
+  return usage.link_bytes_per_second > 0 ? 1 / usage.link_bytes_per_second : 0;
+}
+
 }  // namespace
 
 Room::Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& tolerance)
@@ -44,6 +48,12 @@ Room::Load Room::load(const Work& work, Demand demand) const {
 
 Room::Load Room::overload(const Work& work) const {
   return {processor_.overload(work.processor), link_.overload(work.bytes)};
+}
+
+double Room::greeting_load() const { return usage_.greeting / kUsableProcessor; }
+
+double Room::link_rate() const {
+  return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
 Shortage Room::guard() const { return trouble_ >= kBrief ? short_of_ : Shortage::kNone; }
@@ -89,7 +99,7 @@ void Room::calibrate() {
   const Work done = elapsed < kLasting ? done_since(at_reading_) : Work{};
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
-  const double per_byte = usage_.link_bytes_per_second > 0 ? 1 / usage_.link_bytes_per_second : 0;
+  const double per_byte = share_of_a_byte(usage_);
   processor_.calibrate(
       elapsed, {done.processor, usage_.processor, gauges_ != nullptr ? 1 / usage_.cores : 0});
   link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte});
@@ -129,9 +139,8 @@ bool Room::judge_trouble(const Carried& carried) {
   const bool proven = outlasted && behind > to_seconds(promise::kCoveredDelay);
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
-  const bool overfilled =
-      by_link && behind > to_seconds(tolerated_backlog_) &&
-      (outlasted || link_.in_doubt() || expected.frames * through > kRush * calm_frames_);
+  const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
+  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) && (rushed || outlasted || link_.in_doubt());
   if (!proven && !overfilled) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);

@@ -35,6 +35,8 @@ class Room {
   Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& tolerance);
 
   Load load(const Work& work, Demand demand) const;
+  // What handshakes take of the processor's room just now. They are not booked.
+  double greeting_load() const;
   // Against what got through in lasting trouble. Above 1, work must go.
   Load overload(const Work& work) const;
   // Why newcomers are kept out whatever the load, or kNone.
@@ -45,7 +47,7 @@ class Room {
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }
   // In the bytes of Work. Infinite until it is stated or found.
-  double link_rate() const { return link_.limit(); }
+  double link_rate() const;
 
   LinkWatch& links() { return links_; }
   const LinkWatch& links() const { return links_; }

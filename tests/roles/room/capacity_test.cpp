@@ -61,7 +61,7 @@ TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
   EXPECT_NEAR(room_of(capacity), kUsable, 1e-6);
 }
 
-TEST(Capacity, ForgetsADoubtfulCeilingInHalfAMinuteUnlessItIsFoundAgain) {
+TEST(Capacity, ForgetsADoubtfulCeilingInAMinuteUnlessItIsFoundAgain) {
   Capacity once(kUsable);
   once.lower(0.01, 0.005, /*proven=*/false);
   run(once, 10s, 0.004, 0.004);
@@ -69,10 +69,10 @@ TEST(Capacity, ForgetsADoubtfulCeilingInHalfAMinuteUnlessItIsFoundAgain) {
   Capacity twice = once;
   twice.lower(0.0052, 0.005, /*proven=*/false);
   EXPECT_FALSE(twice.in_doubt());
-  run(once, 20s, 0.004, 0.004);
-  run(twice, 20s, 0.004, 0.004);
+  run(once, 50s, 0.004, 0.004);
+  run(twice, 50s, 0.004, 0.004);
   EXPECT_NEAR(room_of(once), kUsable, 1e-6);
-  EXPECT_LT(room_of(twice), 1.02 * kUsable * 0.005);
+  EXPECT_LT(room_of(twice), 1.05 * kUsable * 0.005);
 }
 
 }  // namespace
