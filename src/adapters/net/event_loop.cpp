@@ -41,7 +41,7 @@ constexpr Duration kSharedPause = 250ms;
 constexpr Duration kTimeToSpeak = 200ms;
 // Reading may take twice as long as the last turn's output did. Otherwise a busy edge would starve
 // its streams of input, and then send each frame by itself, at several times the cost.
-// Handshakes get a quarter as long, or its victims could not even come back to save their places.
+// Handshakes get half as long as it did, or victims could not even come back to save their places.
 constexpr Duration kLeastCostlyWorkTime = 1ms;
 constexpr Duration kMostCostlyWorkTime = 40ms;
 
@@ -217,7 +217,7 @@ void EventLoop::run() {
   while (true) {
     state.connections.do_costly_work(
         std::clamp(2 * output_time, kLeastCostlyWorkTime, kMostCostlyWorkTime),
-        std::clamp(output_time / 4, kLeastCostlyWorkTime, kMostCostlyWorkTime));
+        std::clamp(output_time / 2, kLeastCostlyWorkTime, kMostCostlyWorkTime));
     const Time posted_until =
         state.socket_threads ? state.socket_threads->posted_until(now()) : kNever;
     batch = state.handle_ready_events(batch.heard_until);

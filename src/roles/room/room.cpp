@@ -140,7 +140,8 @@ bool Room::judge_trouble(const Carried& carried) {
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
   const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
-  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) && (rushed || outlasted || link_.in_doubt());
+  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) &&
+                          (rushed || outlasted || link_.in_doubt());
   if (!proven && !overfilled) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
