@@ -1,5 +1,7 @@
 #include "roles/edge/brake.h"
 
+#include <utility>
+
 namespace convoy {
 
 void Brake::hold(Frame frame, Time until) {
@@ -14,6 +16,11 @@ void Brake::hold(Frame frame, Time until) {
 
 void Brake::add(const Brake& other) {
   for (const Hold& each : other.holds_) hold(each.frame, each.until);
+}
+
+void Brake::step_back(Frame by) {
+  for (const Hold& each : std::exchange(holds_, {}))
+    hold(each.frame - std::min(each.frame, by), each.until);
 }
 
 void Brake::forget_until(Time now) {

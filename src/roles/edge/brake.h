@@ -16,6 +16,8 @@ class Brake {
 
   void hold(Frame frame, Time until);
   void add(const Brake& other);
+  // The frames to come will be so many earlier in the lecture.
+  void step_back(Frame by);
   void forget_until(Time now);
   void clear() { holds_.clear(); }
 

@@ -23,6 +23,7 @@ class PathReports {
   bool reports() const { return reports_; }
   bool needs_lead_in_to(Frame first) const { return led_in_to_ != first; }
   const Brake& brake() const { return brake_; }
+  void on_rewound(Frame by) { brake_.step_back(by); }
   Needs needs(Time now) const {
     return {!reports_, now < lagging_until_, now < rough_until_, now < hurried_until_};
   }

@@ -168,8 +168,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
            viewer->acknowledged >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
-  // The brakes count by frame number, so they cannot look across a step back. A rest as long as a
-  // window's allowance does as well.
+  // A stream's own brake ends with it. A rest as long as a window's allowance does as well.
   const Time start =
       stream.scheduled() ? stream.schedule().due(stream.next()) + kWindowAllowance : Time{};
   SharedStream* shared = nullptr;
@@ -181,6 +180,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
       table_.open_source(now, *shared, true, viewer->place.demand(),
                          now + promise::kTimeToFindSlot);
     }
+    viewer->path.on_rewound(std::max(stream.next_for(*viewer), shared->next()) - shared->next());
     plays_.release(*viewer);
     sender_.tell(now, *viewer, wire::Rewound{shared->next()});
     ++sender_.stats().rewound;

@@ -20,6 +20,10 @@ void Arrivals::on_admitted(Time now, const wire::Admitted& admitted, bool goes_o
   first_report_ = true;
 }
 
+void Arrivals::renumber(std::int64_t by) {
+  for (Arrival& arrival : recent_) arrival.first += by;
+}
+
 std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) {
   holds_taken_at_ = now;
   std::vector<wire::Late> holds;
@@ -27,7 +31,8 @@ std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) {
     const Duration left = arrival.at + promise::kRateWindow - now;
     if (left <= 0s || arrival.past_mending) continue;
     if (holds.empty() || holds.back().hold.size() == wire::Late::kMostFrames) holds.emplace_back();
-    holds.back().hold.push_back(arrival.first + promise::most_frames_in_window(speed));
+    holds.back().hold.push_back(
+        std::max<std::int64_t>(arrival.first + promise::most_frames_in_window(speed), 0));
     holds.back().hold_for.emplace_back(std::chrono::floor<std::chrono::milliseconds>(left) + 1ms);
   }
   return holds;
@@ -74,7 +79,7 @@ std::vector<wire::Late> Arrivals::take_reports(Time now) {
       if (*each->transit - quickest <= promise::kLateFrame) continue;
       if (each >= fresh) worst = std::max(worst, *each->transit - quickest);
     }
-    if (each->past_mending) continue;
+    if (each->past_mending || each->first < 0) continue;
     const wire::Stamp stamp = wire::stamp_of(std::max(each->at - quickest, Time{})) + 1;
     if (each->at - timing::kBurst <= burst_began) {
       reports.back().stamps.back() = stamp;

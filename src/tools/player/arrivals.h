@@ -22,12 +22,14 @@ class Arrivals {
   // For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow
   // answer cannot make a brake let go early.
   std::vector<wire::Late> take_holds(Time now, SpeedPercent speed);
+  // The run goes on from another frame, so many later. Its windows reach across that step.
+  void renumber(std::int64_t by);
   void prefetch() const { fetch_ends_early(recent_); }
 
  private:
   struct Arrival {
     Time at;
-    Frame first;
+    std::int64_t first;               // After a step back it may be negative.
     std::optional<Duration> transit;  // Absent if it is to be reported however quick it was.
     bool past_mending = false;
   };

@@ -149,7 +149,7 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
     // The stream may go on later than the schedule that an offer was made for.
     requester_.withdraw_handover();
     if (const auto* rewound = std::get_if<wire::Rewound>(&message))
-      reception_.on_rewound(rewound->frame);
+      reception_.go_on_from(now, rewound->frame, *link_);
     listener_.on_notice(now, message);
   }
 }

@@ -7,8 +7,9 @@ namespace convoy::player {
 void Reception::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted,
                             EdgeLink& link) {
   const bool recovery = play.reason == wire::PlayReason::kRecover;
+  speed_ = play.speed;
   // Companions gather before the first frame, which leaves time for these to arrive.
-  if (recovery) send_holds(now, link, play.speed);
+  if (recovery) go_on_from(now, admitted.frame, link);
   arrivals_.on_admitted(now, admitted, /*goes_on=*/recovery);
   context_.path.begin_run();
   hurry_again_at_ = Time::min();
@@ -17,6 +18,11 @@ void Reception::on_admitted(Time now, const wire::Play& play, const wire::Admitt
   owed_first_frame_ = !recovery && play.patience == 0s;
   // The old stream's companions are somewhere else now.
   if (!recovery && play.feed) stream_ = 0;
+}
+
+void Reception::go_on_from(Time now, Frame frame, EdgeLink& link) {
+  arrivals_.renumber(std::int64_t{frame} - std::exchange(next_, frame));
+  send_holds(now, link, speed_);
 }
 
 void Reception::on_handed_over(Time now, const wire::Admitted& admitted) {

@@ -21,7 +21,8 @@ class Reception {
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted,
                    EdgeLink& link);
   void on_handed_over(Time now, const wire::Admitted& admitted);
-  void on_rewound(Frame frame) { next_ = frame; }
+  // After a failure, the same run goes on from this frame, which may be an earlier one.
+  void go_on_from(Time now, Frame frame, EdgeLink& link);
   // False if they are out of order. `own` is false if they came on another link than `present`.
   bool on_frames(Time now, const wire::Frames& frames, bool own, EdgeLink& present);
 
@@ -33,6 +34,7 @@ class Reception {
   Context& context_;
   Arrivals arrivals_;
   Frame next_ = 0;
+  SpeedPercent speed_ = kNormalSpeed;
   StreamId stream_ = 0;
   Time hurry_again_at_ = Time::min();
   bool hurried_ = false;

@@ -226,6 +226,19 @@ TEST_F(Failure, WithNoQuorumStalledCompanionsGoBackTogether) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+// The window that began with frame 4750 is full after twelve more frames, whichever they are.
+TEST_F(Failure, ARewindKeepsTheBrakeThatARecoveryBrought) {
+  start();
+  store.quorum = false;
+  Client& client = recover(5000, 42);
+  while (client.told<wire::Admitted>().empty()) world.run_for(1ms);
+  const Time full_until = world.now() + 1900ms;
+  client.send(wire::Late{.hold = {5012}, .hold_for = {1900ms}});
+  world.run_for(3s);
+  ASSERT_EQ(client.frames.at(12).frame, 4912U);
+  EXPECT_GE(client.frames[12].at, full_until);
+}
+
 // A player that is recovering takes `no_quorum` for an outage, and goes back by itself.
 TEST_F(Failure, AVictimWhoIsSentToAnEdgeThatCanSaveHearsOfNoLaterFailure) {
   start();

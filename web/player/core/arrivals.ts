@@ -80,7 +80,7 @@ export class Arrivals {
       const { at, first, transit, pastMending } = this.recent[index]!;
       if (transit !== undefined && transit - quickest <= LATE_FRAME_MS) continue;
       if (index >= fresh) worst = Math.max(worst, (transit ?? quickest) - quickest);
-      if (pastMending) continue;
+      if (pastMending || first < 0) continue;
       if (at - BURST_MS <= burstBegan) {
         reports.at(-1)!.stamps.pop();
       } else {
@@ -106,6 +106,11 @@ export class Arrivals {
     return reports;
   }
 
+  /** The run goes on from another frame, so many later. Its windows reach across that step. */
+  renumber(by: number): void {
+    for (const arrival of this.recent) arrival.first += by;
+  }
+
   /**
    * For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow answer
    * cannot make a brake let go early.
@@ -119,7 +124,7 @@ export class Arrivals {
     const holds: Late[] = [];
     while (open.length > 0) {
       const some = open.splice(0, MOST_FRAMES);
-      const hold = some.map(({ first }) => first + window);
+      const hold = some.map(({ first }) => Math.max(first + window, 0));
       const hold_ms = some.map(({ at }) => Math.floor(at + RATE_WINDOW_MS - now) + 1);
       holds.push({ ...this.emptyReport(), hold, hold_ms });
     }

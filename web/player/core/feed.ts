@@ -288,7 +288,7 @@ export class Feed implements LinkEvents {
     }
     // The stream may go on later than the schedule that an offer was made for.
     this.requester.withdrawUnawaited();
-    if (news.type === "rewound") this.reception.beginAt(news.frame);
+    if (news.type === "rewound") this.reception.goOnFrom(news.frame, link);
     this.listener.onNotice(news);
   }
 

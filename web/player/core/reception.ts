@@ -2,7 +2,13 @@ import { Arrivals } from "./arrivals.js";
 import type { Environment } from "./environment.js";
 import type { Link } from "./link.js";
 import type { Path } from "./path.js";
-import { type Frames, type Message, type Play, STANDARD_RENDITION } from "./protocol.js";
+import {
+  type Frames,
+  type Message,
+  NORMAL_SPEED,
+  type Play,
+  STANDARD_RENDITION,
+} from "./protocol.js";
 import { REPORT_EVERY_MS, SCREEN_ALLOWANCE_MS } from "./timing.js";
 
 /** Follows the frames of the latest admission, and tells the edge how they arrive. */
@@ -16,6 +22,7 @@ export class Reception {
   owesFirstFrame = false;
   /** The parts of a lead-in so far. */
   leadIn?: Frames;
+  private speed = NORMAL_SPEED;
   private readonly arrivals = new Arrivals();
   /** The edge was last asked to gain time, and may be asked again at `againAt`. */
   private hurry = { asked: false, againAt: -Infinity };
@@ -27,8 +34,9 @@ export class Reception {
 
   onAdmitted(play: Play, admitted: Message<"admitted">, link: Link): void {
     const recovery = play.reason === "recover";
+    this.speed = play.speed;
     // Companions gather before the first frame, which leaves time for these to arrive.
-    if (recovery) this.sendHolds(link, play.speed);
+    if (recovery) this.goOnFrom(admitted.frame, link);
     this.arrivals.onAdmitted(this.environment.now(), admitted, recovery || play.switching === true);
     this.beginAt(admitted.frame);
     this.hurry.againAt = -Infinity;
@@ -43,7 +51,14 @@ export class Reception {
     this.arrivals.onAdmitted(this.environment.now(), admitted, true);
   }
 
-  beginAt(frame: number): void {
+  /** After a failure, the same run goes on from this frame, which may be an earlier one. */
+  goOnFrom(frame: number, link: Link): void {
+    this.arrivals.renumber(frame - this.next);
+    this.beginAt(frame);
+    this.sendHolds(link, this.speed);
+  }
+
+  private beginAt(frame: number): void {
     this.next = frame;
     this.leadIn = undefined;
     this.path.beginRun();
