@@ -24,6 +24,8 @@ struct Context {
   Duration reading_lag{};
   wire::RequestId last_request = 0;
   Device device;
+  // Edges that have failed it: the oldest first, each until its time.
+  std::vector<std::pair<Address, Time>> suspects;
   Path path{settings.round_trip};
   // From a handover's request to its answer, on an open link.
   Duration round_trip = settings.round_trip;

@@ -38,7 +38,7 @@ std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent 
     std::ranges::for_each(band.edges, add);
   }
   if (present != nullptr) add(present->address());
-  for (const auto& [suspect, until] : suspects_) {
+  for (const auto& [suspect, until] : context_.suspects) {
     const auto found = std::ranges::find(edges, suspect);
     if (now < until && found != edges.end()) std::rotate(found, found + 1, edges.end());
   }
@@ -52,18 +52,19 @@ void EdgeChooser::learn(Time now, const wire::Route& route) {
 }
 
 bool EdgeChooser::suspects(Time now, const Address& edge) const {
-  return std::ranges::any_of(suspects_, [&](const auto& suspect) {
+  return std::ranges::any_of(context_.suspects, [&](const auto& suspect) {
     return suspect.first == edge && now < suspect.second;
   });
 }
 
 void EdgeChooser::trust(const Address& edge) {
-  std::erase_if(suspects_, [&](const auto& suspect) { return suspect.first == edge; });
+  std::erase_if(context_.suspects, [&](const auto& suspect) { return suspect.first == edge; });
 }
 
 void EdgeChooser::suspect(Time now, const Address& edge) {
-  std::erase_if(suspects_, [&](const auto& old) { return old.first == edge || old.second <= now; });
-  suspects_.emplace_back(edge, now + timing::kSuspicion);
+  std::erase_if(context_.suspects,
+                [&](const auto& old) { return old.first == edge || old.second <= now; });
+  context_.suspects.emplace_back(edge, now + timing::kSuspicion);
 }
 
 }  // namespace convoy::player

@@ -30,7 +30,6 @@ class EdgeChooser {
   wire::Route route_;
   Time received_;
   bool trusted_ = true;
-  std::vector<std::pair<Address, Time>> suspects_;  // Oldest first, each until its time.
 };
 
 }  // namespace convoy::player

@@ -44,6 +44,11 @@ void Feed::halt(Time now) {
   end_frames(now, Flow::kStopped);
 }
 
+void Feed::abandon_frames(Time now) {
+  requester_.withdraw_handover();
+  end_frames(now, flow_ == Flow::kStopped ? Flow::kStopped : Flow::kStray);
+}
+
 void Feed::note_shortfall(Time now, Duration shortfall) {
   if (link_ && !splicing()) reception_.note_shortfall(now, shortfall, *link_);
 }

@@ -59,6 +59,8 @@ class Feed {
   // Ends the request. If the present edge may have admitted it, that ends the frames as well.
   void withdraw(Time now);
   void halt(Time now);
+  // Ends the present frames, and leaves alone a request that the listener made.
+  void abandon_frames(Time now);
   void note_shortfall(Time now, Duration shortfall);
   // Requires connected().
   void send(Time now, const wire::Save& save);

@@ -338,12 +338,14 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     far_enough ? rewind(now, rewound->frame) : go_back_alone(now);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
-    if (feed_.reception().owed_first_frame()) {
+    const Frame missing = std::get<wire::Interrupted>(message).frame;
+    // A first frame that the edge holds still comes on time.
+    if (feed_.reception().owed_first_frame() && missing <= feed_.reception().next()) {
       feed_.halt(now);
       return start_again(now, backoff_.after_failure(now, {}, context_.random));
     }
     interrupted_ = true;
-    interrupted_at_ = held_until_ = std::get<wire::Interrupted>(message).frame;
+    interrupted_at_ = held_until_ = missing;
     save(now, standing_place());
     saver_.fall_out_of_step();
   }
@@ -359,7 +361,8 @@ void Viewing::start_again(Time now, Time when) {
 }
 
 void Viewing::go_back_alone(Time now) {
-  halt(now);
+  // A seek that is on its way must still get its answer.
+  jump_ ? feed_.abandon_frames(now) : halt(now);
   lost_ = true;
   rewind(now, saver_.acknowledged().value_or(0));
 }
@@ -427,6 +430,8 @@ void Viewing::keep_fed(Time now) {
   wire::Play play = identity();
   play.frame = buffer_.end();
   play.patience = order.patience;
+  // A crowded edge would otherwise leave it to the present one, which has just failed it.
+  play.after_failure = ask_at_ != Time::min();
   patient_ = true;
   feed_.ask(now, play, buffer_.end(), /*urgent=*/order.patience < 1s);
 }

@@ -99,6 +99,17 @@ TEST_F(Failures, AnEdgeThatGoesBackTooLittleIsNotFollowed) {
   EXPECT_EQ(a.plays.back().frame, 1);
 }
 
+TEST_F(Failures, AnEdgeThatFailedIsAskedLastByTheNextViewingToo) {
+  watch(0, 10);
+  a.host.close(a.link);
+  wait();
+  const std::size_t asked = a.plays.size();
+  player->play(now(), 7, 500);
+  wait();
+  EXPECT_EQ(a.plays.size(), asked);
+  EXPECT_EQ(b.plays.back().frame, 500);
+}
+
 TEST_F(Failures, AResumeDuringARecoveryAsksAsAVictim) {
   a.shared = true;
   watch(0, 10);

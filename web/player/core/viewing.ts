@@ -412,7 +412,9 @@ export class Viewing implements FeedListener {
 
   onNotice(notice: Notice): void {
     if (notice.type === "interrupted") {
-      if (this.feed.reception.owesFirstFrame) return this.startAgain(0);
+      const { owesFirstFrame, next } = this.feed.reception;
+      // A first frame that the edge holds still comes on time.
+      if (owesFirstFrame && notice.frame <= next) return this.startAgain(0);
       this.interrupted = true;
       this.saver.interrupted = this.heldUntil = notice.frame;
       return this.saveAsVictim();
@@ -588,6 +590,8 @@ export class Viewing implements FeedListener {
     this.patient = true;
     const { end } = this.buffer;
     const play = { ...this.identity(), frame: end, patience_ms: Math.floor(order.patience) };
+    // A crowded edge would otherwise leave it to the present one, which has just failed it.
+    if (this.askAt > -Infinity) play.after_failure = true;
     this.feed.ask(play, end, order.patience === LEAST_PATIENCE_MS);
   }
 
