@@ -44,6 +44,9 @@ class Rig implements Environment {
   readonly shown: { frame: number; at: number; rendition: number }[] = [];
   switches = 0;
   mayDoubtUntil = 0;
+  /** Switches that came straight after the player's holds. */
+  braked = 0;
+  private lastHeard?: PlayerMessage;
   private time = 0;
   private linkFreeAt = 0;
   private events?: SocketEvents;
@@ -135,12 +138,15 @@ class Rig implements Environment {
   }
 
   private answer(message: PlayerMessage): void {
+    const held = this.lastHeard?.type === "late" && this.lastHeard.hold !== undefined;
+    this.lastHeard = message;
     if (message.type === "halt") this.stream = undefined;
     if (message.type === "save") this.send({ ...message, type: "saved" });
     if (message.type !== "play") return;
     const { request, rendition = STANDARD, switching } = message;
     const frame = (switching && this.stream?.next) || message.frame!;
     if (switching) this.switches++;
+    if (switching && held) this.braked++;
     this.send({ type: "admitted", request, frame, frames: 90_000, viewing: 1, stamp: this.time });
     for (let lead = frame - (frame % KEY_INTERVAL); lead < frame && !message.patience_ms; lead++) {
       this.send(encode(2, lead, rendition, this.time));
@@ -164,6 +170,13 @@ for (const [kbit_s, expected] of [
     assert(rig.frozen() < (kbit_s < 1000 ? 500 : 1), `frozen for ${rig.frozen()} ms`);
   });
 }
+
+test("the history goes before a switch, as the new stream has none", () => {
+  const rig = new Rig(100_000);
+  rig.run(4);
+  assert(rig.switches > 0);
+  assert.equal(rig.braked, rig.switches);
+});
 
 test("a fast link has its rendition within 4 s, and a seek then begins in it", () => {
   const rig = new Rig(100_000);

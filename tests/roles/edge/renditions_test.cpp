@@ -46,6 +46,18 @@ TEST_F(Renditions, ASwitchGoesOnFromWhereTheStreamHasGotTo) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Renditions, ASwitchKeepsTheBrake) {
+  start();
+  Client& client = connect({.lecture = 0, .frame = 0});
+  world.run_for(1s);
+  const Time held_until = world.now() + 1500ms;
+  client.send(wire::Late{.hold = {50}, .hold_for = {1500ms}});
+  client.send(switch_to(client, 1));
+  world.run_for(2s);
+  EXPECT_EQ(client.frames.at(50).rendition, 1);
+  EXPECT_GE(client.frames[50].at, held_until);
+}
+
 TEST_F(Renditions, ALeadInComesInSmallMessages) {
   start();
   const Client& client = connect({.lecture = 0, .frame = 49, .rendition = 1});
