@@ -1,6 +1,10 @@
 #include "tools/player/edge_watch.h"
 
 namespace convoy::player {
+namespace {
+// The next part of a lead-in may take this many times as long as all before it.
+constexpr int kLeadInSlack = 4;
+}  // namespace
 
 Time EdgeWatch::after(Time since, Duration limit) const {
   return since == kNever ? kNever : since + limit + context_.reading_lag;
@@ -16,6 +20,20 @@ Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
   const Time silent = std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at());
   return std::min(silent + doubts_in_a_row_ * timing::kSilence,
                   after(flowing ? first_frame_due_ : kNever, timing::kHedge));
+}
+
+void EdgeWatch::expect_first_frame(Time now, Time due) {
+  admitted_ = now;
+  first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever;
+}
+
+void EdgeWatch::on_lead_in(Time now) {
+  first_frame_due_ = std::max(first_frame_due_, now + kLeadInSlack * (now - admitted_));
+}
+
+void EdgeWatch::on_frames() {
+  first_frame_due_ = kNever;
+  doubts_in_a_row_ = 0;
 }
 
 void EdgeWatch::doubt() {

@@ -23,15 +23,18 @@ class EdgeWatch {
   void expect_answer(bool expected) { expects_answer_ = expected; }
   void on_save_sent(Time now) { save_sent_ = std::min(save_sent_, now); }
   void on_save_answered() { save_sent_ = kNever; }
-  // kNever if it has begun to come, or is not to be timed.
-  void expect_first_frame(Time due) { first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever; }
-  void on_frames() { doubts_in_a_row_ = 0; }
+  // `due` is kNever if it is not to be timed.
+  void expect_first_frame(Time now, Time due);
+  // A part of the first frame's lead-in shows how fast the link is.
+  void on_lead_in(Time now);
+  void on_frames();
   void excuse_silence(Time now);
 
  private:
   Time after(Time since, Duration limit) const;
 
   const Context& context_;
+  Time admitted_;
   Time first_frame_due_ = kNever;
   Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.

@@ -183,7 +183,8 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   // This player knows nothing of a recording's sizes, so it cannot tell when a key frame is
   // overdue.
   const bool timed = reception_.owed_first_frame() && play.lecture < kSyntheticLectures;
-  watch_.expect_first_frame(timed ? now + admitted.due_in + context_.path.usual_delay() : kNever);
+  watch_.expect_first_frame(now,
+                            timed ? now + admitted.due_in + context_.path.usual_delay() : kNever);
   listener_.on_admitted(now, play, admitted);
   report_edge(now);
 }
@@ -200,9 +201,9 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
 }
 
 void Feed::deliver(Time now, const wire::Frames& frames) {
-  watch_.expect_first_frame(kNever);
-  // This player decodes nothing, so it has no use for a lead-in.
-  if (frames.lead_in || frames.payloads.empty()) return;
+  // This player decodes nothing, so it has no other use for a lead-in.
+  if (frames.lead_in) return watch_.on_lead_in(now);
+  if (frames.payloads.empty()) return;
   if (!reception_.on_frames(now, frames, /*own=*/!splicing(), *link_)) {
     return lose_link(now, "out_of_order");
   }

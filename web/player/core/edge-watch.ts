@@ -4,6 +4,9 @@ import { Wait } from "./pacing.js";
 import type { Path } from "./path.js";
 import { HEDGE_MS, IDLE_SILENCE_MS, SAVE_ANSWER_MS, SILENCE_MS } from "./timing.js";
 
+// The next part of a lead-in may take this many times as long as all before it.
+const LEAD_IN_SLACK = 4;
+
 /**
  * Times what the present edge owes, and says when to doubt it and when to leave it. A slow link is
  * as silent as a dead edge, so a doubted edge gets a rival and stays.
@@ -12,7 +15,7 @@ export class EdgeWatch {
   doubted = false;
   /** The edge owes one even if a rival's refusal ends the request first. */
   expectsAnswer = false;
-  private firstFrame?: { wait: Wait; limit: number };
+  private firstFrame?: { admitted: number; due: number; wait: Wait; limit: number };
   /** Since the oldest save after the edge last answered one. */
   private saveWait?: Wait;
   /** Each lengthens the wait, so that even one frame that takes seconds gets through in the end. */
@@ -61,15 +64,28 @@ export class EdgeWatch {
     this.saveWait = undefined;
   }
 
-  /** With no time, it has begun to come or is not wanted. */
+  /** With no time, it is not wanted. */
   expectFirstFrame(dueIn?: number): void {
-    const timed = dueIn !== undefined && this.doubtsInARow === 0;
-    this.firstFrame = timed
-      ? { wait: new Wait(this.environment), limit: dueIn + HEDGE_MS }
-      : undefined;
+    const now = this.environment.now();
+    this.firstFrame = undefined;
+    if (dueIn !== undefined && this.doubtsInARow === 0) this.awaitFirstFrame(now, now + dueIn);
+  }
+
+  /** A part of the first frame's lead-in shows how fast the link is. */
+  onLeadIn(): void {
+    if (!this.firstFrame) return;
+    const { admitted, due } = this.firstFrame;
+    const now = this.environment.now();
+    this.awaitFirstFrame(admitted, Math.max(due, now + LEAD_IN_SLACK * (now - admitted)));
   }
 
   onFrames(): void {
+    this.firstFrame = undefined;
     this.doubtsInARow = 0;
+  }
+
+  private awaitFirstFrame(admitted: number, due: number): void {
+    const limit = due - this.environment.now() + HEDGE_MS;
+    this.firstFrame = { admitted, due, wait: new Wait(this.environment), limit };
   }
 }

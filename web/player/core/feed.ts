@@ -295,8 +295,10 @@ export class Feed implements LinkEvents {
   private deliver(frames: Frames, present: Link): void {
     if (frames.payloads.length === 0) return;
     this.unreadable = false;
-    this.watch.expectFirstFrame();
-    if (frames.leadIn) return this.reception.onLeadIn(frames);
+    if (frames.leadIn) {
+      this.watch.onLeadIn();
+      return this.reception.onLeadIn(frames);
+    }
     const { leadIn } = this.reception;
     if (!this.reception.onFrames(frames, !this.splice.oldLink, present)) return this.loseLink();
     this.watch.onFrames();
