@@ -29,8 +29,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-// How long socket events may keep the actors waiting: normally, and after a stall.
-constexpr Duration kBatchTime = 1ms;
+// How long socket events may keep the actors waiting after a stall.
 constexpr Duration kCatchUpTime = 100ms;
 constexpr Duration kStall = 100ms;
 // A loop that never catches up must still notice dead peers in time for a 3 s recovery.
@@ -88,9 +87,9 @@ struct EventLoop::State {
     bool drained = false;
   };
 
-  Batch handle_ready_events(Time heard_until) {
+  Batch handle_ready_events(Time heard_until, Duration reading_time) {
     Batch batch{heard_until};
-    Time end = now() + kBatchTime;
+    Time end = now() + reading_time;
     bool catching_up = false;
     while (true) {
       batch.drained = !connections.poller.serve_one() && io.poll_one() == 0;
@@ -215,12 +214,13 @@ void EventLoop::run() {
   Time peers_awake;
   Duration output_time{};
   while (true) {
+    const Duration reading_time =
+        std::clamp(2 * output_time, kLeastCostlyWorkTime, kMostCostlyWorkTime);
     state.connections.do_costly_work(
-        std::clamp(2 * output_time, kLeastCostlyWorkTime, kMostCostlyWorkTime),
-        std::clamp(output_time / 2, kLeastCostlyWorkTime, kMostCostlyWorkTime));
+        reading_time, std::clamp(output_time / 2, kLeastCostlyWorkTime, kMostCostlyWorkTime));
     const Time posted_until =
         state.socket_threads ? state.socket_threads->posted_until(now()) : kNever;
-    batch = state.handle_ready_events(batch.heard_until);
+    batch = state.handle_ready_events(batch.heard_until, reading_time);
     const Time turn = batch.heard_until;
     if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;
     // Handshakes may wait: they go newest first, for which they must have been accepted.
