@@ -61,8 +61,10 @@ void Handovers::settle_offers(Time now) {
 // reserve.
 std::size_t Handovers::most_new_offers() const {
   const ServerLinks& servers = table_.sources().links();
-  const std::size_t open = std::ranges::count_if(
-      offers_, [&](const auto& offer) { return table_.streams().contains(offer.first); });
+  const std::size_t open = std::ranges::count_if(offers_, [&](const auto& offer) {
+    const SharedStream* stream = table_.find(offer.first);
+    return stream != nullptr && stream->running();
+  });
   const bool may_take_several = directory_.draining() || servers.has_room(1000, Demand::kNew);
   const std::size_t half = may_take_several ? (servers.free_millislots() / 1000 + open) / 2 : 0;
   return std::max<std::size_t>({half, 1, open}) - open;
