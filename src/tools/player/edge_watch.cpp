@@ -19,7 +19,14 @@ Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
   if (doubted_) return kNever;
   const Time silent = std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at());
   return std::min(silent + doubts_in_a_row_ * timing::kSilence,
-                  after(flowing ? first_frame_due_ : kNever, timing::kHedge));
+                  after(flowing ? first_frame_due_ : kNever, first_frame_hedge()));
+}
+
+// A distant viewer must ask sooner for a rival to answer in time, unless none could.
+Duration EdgeWatch::first_frame_hedge() const {
+  const Duration left =
+      timing::kAnswerBy - context_.round_trip - context_.handshake_time() - wire::kShortestAnswer;
+  return left < timing::kHedge / 4 ? timing::kHedge : std::min(left, timing::kHedge);
 }
 
 void EdgeWatch::expect_first_frame(Time now, Time due) {

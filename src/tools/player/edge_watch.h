@@ -32,6 +32,7 @@ class EdgeWatch {
 
  private:
   Time after(Time since, Duration limit) const;
+  Duration first_frame_hedge() const;
 
   const Context& context_;
   Time admitted_;

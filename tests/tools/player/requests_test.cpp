@@ -173,5 +173,22 @@ TEST_F(Requests, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   EXPECT_LT(b.plays.back().within, 250ms);
 }
 
+TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
+  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 100ms}, 1);
+  client.add_actor(*player);
+  client.set_distance(50ms);
+  player->play(now(), 7, 0);
+  wait(160ms);
+  a.admit();
+  stream(a, 25);
+  const std::size_t asked = b.plays.size();
+  player->seek(now(), 5000);
+  wait(55ms);
+  a.admit();
+  // The rival's stream and its way back need the rest of the half second.
+  wait(315ms);
+  EXPECT_EQ(b.plays.size(), asked + 1);
+}
+
 }  // namespace
 }  // namespace convoy::testing

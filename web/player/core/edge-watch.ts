@@ -1,8 +1,9 @@
 import type { Environment } from "./environment.js";
 import type { Link } from "./link.js";
 import { Wait } from "./pacing.js";
-import type { Path } from "./path.js";
-import { HEDGE_MS, IDLE_SILENCE_MS, SAVE_ANSWER_MS, SILENCE_MS } from "./timing.js";
+import { LEAST_WITHIN_MS } from "./request.js";
+import type { Routes } from "./routes.js";
+import { ANSWER_BY_MS, HEDGE_MS, IDLE_SILENCE_MS, SAVE_ANSWER_MS, SILENCE_MS } from "./timing.js";
 
 // The next part of a lead-in may take this many times as long as all before it.
 const LEAD_IN_SLACK = 4;
@@ -23,18 +24,18 @@ export class EdgeWatch {
 
   constructor(
     private readonly environment: Environment,
-    private readonly path: Path,
+    private readonly routes: Routes,
   ) {}
 
   isLost(link: Link): boolean {
     // An edge answers a save even with no quorum, so one that does not may have gone deaf.
-    const deaf = this.saveWait?.exceeds(SAVE_ANSWER_MS + this.path.delay) ?? false;
+    const deaf = this.saveWait?.exceeds(SAVE_ANSWER_MS + this.routes.path.delay) ?? false;
     return deaf || link.silence.exceeds(IDLE_SILENCE_MS);
   }
 
   /** For an edge that owes frames or an answer. */
   isOverdue(link: Link): boolean {
-    const usual = Math.max(this.path.silenceLimit, link.overdueAfter);
+    const usual = Math.max(this.routes.path.silenceLimit, link.overdueAfter);
     const silent = link.silence.exceeds(usual + this.doubtsInARow * SILENCE_MS);
     return (
       !this.doubted && (silent || this.firstFrame?.wait.exceeds(this.firstFrame.limit) === true)
@@ -85,7 +86,10 @@ export class EdgeWatch {
   }
 
   private awaitFirstFrame(admitted: number, due: number): void {
-    const limit = due - this.environment.now() + HEDGE_MS;
+    // A distant viewer must ask sooner for a rival to answer in time, unless none could.
+    const left = ANSWER_BY_MS - this.routes.roundTrip - this.routes.handshake - LEAST_WITHIN_MS;
+    const hedge = left < HEDGE_MS / 4 ? HEDGE_MS : Math.min(left, HEDGE_MS);
+    const limit = due - this.environment.now() + hedge;
     this.firstFrame = { admitted, due, wait: new Wait(this.environment), limit };
   }
 }

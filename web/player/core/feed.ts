@@ -60,7 +60,7 @@ export class Feed implements LinkEvents {
     private readonly listener: FeedListener,
   ) {
     this.requester = new Requester(environment, routes, this);
-    this.watch = new EdgeWatch(environment, routes.path);
+    this.watch = new EdgeWatch(environment, routes);
     this.splice = new Splice(environment, routes);
     this.reception = new Reception(environment, routes.path);
   }

@@ -8,7 +8,7 @@ import { ANSWER_BY_MS, GIVE_UP_MS, HEDGE_MS, SILENCE_MS } from "./timing.js";
 
 // The range of `within_ms` in the protocol.
 const USUAL_WITHIN_MS = 300;
-const LEAST_WITHIN_MS = 50;
+export const LEAST_WITHIN_MS = 50;
 
 interface Attempt {
   link: Link;
