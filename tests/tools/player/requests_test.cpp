@@ -174,19 +174,20 @@ TEST_F(Requests, ASecondEdgeIsToldHowLittleTimeIsLeft) {
 }
 
 TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
-  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 100ms}, 1);
+  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
   client.add_actor(*player);
-  client.set_distance(50ms);
+  client.set_distance(40ms);
+  client.use_tls();
   player->play(now(), 7, 0);
-  wait(160ms);
+  wait(210ms);
   a.admit();
   stream(a, 25);
   const std::size_t asked = b.plays.size();
   player->seek(now(), 5000);
-  wait(55ms);
+  wait(45ms);
   a.admit();
   // The rival's stream and its way back need the rest of the half second.
-  wait(315ms);
+  wait(405ms);
   EXPECT_EQ(b.plays.size(), asked + 1);
 }
 
