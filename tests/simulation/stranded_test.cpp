@@ -35,7 +35,7 @@ TEST(Stranded, AnEdgeThatCannotSaveGivesUpItsViewersAndTakesNoMore) {
 }
 
 // Its handovers may take half of the free slots at a time, so they go in three rounds.
-TEST(Stranded, AnEdgeOfLoneViewersInAFullClusterIsEmptyInLittleOverSixSeconds) {
+TEST(Stranded, AnEdgeOfLoneViewersInAFullClusterIsEmptyWithinSixSeconds) {
   Simulation simulation(kSeed, {.edges = 4, .stream_servers = 20, .slots = 30});
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder(kSeed, "l");
@@ -44,7 +44,7 @@ TEST(Stranded, AnEdgeOfLoneViewersInAFullClusterIsEmptyInLittleOverSixSeconds) {
   simulation.run_until(9s);
   EdgeNode& edge = cluster.busiest_edge();
   cut_from_two_replicas(cluster, edge);
-  simulation.run_until(15200ms);
+  simulation.run_until(14700ms);
   EXPECT_EQ(edge.load(), 0);
   cluster.repair(edge);
   finish_with_no_harm_to(simulation, {audience});

@@ -61,10 +61,8 @@ void Handovers::settle_offers(Time now) {
 // reserve.
 std::size_t Handovers::most_new_offers() const {
   const ServerLinks& servers = table_.sources().links();
-  const std::size_t open = std::ranges::count_if(offers_, [&](const auto& offer) {
-    const SharedStream* stream = table_.find(offer.first);
-    return stream != nullptr && stream->running();
-  });
+  const std::size_t open = std::ranges::count_if(
+      offers_, [&](const auto& offer) { return table_.streams().contains(offer.first); });
   const bool may_take_several = directory_.draining() || servers.has_room(1000, Demand::kNew);
   const std::size_t half = may_take_several ? (servers.free_millislots() / 1000 + open) / 2 : 0;
   return std::max<std::size_t>({half, 1, open}) - open;
@@ -88,8 +86,12 @@ bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<V
 
 void Handovers::offer(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers,
                       const Address& edge) {
-  table_.hold_steady(now, stream, now + kHandoverNotice + kSettlingTime);
-  const auto frame = static_cast<Frame>(stream.schedule().position(now + kHandoverNotice));
+  // A stranded edge's viewers go unsaved until a second slot is free for them. So one who is alone
+  // holds theirs a round less, unless an earlier offer has failed.
+  const bool hurried = directory_.stranded() && viewers.size() == 1 && stream.planned();
+  const Duration notice = hurried ? kHandoverNotice - Mover::kRound : kHandoverNotice;
+  table_.hold_steady(now, stream, now + notice + kSettlingTime);
+  const auto frame = static_cast<Frame>(stream.schedule().position(now + notice));
   stream.cut_before(frame);
   offers_[stream.id()] = {now, stream.members().size(), viewers.size()};
   sender_.tell_all(now, viewers,

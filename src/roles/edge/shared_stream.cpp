@@ -41,18 +41,6 @@ bool SharedStream::holds_all_for(const Viewer& viewer) const {
   return viewer.seat.halt_before_.value_or(Brake::kNoFrame) <= first_missing();
 }
 
-bool SharedStream::holds_all_it_needs() const {
-  return waiters_.empty() && std::ranges::all_of(members_, [&](const Viewer* viewer) {
-           return holds_all_for(*viewer);
-         });
-}
-
-void SharedStream::halt_before(Viewer& viewer, Frame frame) {
-  std::optional<Frame>& halt = viewer.seat.halt_before_;
-  halt = std::min(frame, halt.value_or(frame));
-  cut_before(*halt);
-}
-
 Frame SharedStream::earliest_needed() const {
   if (waiters_.empty()) return next_;
   const Frame waited_for = waiters_.begin()->first.first;

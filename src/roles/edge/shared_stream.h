@@ -42,7 +42,6 @@ class SharedStream {
   Frame next_for(const Viewer& viewer) const;
   // The viewer halts before any frame that is missing.
   bool holds_all_for(const Viewer& viewer) const;
-  bool holds_all_it_needs() const;
   // The earliest frame that a waiter or a member in step needs. Requires an audience.
   Frame earliest_needed() const;
   Needs needs(Time now) const;
@@ -68,8 +67,7 @@ class SharedStream {
   void notice_brake(const Viewer& viewer);
   // No message will span this frame, so that a viewer can leave just before it.
   void cut_before(Frame frame) { cuts_.insert(frame); }
-  // An earlier halt stands, as the source may have been closed for it.
-  void halt_before(Viewer& viewer, Frame frame);
+  void halt_before(Viewer& viewer, Frame frame) { cut_before(*(viewer.seat.halt_before_ = frame)); }
 
   // For a stream that holds nothing: it is to begin at `first`.
   void move_to(Frame first);

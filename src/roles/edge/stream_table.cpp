@@ -133,10 +133,6 @@ void StreamTable::on_frames_done(Time now, StreamId id) {
                  now < stream.upkeep_.plan_from ? steady_batch(now, stream) : 1);
     pace(now, stream);
     listener_.on_running(now, stream);
-  } else if (!stream.planned() && stream.holds_all_it_needs()) {
-    // Its viewers are being handed over, and have a second slot at their next edge.
-    sources_.close(id);
-    stream.lose_source();
   }
   schedule_release(stream);
 }

@@ -349,21 +349,6 @@ TEST_F(Failure, ADrainingEdgeNamesTheFrameAndItsTime) {
   EXPECT_NEAR(to_seconds(frame->at - due), 0, 0.005);
 }
 
-TEST_F(Failure, AStreamThatIsHandedOverFreesItsSlotOnceItHoldsItsLastFrame) {
-  merge_viewers(1);
-  Client& client = clients.front();
-  directory.drain_to = "other";
-  while (client.told<wire::Handover>().empty()) world.run_for(1ms);
-  const wire::Handover offer = client.told<wire::Handover>()[0];
-  client.send(wire::Halt{offer.frame});
-  world.run_for(offer.due_in - stream_link::kLead + stream_link::kTick);
-  EXPECT_EQ(streams_served(), 0U);
-  client.send(wire::Halt{*offer.frame + 100});
-  world.run_for(1s);
-  EXPECT_EQ(client.next(), offer.frame);
-  EXPECT_EQ(edge->stats().streams, 0U);
-}
-
 TEST_F(Failure, AHandedOverStreamStartsOnTheOldSchedule) {
   start();
   const Time due = world.now() + 1200ms;
