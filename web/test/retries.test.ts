@@ -264,6 +264,18 @@ test("after a slow failure, a distant viewer asks a third edge while it can stil
   assert.equal(rig.plays[2]!.at - rig.plays[0]!.at, 470 - 100 - 50);
 });
 
+test("a late refusal by the first edge gives the silent second one no more time", () => {
+  const [rig, connection] = playing({ edges: ["a", "b", "c"] });
+  rig.a.state = "deaf";
+  rig.b.state = "frozen";
+  connection.say({ type: "detached", reason: "slow_reader", retry_ms: 0 });
+  while (rig.plays.at(-1)!.edge !== "b") rig.run(10);
+  const { request } = rig.plays.at(-1)!;
+  connection.say({ type: "refused", request, reason: "edge_full", retry_ms: 200 });
+  rig.run(200);
+  assert.deepEqual(rig.plays.at(-1), { ...rig.plays.at(-1), edge: "c", request });
+});
+
 test("a distant victim hears out the edge after a full one", () => {
   const [rig] = playing({ edges: ["a", "b", "c"] });
   rig.routes.handshake = 400;

@@ -51,6 +51,7 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
   const Duration limit =
       last_resort ? timing::kSilence + context_.handshake_time() : timing::kGiveUp;
   const Address& edge = edges_[next_edge_++];
+  hedged_ = !attempts_.empty();
   if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
   play_.within =
       std::clamp<Duration>(answer_by_ - now - context_.handshake_time(), 0s, wire::kLongestAnswer);
@@ -93,7 +94,7 @@ Time Request::hedge_time() const {
   const Duration wait = urgent ? std::clamp(2 * kHedge - handshake, kHedge, kHedge + handshake)
                                : std::max(timing::kSilence, handshake + 2 * kHedge);
   // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
-  if (attempts_.size() > 1) return asked + wait / 4;
+  if (urgent ? attempts_.size() > 1 : hedged_) return asked + wait / 4;
   if (!urgent) return asked + wait;
   const Time last_useful = answer_by_ + context_.reading_lag - handshake - wire::kShortestAnswer;
   return std::clamp(last_useful, asked + wait / 4, asked + wait);

@@ -62,6 +62,7 @@ class Request {
   std::optional<wire::Refused> edge_full_;
   std::size_t next_edge_ = 0;
   std::vector<Attempt> attempts_;
+  bool hedged_ = false;  // The latest edge was asked because an earlier one was silent.
 };
 
 }  // namespace convoy::player

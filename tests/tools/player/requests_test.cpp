@@ -173,6 +173,18 @@ TEST_F(Requests, ASecondEdgeIsToldHowLittleTimeIsLeft) {
   EXPECT_LT(b.plays.back().within, 250ms);
 }
 
+TEST_F(Requests, ALateRefusalByTheFirstEdgeGivesTheSilentSecondOneNoMoreTime) {
+  ScriptedEdge third{world, "c"};
+  bands = {{0, {"a", "b", "c"}}};
+  watch(0, 10);
+  a.say(wire::Detached{wire::DetachReason::kSlowReader});
+  wait(750ms);
+  ASSERT_EQ(b.plays.size(), 1U);
+  a.say(wire::Refused{a.plays.back().request, wire::RefusalReason::kEdgeFull, 200ms});
+  wait(150ms);
+  EXPECT_EQ(third.plays.size(), 1U);
+}
+
 TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
   player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
   client.add_actor(*player);

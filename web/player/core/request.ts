@@ -25,6 +25,8 @@ export class Request {
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
   private attempts: Attempt[] = [];
+  /** The latest edge was asked because an earlier one was silent. */
+  private hedged = false;
   private refuseAt: number;
 
   constructor(
@@ -65,6 +67,7 @@ export class Request {
     if (now < this.hedgeTime(routes)) return;
     const edge = this.edges.shift();
     if (edge === undefined) return;
+    this.hedged = this.attempts.length > 0;
     const left = Math.max(Math.round(this.refuseAt - now - routes.handshake), 0);
     const within_ms = this.urgent && left < USUAL_WITHIN_MS ? left : undefined;
     const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
@@ -134,7 +137,7 @@ export class Request {
     if (tooFar && this.urgent) return asked + HEDGE_MS + handshake + path.usualDelay;
     const wait = this.hedgeAfter(handshake);
     // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
-    if (this.attempts.length > 1) return asked + wait / 4;
+    if (this.urgent ? this.attempts.length > 1 : this.hedged) return asked + wait / 4;
     const lastUseful = this.urgent ? this.refuseAt - handshake - LEAST_WITHIN_MS : Infinity;
     return Math.min(Math.max(lastUseful, asked + wait / 4), asked + wait);
   }
