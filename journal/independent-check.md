@@ -467,7 +467,7 @@ The removed and altered assertions under `tests/` and `web/test/` since 0.3.0 we
 ### The whole audit at `cc2d2e4`
 
 `tests/audit/audit.py --seed 60613 --jobs 5 --scale 0.6`, with `burst` alone at `--scale 1` and without `--web`, ran once on a quiet machine of 32 cores.
-It was run by a model that wrote none of the product. **It kept 36 of 40 scenarios.** The records were lost with the machine, so no cause is known.
+It was run by a model that wrote none of the product. **It kept 36 of 40 scenarios.** The records were lost with the machine. [The causes were found later](last-audit-failures.md), and one was the judge's.
 One later change, to an idle edge's measured price, is not covered.
 
 | Scenario | The violation | Where to look first (by reading, untested) |

@@ -37,7 +37,7 @@ Moving its streams at 400 ms would be invisible too, but a one-way stall would t
 | **Holds, sent just before `play` on its connection** | Chosen. They need no clock, and err late by a round trip, once. As fields of `late`, a 0.3.0 edge ignores them |
 
 We guessed that a recovery needs no history, as it follows a gap. After a failed handover that gap is only 200 ms, and two of 2,000 seeds overfilled a window.
-A recovery now sends holds when it is admitted. A rewind changes the frame numbers, so its stream rests for 500 ms instead.
+A recovery now sends holds when it is admitted. A rewind changes the frame numbers, so at first its stream only rested for 500 ms. [That was not enough](#a-window-across-a-rewind).
 
 ## A delay that is past mending
 
@@ -75,7 +75,31 @@ It found six faults.
 | 1623, 5655 | An edge froze for just under the 0.8 s at which it lets go. It woke to say `interrupted`, and the player dropped its recovery for an edge with no source | The player leaves that edge, as it does after `detached` |
 
 We first shortened every write in a known outage. That changed which of two devices claimed first as the store came back, and gained nothing for those who are not victims.
-It also gave seed 2602 an overfull window after a stream server's freeze of 0.8 s. That run is gone, and we did not find its cause.
+It also gave seed 2602 an overfull window, which the next section explains.
 
 In the last row the screen had gone on from an acknowledged place. The checker took the silence and the interruption for one outage, and asked for a second acknowledgement.
 It would still do so if frames came just before `interrupted`, which no seed shows.
+
+## A window across a rewind
+
+We rebuilt the dropped change, and ran seed 2602's faults about 500 times with other network delays and least waits. Five runs had 263 to 267 frames in a window, all in one way.
+A handover met an interrupted stream, the viewer recovered, and the new gathering sent them back 200 ms after their last frames. The rest of 500 ms applied only to a stream that had
+run, and the holds named frames far ahead. The server's freeze, which we had blamed, only added a burst. Today's least wait is 300 ms, so it was still reachable after a burst,
+although 2,900 runs that aimed at freezes never met it.
+
+A longer rest would cost victims time, and no rest covers a burst of 900 ms. So the edge and both players now renumber their holds by the step. All five runs then passed.
+
+## A sweep of fresh seeds
+
+Six of 12,000 seeds from 700000 on failed, at three commits. Each passed at its own commit after its change.
+
+| Seed | Fault | Change |
+|---|---|---|
+| 701621 | Going back without a quorum withdrew a seek that was on its way. The C++ player stood still for good | It leaves the request alone, as the web player does |
+| 702335 | A crowded edge declined a screen that was running dry, as it had an edge already. That one was cut off from every server: 5.9 s without a frame | After a failure, the request says so |
+| 700876 | `interrupted` made a player give up a first frame that the edge held: 588 ms | It waits for a held frame |
+| 711101 | An edge failed between a lead-in and its first frame: 1,439 ms, and 516 ms with the first change alone | The wait runs on through a lead-in, and is shorter for a distant viewer |
+| 723841 | A late refusal gave a silent second edge the whole wait of a first: 3.04 s | It keeps the short one |
+| 700352 | The C++ player forgot between viewings that an edge was dead: 507 ms | It remembers, as the web player does |
+
+A new viewer in the last case would still be late. That takes a dead edge, a replica that is cut off, and round trips of 120 ms to the edge and 40 ms between nodes.
