@@ -44,3 +44,19 @@ against 40.3% (`steady-brief`, no buffer, one run each on two crowded cores).
 
 The probe had a fault of its own. It stamped a datagram when it was sent, so a sender that was stopped for 160 ms and a path that then held it for 200 ms
 made two events, and neither was beyond the budget. It now stamps the time at which the datagram was due. This explains more violations than before.
+
+## A queue that never empties
+
+The next night had 19 unexplained violations, all on three edges whose machines lost a fifth to a half of their time. Of them 15 were overfull, and 9 came in one
+moment: that machine got its time back, and a queue that had stood in its tunnel for minutes was gone. So our first guess was right as well. Every transit that the players
+had seen included some of the queue, and they took the least for the path's quickest.
+
+| Option | Verdict |
+|---|---|
+| Remember the quickest transit for longer | No help to a viewer who is admitted behind the queue, and clocks drift |
+| Report at once when a quicker transit is seen | That transit is already the violation |
+| Bound it by the time at which the request was sent | Certain, but it doubts a whole round trip, so every distant viewer would lag |
+| **Doubt it by the median delay, up to 40 ms** | Kept. A queue wavers, and a clean path pays a millisecond or two |
+
+21 simulated viewers chase behind queues of 30 to 90 ms that end at once. Each had an overfull window before, and none has now. A queue whose floor is higher than its
+wavering, or than 48 ms, can still overfill one window when it vanishes.

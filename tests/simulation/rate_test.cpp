@@ -179,6 +179,28 @@ TEST(OneOfAFastClass, KeepsTheRateWithACoveredDelayInEveryWindow) {
   finish_with_no_harm_to(simulation, {classmates, unlucky});
 }
 
+// No frame shows the path's quickest transit, until the queue is suddenly gone.
+TEST(AQueueThatNeverEmpties, OverfillsNoWindowWhenItEnds) {
+  constexpr Duration kEnd = 90s;
+  Simulation simulation(kSeed, {});
+  Random random(kSeed);
+  add_viewers(simulation, 40, 175, kNormalSpeed, kEnd, 0s);
+  std::vector<std::size_t> chasers;
+  for (Duration ends = 40s; ends < 75s; ends += 1700ms) {
+    Host& machine = simulation.machine_of(
+        chasers.emplace_back(add_viewers(simulation, 1, 0, kNormalSpeed, kEnd, 0s)));
+    for (Duration at = 0s; at < ends; at += 100ms) {
+      const Duration queue = random_between(random, 30ms, 90ms);
+      simulation.at(at, [&machine, queue] { machine.set_distance(queue); });
+    }
+    simulation.at(ends, [&machine] { machine.set_distance(0s); });
+  }
+  simulation.finish();
+  for (const std::size_t chaser : chasers) {
+    EXPECT_THAT(simulation.broken_promises(chaser), ::testing::IsEmpty()) << chaser;
+  }
+}
+
 TEST(ABadLink, SlowsAClassOnlyToTheStandingMarginAndKeepsItsViewerInIt) {
   Simulation simulation(kSeed, {});
   const std::size_t classmates = add_viewers(simulation, 9, 0, kNormalSpeed, 130s, 0s);

@@ -57,17 +57,27 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
   if (!own) return std::nullopt;
   const Duration transit = note_transit(now, *frames.stamp);
   if (!frames.apart) arrival.transit = transit;
-  const Duration delay = transit - std::min(quickest_, quickest_before_);
+  arrival.delay = transit - std::min(quickest_, quickest_before_);
   arrival.past_mending =
-      delay + std::ssize(frames.payloads) * frames.period > promise::kLongestBurst;
-  return delay;
+      arrival.delay + std::ssize(frames.payloads) * frames.period > promise::kLongestBurst;
+  return arrival.delay;
+}
+
+// A queue that never empties hides the quickest transit, but its length wavers.
+Duration Arrivals::doubt() const {
+  std::vector<Duration> delays;
+  for (const Arrival& arrival : recent_) delays.push_back(arrival.delay);
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, median);
+  return std::clamp(delays.empty() ? 0s : *median, timing::kMostDoubt / transits_,
+                    timing::kMostDoubt);
 }
 
 std::vector<wire::Late> Arrivals::take_reports(Time now) {
   std::vector<wire::Late> reports;
   if (now < judge_at_) return reports;
   judge_at_ = now + timing::kReportEvery;
-  const Duration quickest = std::min(quickest_, quickest_before_) - timing::kDoubtOfOne / transits_;
+  const Duration quickest = std::min(quickest_, quickest_before_) - doubt();
   Duration worst{};
   Time burst_began = Time::min();
   // A queue that has drained hid how late the earlier ones were, so they are judged again.

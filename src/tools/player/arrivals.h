@@ -31,10 +31,13 @@ class Arrivals {
     Time at;
     std::int64_t first;               // After a step back it may be negative.
     std::optional<Duration> transit;  // Absent if it is to be reported however quick it was.
+    Duration delay{};                 // Beyond the quickest that was known then.
     bool past_mending = false;
   };
 
   Duration note_transit(Time now, wire::Stamp stamp);
+  // By how much the path may be quicker than any transit has shown.
+  Duration doubt() const;
 
   wire::RequestId request_ = 0;
   boost::container::deque<Arrival> recent_;  // Of the last window.

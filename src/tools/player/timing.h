@@ -59,8 +59,9 @@ inline constexpr Duration kLeastVideoInAnOutage = promise::kStart;
 inline constexpr Duration kReportEvery = 3s;
 // Frames this close came in one burst, which one entry of a report describes.
 inline constexpr Duration kBurst = 2ms;
-// The quickest of n transits may be slower than the path's quickest by this over n.
-inline constexpr Duration kDoubtOfOne = 40ms;
+// The quickest of n transits may be slower than the path's quickest by this over n, and by all of
+// it behind a queue.
+inline constexpr Duration kMostDoubt = 40ms;
 // Between two edges' schedules, a step back would come out of the rate promise's margin, whereas
 // the brake takes care of a step forward. So the new edge of a handover is asked to be early.
 inline constexpr Duration kHandoverEarly = 60ms;

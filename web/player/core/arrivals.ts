@@ -1,9 +1,9 @@
 import { type Frames, type Late, type Message, nominalPeriod } from "./protocol.js";
 import {
   BURST_MS,
-  DOUBT_OF_ONE_MS,
   LATE_FRAME_MS,
   LONGEST_BURST_MS,
+  MOST_DOUBT_MS,
   QUICKEST_PATH_DOUBT_MS,
   RATE_WINDOW_MS,
   REPORT_EVERY_MS,
@@ -16,14 +16,24 @@ const DELAY_OF_A_LOSS_MS = 50;
 const ROUGH_SPELL_MS = 40_000;
 const RATE_TOLERANCE = 0.05;
 
+interface Arrival {
+  at: number;
+  first: number;
+  /** Absent if it is to be reported however quick it was. */
+  transit?: number;
+  /** Beyond the quickest that was known then. */
+  delay?: number;
+  pastMending: boolean;
+}
+
 /**
  * When a run's frames arrived, and which of them the edge must hear about so that its brake can
  * keep the rate promise. docs/protocol.md gives the rule.
  */
 export class Arrivals {
   private request = 0;
-  /** Of the last window. One with no `transit` is reported however quick it was. */
-  private recent: { at: number; first: number; transit?: number; pastMending?: boolean }[] = [];
+  /** Of the last window. */
+  private recent: Arrival[] = [];
   private unjudged = 0;
   private judgeAt = Infinity;
   /** The least that this player's clock has been ahead of a stamp, in this window and the last. */
@@ -60,7 +70,7 @@ export class Arrivals {
     const transit = own ? this.noteTransit(now, stamp) : undefined;
     const delay = transit === undefined ? undefined : transit - Math.min(...this.quickest);
     const pastMending = (delay ?? 0) + payloads.length * period > LONGEST_BURST_MS;
-    this.recent.push({ at: now, first, transit: apart ? undefined : transit, pastMending });
+    this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay, pastMending });
     this.unjudged++;
     return delay;
   }
@@ -69,7 +79,7 @@ export class Arrivals {
   takeReports(now: number): Late[] {
     if (now < this.judgeAt) return [];
     this.judgeAt = now + REPORT_EVERY_MS;
-    const quickest = Math.min(...this.quickest) - DOUBT_OF_ONE_MS / this.transits;
+    const quickest = Math.min(...this.quickest) - this.doubt();
     const reports: Late[] = [];
     let [worst, burstBegan] = [0, -Infinity];
     // A queue that has drained hid how late the earlier ones were, so they are judged again.
@@ -129,6 +139,13 @@ export class Arrivals {
       holds.push({ ...this.emptyReport(), hold, hold_ms });
     }
     return holds;
+  }
+
+  /** A queue that never empties hides the quickest transit, but its length wavers. */
+  private doubt(): number {
+    const delays = this.recent.map(({ delay }) => delay ?? 0).sort((a, b) => a - b);
+    const median = delays[delays.length >> 1] ?? 0;
+    return Math.min(Math.max(median, MOST_DOUBT_MS / this.transits), MOST_DOUBT_MS);
   }
 
   private emptyReport(): Late {

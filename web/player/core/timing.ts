@@ -47,7 +47,7 @@ export const LEAST_VIDEO_IN_AN_OUTAGE_MS = START_MS;
 // Rate
 export const REPORT_EVERY_MS = 3000;
 export const BURST_MS = 2;
-export const DOUBT_OF_ONE_MS = 40;
+export const MOST_DOUBT_MS = 40;
 export const HANDOVER_EARLY_MS = 60;
 export const LARGEST_STEP_BACK_MS = 10;
 export const LARGEST_STEP_FORWARD_MS = 150;
