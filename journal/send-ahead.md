@@ -117,3 +117,7 @@ Streams per playing viewer and writes, simulated on seed 3. The night is taken f
 | 30, 4 s, 2 s, and 2.4 frames more | 50.08% | 5.13% | 6.2 | | | | |
 
 We took the second row, which costs the fewest streams for most of the gain. It leaves crowded lectures alone, where promise 5 has little room.
+
+The full tables then showed a price that these runs had hidden. Buffered lectures of 300 to 1,000 viewers need 5 to 6% more streams than `s2`, where they had needed about 1%
+more. Their gaps are long, and their viewers stay long enough to close them. Over a settled release night the cluster needs 1.0% more streams and the new lecture 1.4%, for 24% fewer writes.
+We kept it, because a run with saturated tunnels does not count at all. On a real network the first row may be the better one.
