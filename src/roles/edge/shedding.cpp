@@ -73,8 +73,8 @@ void Shedding::shed(Time now) {
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
-  const auto crowd = directory_.others_have_room() ? 0 : std::ssize(newest);
-  retry_within_ = std::max<Duration>(2s, 2 * crowd * edge_rules::kBetweenRetries);
+  soonest_retry_ =
+      (directory_.others_have_room() ? 0 : std::ssize(newest)) * edge_rules::kBetweenRetries;
   std::map<StreamId, std::vector<Viewer*>> by_stream;  // 0 for those who are not on one yet.
   for (Viewer* viewer : newest) {
     const bool member = viewer->state() == Viewer::State::kMember;
@@ -103,12 +103,15 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
     return Fate::kOpen;
   }
   if (asking.place.since() < oldest_let_go_) return Fate::kStays;
-  return asking.writer || directory_.others_have_room() ? Fate::kOpen : Fate::kGoes;
+  // One who asks before the time that they were given has not heard it.
+  return now >= asking.told.retry_at_ || directory_.others_have_room() ? Fate::kOpen : Fate::kGoes;
 }
 
 void Shedding::let_go(Time now, Viewer& viewer) {
-  plays_.let_go(now, viewer, short_of_,
-                random_between(random_, promise::kVictimRetry, retry_within_));
+  const Duration retry = random_between(random_, std::max(promise::kVictimRetry, soonest_retry_),
+                                        std::max<Duration>(2s, 3 * soonest_retry_));
+  viewer.told.retry_at_ = now + std::chrono::floor<std::chrono::milliseconds>(retry);
+  plays_.let_go(now, viewer, short_of_, retry);
   admission_.free_place(viewer);
 }
 

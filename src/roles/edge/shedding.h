@@ -49,7 +49,7 @@ class Shedding {
   Shortage short_of_ = Shortage::kNone;
   Duration oldest_let_go_{};             // When the cluster had admitted them,
   Time letting_go_until_ = Time::min();  // and for how long that decides.
-  Duration retry_within_{};
+  Duration soonest_retry_{};
   Time began_ = kNever;  // The present shedding.
   Time next_shed_ = kNever;
   Time next_look_;

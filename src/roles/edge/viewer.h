@@ -109,7 +109,9 @@ struct Viewer {
    private:
     friend class Handovers;
     friend class RouteNotices;
+    friend class Shedding;
     friend class StreamTable;
+    Time retry_at_ = kNever;  // Of one who was let go.
     std::string server_;
     std::optional<std::pair<SpeedPercent, std::uint64_t>> route_;
     Time next_idle_offer_;

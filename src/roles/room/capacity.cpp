@@ -8,11 +8,11 @@ namespace {
 
 // Over this long a stall or a herd weighs a few percent, and an evening's changes are followed.
 constexpr Duration kMemory = 3min;
-// A bottleneck shows only by filling, so a ceiling is tested again, but seldom. One that has
-// doubled with no trouble was wrong, or its cause has gone.
+// A bottleneck shows only by filling, so a ceiling rises, and in the end lapses.
 constexpr Duration kCeilingDoubles = 5 * kMemory;
-// One that may come from a hiccup rises just slowly enough to be found again with no harm.
-constexpr Duration kDoubtfulCeilingDoubles = 30s;
+// In its last minute it rises fourfold: just slowly enough to be found again with no harm, and so
+// far that newcomers, who may get only half of it, pass what got through.
+constexpr Duration kTest = 1min;
 // A light load is mostly the cost of waking threads, which more work would not add to, and which
 // varies with a machine's neighbours. It may be all of the first share, and is gone by the second.
 constexpr double kIdleShare = 0.25;
@@ -31,23 +31,21 @@ double Capacity::load(double work, Demand demand) const {
   return std::max(price_ * work / room, overload(work));
 }
 
-bool Capacity::in_doubt() const {
-  return ceiling_lasts_ > 0s && ceiling_doubles_ < kCeilingDoubles;
-}
+bool Capacity::being_tested() const { return ceiling_lasts_ > 0s && ceiling_lasts_ <= kTest; }
 
-void Capacity::lower(double offered, double carried, bool proven) {
+void Capacity::lower(double offered, double carried, Duration believed) {
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
-  const bool sure = proven || ceiling_lasts_ > 0s;
-  ceiling_doubles_ = sure ? kCeilingDoubles : kDoubtfulCeilingDoubles;
-  // Newcomers may get only half of it, and they too must have had time to pass what got through.
-  ceiling_lasts_ = sure ? kCeilingDoubles : 2 * kDoubtfulCeilingDoubles;
+  confirmed_ = ceiling_lasts_ > 0s;
+  ceiling_lasts_ =
+      kTest + std::min(confirmed_ ? Duration::max() : believed, kCeilingDoubles - kTest);
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
   ceiling_ = ceiling_lasts_ > 0s
-                 ? ceiling_ * std::exp2(to_seconds(elapsed) / to_seconds(ceiling_doubles_))
+                 ? ceiling_ * std::exp2(to_seconds(elapsed) /
+                                        to_seconds(being_tested() ? kTest / 2 : kCeilingDoubles))
                  : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   work_.add(reading.done * reading.done, elapsed);

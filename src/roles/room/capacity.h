@@ -34,20 +34,22 @@ class Capacity {
   // By what was found in trouble alone. Above 1, work must go.
   double overload(double work) const { return work / ceiling_; }
 
-  bool in_doubt() const;
+  // The ceiling may come from a hiccup, and will be tested soon.
+  bool in_doubt() const { return ceiling_lasts_ > 0s && !confirmed_; }
+  bool being_tested() const;
 
   void calibrate(Duration elapsed, const Reading& reading);
-  // Of `offered`, only `carried` gets through, whatever the gauges say. Unless that is `proven`,
-  // or a second finding bears it out, it is tested again within seconds.
-  void lower(double offered, double carried, bool proven);
+  // Of `offered`, only `carried` gets through, whatever the gauges say. That is tested after
+  // `believed`, and after a quarter of an hour at the latest, or if it has been found before.
+  void lower(double offered, double carried, Duration believed);
 
  private:
   double usable_;
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();
-  Duration ceiling_doubles_{};
   Duration ceiling_lasts_{};
+  bool confirmed_ = false;
   double peak_share_ = 0;
   double price_ = 0;
 };

@@ -20,14 +20,17 @@ constexpr Duration kBrief = 100ms;
 // A stall is over by then. It also spans whole batches. An overloaded loop cannot wait longer, as
 // its turns grow until its peers give it up.
 constexpr Duration kLasting = 1s;
-// A virtual machine's network often carries less for a second or two, and then recovers. One that
-// falls further behind than this is worse than that.
+// A virtual machine's network often carries less for a second or two, though more than this share,
+// and then recovers.
 constexpr Duration kHiccup = 2250ms;
-constexpr Duration kHiccupsBacklog = 850ms;
+constexpr double kHiccupCarries = 0.55;
+// Most longer ones are over by then.
+constexpr Duration kDegradation = 1min;
 // Pauses and departures make a steady load vary by less.
 constexpr double kRush = 1.05;
-// Less than this is taken for a stall in part. If less really fits, the next verdict finds that.
-constexpr double kLeastThrough = 0.4;
+// When still less gets through, it shows the collapse and not the capacity, and those who stay need
+// room to dial anew. If not even this fits, the next verdict finds that.
+constexpr double kFitsAfterCollapse = 0.4;
 
 double share_of_a_byte(const Usage& usage) {
   return usage.link_bytes_per_second > 0 ? 1 / usage.link_bytes_per_second : 0;
@@ -124,29 +127,28 @@ bool Room::judge_trouble(const Carried& carried) {
   const double through =
       done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
   const double behind = to_seconds(lasted) * (1 - through);
-  // Later, what gets through shows the collapse and not the capacity: players dial anew and TCP
-  // repeats itself.
+  // The first second says most, as later players dial anew and TCP repeats itself.
   if (lasted <= kLasting || expected.frames * through > fits_.frames)
-    fits_ = expected * std::max(through, kLeastThrough);
+    fits_ = expected * (through < kHiccupCarries ? kFitsAfterCollapse : through);
   if (!(behind > 0) && lasted >= kLasting) start_afresh();
   // A node that is no further behind than before is working a burst off.
   if (!(behind > most_behind_)) return false;
   most_behind_ = behind;
 
   const bool by_link = short_of_ == Shortage::kLink;
-  const bool outlasted = trouble_ == kLasting &&
-                         (!by_link || lasted >= kHiccup || behind > to_seconds(kHiccupsBacklog));
+  const bool outlasted =
+      trouble_ == kLasting && (!by_link || lasted >= kHiccup || through < kHiccupCarries);
   const bool proven = outlasted && behind > to_seconds(promise::kCoveredDelay);
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
   const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
   const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) &&
-                          (rushed || outlasted || link_.in_doubt());
+                          (rushed || outlasted || link_.being_tested());
   if (!proven && !overfilled) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
-  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, proven)
-          : processor_.lower(carried.flowing.processor, fits_.processor, proven);
+  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, proven ? kDegradation : 0s)
+          : processor_.lower(carried.flowing.processor, fits_.processor, Duration::max());
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

@@ -53,7 +53,7 @@ TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
 TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
   Capacity capacity(kUsable);
   run(capacity, 1min, 0.01, 0.01);
-  capacity.lower(0.01, 0.005, /*proven=*/true);
+  capacity.lower(0.01, 0.005, /*believed=*/1h);
   EXPECT_DOUBLE_EQ(room_of(capacity), kUsable * 0.005);
   run(capacity, 1min, 0.004, 0.004);
   EXPECT_LT(room_of(capacity), 1.05 * kUsable * 0.005);
@@ -63,11 +63,11 @@ TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
 
 TEST(Capacity, ForgetsADoubtfulCeilingInAMinuteUnlessItIsFoundAgain) {
   Capacity once(kUsable);
-  once.lower(0.01, 0.005, /*proven=*/false);
+  once.lower(0.01, 0.005, /*believed=*/0s);
   run(once, 10s, 0.004, 0.004);
   EXPECT_TRUE(once.in_doubt());
   Capacity twice = once;
-  twice.lower(0.0052, 0.005, /*proven=*/false);
+  twice.lower(0.0052, 0.005, /*believed=*/0s);
   EXPECT_FALSE(twice.in_doubt());
   run(once, 50s, 0.004, 0.004);
   run(twice, 50s, 0.004, 0.004);
