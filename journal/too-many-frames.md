@@ -78,7 +78,7 @@ We first shortened every write in a known outage. That changed which of two devi
 It also gave seed 2602 an overfull window, which the next section explains.
 
 In the last row the screen had gone on from an acknowledged place. The checker took the silence and the interruption for one outage, and asked for a second acknowledgement.
-It would still do so if frames came just before `interrupted`, which no seed shows.
+[Later seeds](#a-sweep-of-fresh-seeds) did the same with frames just before `interrupted`.
 
 ## A window across a rewind
 
@@ -91,7 +91,7 @@ A longer rest would cost victims time, and no rest covers a burst of 900 ms. So 
 
 ## A sweep of fresh seeds
 
-Six of 12,000 seeds from 700000 on failed, at three commits. Each passed at its own commit after its change.
+Nine of 16,500 seeds from 700000 on failed, at four commits. Each passed at its own commit after its change.
 
 | Seed | Fault | Change |
 |---|---|---|
@@ -100,6 +100,7 @@ Six of 12,000 seeds from 700000 on failed, at three commits. Each passed at its 
 | 700876 | `interrupted` made a player give up a first frame that the edge held: 588 ms | It waits for a held frame |
 | 711101 | An edge failed between a lead-in and its first frame: 1,439 ms, and 516 ms with the first change alone | The wait runs on through a lead-in, and is shorter for a distant viewer |
 | 723841 | A late refusal gave a silent second edge the whole wait of a first: 3.04 s | It keeps the short one |
+| 730592, 732685, 733362 | An edge froze for 0.75 to 0.82 s. Its servers had let go, since they count from its last orders, but it woke to send stale frames and then `interrupted` | It counts from those orders too, and detaches its viewers |
 | 700352 | The C++ player forgot between viewings that an edge was dead: 507 ms | It remembers, as the web player does |
 
 A new viewer in the last case would still be late. That takes a dead edge, a replica that is cut off, and round trips of 120 ms to the edge and 40 ms between nodes.

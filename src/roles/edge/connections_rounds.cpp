@@ -34,8 +34,10 @@ Time Connections::poll(Time now) {
   return std::min({early, table, sender_.poll(now), plays_.next_look(), recovery_.next_round()});
 }
 
+// Servers count from the last orders that they had, which are older than the stall.
 bool Connections::stalled(Time now) const {
-  return next_round_ != kNever && now - next_round_ >= stream_link::kEdgeSilence;
+  const Time since = std::min(next_round_, table_.sources().links().unheard_since());
+  return since != kNever && now - since >= stream_link::kEdgeSilence - stream_link::kTick / 2;
 }
 
 // After a freeze, players have moved on and stream servers have let go. No frame that is held or

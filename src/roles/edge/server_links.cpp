@@ -121,6 +121,7 @@ std::size_t ServerLinks::answering() const {
 void ServerLinks::hurry(Server& server) { server.urgent = any_urgent_ = true; }
 
 void ServerLinks::drop_all(Time now) {
+  unheard_since_ = kNever;
   for (auto& [address, server] : servers_) {
     if (server.link != 0) lose(now, server, "this edge stalled");
     server.next_dial = now;
@@ -134,7 +135,11 @@ Time ServerLinks::poll(Time now) {
   if (now >= next_round_) {
     next_round_ = now + kRound;
     if (revision_ != directory_.revision()) follow_directory();
-    for (auto& [address, server] : servers_) tend(now, server);
+    unheard_since_ = kNever;
+    for (auto& [address, server] : servers_) {
+      tend(now, server);
+      if (server.answering) unheard_since_ = std::min(unheard_since_, server.next_beat - kEdgeBeat);
+    }
     std::erase_if(servers_,
                   [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
     review_reserve(now);

@@ -72,6 +72,8 @@ class ServerLinks : public LinkHandler {
   void set_congested(bool congested) { congested_ = congested; }
   // The latest delivery from any server.
   Time last_heard() const { return last_heard_; }
+  // When the server that has gone longest without orders was last sent some, or kNever.
+  Time unheard_since() const { return unheard_since_; }
   void hurry(Server& server);
   void drop_all(Time now);
   Time poll(Time now);
@@ -100,6 +102,7 @@ class ServerLinks : public LinkHandler {
   Time short_until_ = Time::min();
   bool congested_ = false;
   Time last_heard_;
+  Time unheard_since_ = kNever;
   Time next_round_;
   bool any_urgent_ = false;
 };

@@ -28,6 +28,21 @@ TEST_F(Detection, ADeafServerIsGivenUpCountingFromWhenItLastListened) {
   EXPECT_LE(client.longest_gap(), 205ms);
 }
 
+// Its servers let go a little before it would by its own clock, and its frames would then be stale.
+TEST_F(Detection, AnEdgeThatWakesEitherGoesOnOrDetachesButNeverInterrupts) {
+  start();
+  for (Duration freeze = 600ms; freeze <= 900ms; freeze += 7ms) {
+    const Client& client = play(0);
+    world.run_for(1s + freeze);
+    edge_host.freeze();
+    world.run_for(freeze);
+    edge_host.wake();
+    world.run_for(1s);
+    EXPECT_TRUE(client.told<wire::Interrupted>().empty()) << freeze / 1ms;
+    EXPECT_TRUE(freeze > 650ms || client.told<wire::Detached>().empty()) << freeze / 1ms;
+  }
+}
+
 TEST_F(Detection, AServerThatHearsLateIsKept) {
   start();
   const Client& client = play(0);
