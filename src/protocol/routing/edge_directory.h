@@ -61,6 +61,11 @@ class EdgeDirectory {
   virtual std::size_t crowded_from() const { return SIZE_MAX; }
   // The group is busy enough for the map to place it.
   virtual bool is_placed(GroupKey /*group*/) const { return false; }
+  // As Router has it.
+  virtual bool is_stray(Time /*now*/, GroupKey /*group*/, Frame /*lecture_frames*/,
+                        double /*position*/, bool /*suspected*/) const {
+    return false;
+  }
   // False if the map says that every other edge that takes viewers is at its newcomer level.
   virtual bool others_have_room() const { return true; }
   // The share of this edge's room that newcomers may fill. The rest is the cluster's reserve.

@@ -8,7 +8,7 @@
 
 namespace convoy {
 
-// So many on one stream seldom ask anew, and are too many to move for the sake of one stream.
+// So many on one stream seldom ask anew.
 inline constexpr std::uint32_t kSmallestClass = 64;
 
 // Viewers at `phase` or a little ahead of it.

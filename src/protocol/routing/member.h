@@ -71,6 +71,11 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     return joined_ && crowded_from_ > 0 ? crowded_from_ : SIZE_MAX;
   }
   bool is_placed(GroupKey group) const override { return router_.map().placements.contains(group); }
+  bool is_stray(Time now, GroupKey group, Frame lecture_frames, double position,
+                bool suspected) const override {
+    return router_.is_stray(config_.self.name, cluster_clock(now), group, lecture_frames, position,
+                            suspected);
+  }
   bool others_have_room() const override;
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }

@@ -16,10 +16,6 @@ constexpr std::size_t kSuccessors = 3;
 constexpr std::size_t kSuccessorsInLongRoutes = 2;
 constexpr std::size_t kLongRouteBands = 4;
 
-// A herd's viewers follow the map this far from it. A longer jump may be the whole herd's, which no
-// single owner could greet, so it is served where they are.
-constexpr Frame kHerdReach = 600 * kFramesPerSecond;
-
 // Past this, the cache starts afresh. It exceeds 12,000 lectures at six speeds.
 constexpr std::size_t kMaxCachedGroups = 100'000;
 
@@ -44,12 +40,15 @@ void keep_far_jumps(wire::Route& route, Frame centre, const Address& edge) {
   std::set<Frame> starts{from, distance_ahead(frames - kHerdReach, centre, frames)};
   for (const auto& band : route.bands) starts.insert(band.start);
   std::vector<wire::Route::Band> bands;
+  bool was_kept = false;
   for (const Frame start : starts) {
-    std::vector<Address> edges = band_of(route.bands, start).edges;
-    if (distance_ahead(from, start, frames) >= 2 * kHerdReach && edges.front() != edge) {
-      edges = {edge, edges.front()};
-    }
-    bands.push_back({start, std::move(edges)});
+    const std::vector<Address>& edges = band_of(route.bands, start).edges;
+    const bool kept =
+        distance_ahead(from, start, frames) >= 2 * kHerdReach && edges.front() != edge;
+    if (!kept) bands.push_back({start, edges});
+    // One band stands for a run of them, which leaves the route's bytes to those round the herd.
+    if (kept && !was_kept) bands.push_back({start, {edge, edges.front()}});
+    was_kept = kept;
   }
   route.bands = std::move(bands);
 }
@@ -261,27 +260,34 @@ std::optional<wire::Route> Router::route_for_edge(const NodeInfo& here, Duration
       here.address);
 }
 
+bool Router::is_stray(const NodeName& here, Duration clock, GroupKey group, Frame frames,
+                      double position, bool suspected) const {
+  if (edges_.empty()) return false;
+  const Resolved& resolved = resolve(group);
+  if (resolved.herd && resolved.frames == frames) {
+    const Frame phase = phase_of(position, clock, group.speed, frames);
+    const Frame distance = std::min(distance_ahead(phase, *resolved.herd, frames),
+                                    distance_ahead(*resolved.herd, phase, frames));
+    if (distance <= kHerdRadius) return false;
+    suspected = suspected || distance < kHerdReach;
+  }
+  const auto owns = [&](double at) {
+    const LiveBand& band = band_at(clock, group, frames, at);
+    return band.owners == 1 && edges_[band.edges.front()].name == here;
+  };
+  return suspected && !owns(position) && !owns(position - kNearby) && !owns(position + kNearby);
+}
+
 const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupKey group,
                                     Frame frames, double position) const {
   const auto node = map_.nodes.find(here);
   if (node == map_.nodes.end() || edges_.empty()) return nullptr;
   if (node->second.draining) return refuge(here, clock, group, frames, position);
-  const bool crowded = node->second.crowded;
-  const auto owner_at = [&](double at) -> const NodeInfo* {
-    const LiveBand& band = band_at(clock, group, frames, at);
-    const NodeInfo& owner = edges_[band.edges.front()];
-    return band.owners > 1 || owner.name == here ? nullptr : &owner;
-  };
-  const NodeInfo* owner = owner_at(position);
-  if (owner == nullptr || owner->full || owner->crowded) return nullptr;
-  if (crowded) return owner->heavy ? nullptr : owner;
-  const bool near_home =
-      owner_at(position - kNearby) == nullptr || owner_at(position + kNearby) == nullptr;
-  const Resolved& resolved = resolve(group);
-  const bool in_herd =
-      resolved.herd && resolved.frames == frames &&
-      is_in_herd(phase_of(position, clock, group.speed, frames), *resolved.herd, frames);
-  return near_home || in_herd ? nullptr : owner;
+  const LiveBand& band = band_at(clock, group, frames, position);
+  const NodeInfo* owner = &edges_[band.edges.front()];
+  if (band.owners > 1 || owner->name == here || owner->full || owner->crowded) return nullptr;
+  if (node->second.crowded) return owner->heavy ? nullptr : owner;
+  return is_stray(here, clock, group, frames, position, /*suspected=*/true) ? owner : nullptr;
 }
 
 const NodeInfo* Router::refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,

@@ -10,6 +10,10 @@
 
 namespace convoy {
 
+// A herd's viewers follow the map this far from it. A longer jump may be the whole herd's, which no
+// single owner could greet, so it is served where they are.
+inline constexpr Frame kHerdReach = 600 * kFramesPerSecond;
+
 // Answers routing questions from a map. Everyone with the same map gets the same answers. `clock`
 // is the cluster clock. It caches, so even const calls must stay on one thread.
 class Router {
@@ -30,10 +34,16 @@ class Router {
   // Rises when the group's routes for edges change.
   std::uint64_t route_revision(GroupKey group) const { return resolve(group).revision; }
 
+  // A stream is at home in a herd, and in or just outside a band that its edge owns alone. One that
+  // is not is a stray if it is `suspected`, or within a herd's reach, where viewers share streams
+  // for long and seldom ask anew.
+  bool is_stray(const NodeName& here, Duration clock, GroupKey group, Frame frames, double position,
+                bool suspected) const;
+
   // The edges that these return are valid until the map changes.
   // Where a stream on `here` belongs, or null if it is at home or that edge has no room to spare.
-  // It is at home in a band of several owners. Unless its edge is crowded, it is also at home in a
-  // herd, and just outside its edge's bands.
+  // It stays in a band of several owners. A crowded edge gives up even those that are at home
+  // in another's band.
   const NodeInfo* better_edge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                               double position) const;
   // Where `here` should hand a stream if it must get rid of it, or null if no edge has room.

@@ -28,6 +28,8 @@ constexpr double kMostGreeted = 1000;
 // The most and the least of a rush's phases that change hands at once.
 constexpr Frame kLongestTurn = 128 * kFramesPerSecond;
 constexpr Frame kShortestTurn = 8 * kFramesPerSecond;
+// Half of those who skip out of a herd land within this of it.
+constexpr Frame kShortSkip = 40 * kFramesPerSecond;
 // By then a change has reached the players.
 constexpr Duration kNewsTakes = 2s;
 // Long enough for a failure's victims to be reported again.
@@ -63,6 +65,7 @@ class Round {
     std::vector<Sighting> sightings;
     Crowd rush;
     std::optional<Frame> herd;
+    bool herd_is_new = false;
     bool forgotten = false;
   };
 
@@ -71,8 +74,17 @@ class Round {
                                  std::optional<Frame> standing) const;
   bool is_herds(const Crowd& rush) const { return rush.viewers >= kHerd * share_; }
   bool is_rush(const Crowd& rush) const { return rush.viewers >= kRush || is_herds(rush); }
+  // All of them, from the least `rank` to the greatest.
+  template <typename Rank>
+  BandLayout::Owners edges_by(Rank rank) const {
+    BandLayout::Owners edges(edges_.size());
+    std::iota(edges.begin(), edges.end(), 0);
+    std::ranges::stable_sort(edges, {}, rank);
+    return edges;
+  }
   void count_owned();
   static void own_where_it_is(Frame news, Group& group);
+  void clear_the_way(Frame herd, BandLayout& layout) const;
   void pass_on(GroupKey key, Group& group);
   bool give_away_a_band(std::size_t from, BandLayout& layout);
 
@@ -137,10 +149,12 @@ void Round::consider(GroupKey key, Frame frames, std::vector<Sighting> sightings
   const bool stands = placed && standing->second.frames == frames;
   if (!stands) bands = {{0, bands.front().owners}};
   const Crowd rush = densest(std::move(rushes), frames);
-  const auto herd = find_herd(all, rush, stands ? standing->second.herd : std::nullopt);
+  const std::optional<Frame> old_herd = stands ? standing->second.herd : std::nullopt;
+  const auto herd = find_herd(all, rush, old_herd);
   // A herd's classes are on many edges and stay there, so its bands are drawn for the others.
   BandLayout layout(frames, std::move(bands), herd ? loose : all.crowds());
-  groups_.emplace(key, Group{std::move(layout), std::move(sightings), rush, herd});
+  groups_.emplace(
+      key, Group{std::move(layout), std::move(sightings), rush, herd, herd && herd != old_herd});
 }
 
 std::optional<Frame> Round::find_herd(const BandLayout& all, const Crowd& rush,
@@ -214,6 +228,7 @@ void Round::count_owned() {
 void Round::follow_rushes() {
   for (auto& [key, group] : groups_) {
     BandLayout& layout = group.layout;
+    if (group.herd && group.herd_is_new) clear_the_way(*group.herd, layout);
     if (is_herds(group.rush)) {
       own_where_it_is(frames_in(kNewsTakes, key.speed), group);
       continue;
@@ -226,10 +241,12 @@ void Round::follow_rushes() {
   }
   count_owned();
   for (auto& [key, group] : groups_) {
-    // Those who rewind from a herd look like a rush.
+    // Those who rewind from a herd are a rush too, but its phases are not empty. So passing them on
+    // costs streams, and pays only while they are many.
     const bool at_start =
         position_of(group.rush.phase, clock_, key.speed, group.layout.frames()) < kNearby;
-    if (group.herd && !at_start ? is_herds(group.rush) : is_rush(group.rush)) pass_on(key, group);
+    const bool few = group.herd && !at_start && group.rush.viewers < kBusyGroup * share_;
+    if (is_rush(group.rush) && !few) pass_on(key, group);
   }
 }
 
@@ -255,6 +272,31 @@ void Round::own_where_it_is(Frame news, Group& group) {
   }
 }
 
+// A herd's viewers will skip into the phases round it for as long as it lasts. While those are
+// empty they change hands for nothing, so the lightest edges get them.
+void Round::clear_the_way(Frame herd, BandLayout& layout) const {
+  const std::int64_t reach = std::min(kHerdReach, layout.frames() / 2);
+  if (reach <= kShortSkip) return;
+  const BandLayout::Owners lightest =
+      edges_by([this](std::size_t edge) { return edges_[edge].holds / edges_[edge].share; });
+  std::size_t turn = 0;
+  const auto give = [&](std::int64_t from, std::int64_t to) {
+    layout.draw(layout.shift(herd, from), to - from, {lightest[turn++ % lightest.size()]});
+  };
+  const auto is_empty = [&](std::int64_t from) {
+    return layout.viewers_in(layout.shift(herd, from), reach - kHerdRadius) <=
+           kLargestBand * share_;
+  };
+  if (is_empty(kHerdRadius)) {
+    give(kShortSkip, reach);
+    give(kNearby, kShortSkip);
+  }
+  if (is_empty(-reach)) {
+    give(-reach, -std::int64_t{kShortSkip});
+    give(-std::int64_t{kShortSkip}, -std::int64_t{kHerdRadius});
+  }
+}
+
 // Those who ask for one frame fill the phases behind one another. Nobody is there yet, so those
 // phases change hands for nothing.
 void Round::pass_on(GroupKey key, Group& group) {
@@ -268,6 +310,13 @@ void Round::pass_on(GroupKey key, Group& group) {
       edges_[edge].coming += per_frame / static_cast<double>(owners.size());
     }
   }
+  // The edges ahead of a herd keep their room for those who skip.
+  if (const std::optional<Frame> herd = group.herd) {
+    for (const Frame skip : {kShortSkip - 1, kShortSkip}) {
+      const auto owner = layout.owner(layout.band_at(layout.shift(*herd, skip)));
+      if (owner) edges_[*owner].coming += share_;
+    }
+  }
   const double needed = std::ceil(group.rush.viewers / std::min(share_ / 2, kMostGreeted));
   const double next_second = group.rush.viewers / needed;
   // The present owners go on until they would be heavy, and then the lightest edges take over.
@@ -278,9 +327,7 @@ void Round::pass_on(GroupKey key, Group& group) {
         (std::max(edge.holds, edge.owns) + edge.coming + next_second) / edge.share;
     return std::pair(shares > kTakersMark || std::ranges::count(present, index) == 0, shares);
   };
-  BandLayout::Owners owners(edges_.size());
-  std::iota(owners.begin(), owners.end(), 0);
-  std::ranges::stable_sort(owners, {}, rank);
+  BandLayout::Owners owners = edges_by(rank);
   owners.resize(std::min(static_cast<std::size_t>(needed), owners.size()));
   if (std::ranges::is_permutation(owners, present)) return;
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/core/invariant.h"
 #include "base/core/promises.h"
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
@@ -152,13 +153,17 @@ void Roster::review_shares() {
   const std::vector<double> shares = share::of(holdings, short_of_slots_);
   for (std::size_t edge = 0; edge < edges.size(); ++edge) {
     Entry& entry = *edges[edge];
-    entry.crowded_from = static_cast<std::uint32_t>(share::kMost * shares[edge]) + 1;
+    invariant(shares[edge] > 0, "every edge that takes viewers has a share");
+    const auto mark = [&](double in_shares) {
+      return static_cast<std::uint32_t>(
+          std::max(in_shares * shares[edge], share::harmless(holdings[edge])));
+    };
+    entry.crowded_from = mark(share::kMost) + 1;
     entry.info.heavy =
         entry.used > share::kHeavy * shares[edge] * (entry.info.heavy ? kFullFrom : 1);
-    entry.info.crowded = entry.used > share::kCrowded * shares[edge];
-    const auto keeps =
-        static_cast<std::uint32_t>((share::kHeavy + share::kCrowded) / 2 * shares[edge]);
-    entry.surplus = entry.info.crowded ? entry.used - keeps : 0;
+    entry.info.crowded = entry.used > mark(share::kCrowded);
+    entry.surplus =
+        entry.info.crowded ? entry.used - mark((share::kHeavy + share::kCrowded) / 2) : 0;
   }
 }
 

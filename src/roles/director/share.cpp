@@ -17,6 +17,10 @@ constexpr int kAmple = 3;
 
 }  // namespace
 
+double harmless(const Holding& edge) {
+  return std::min(2 * kLeastViewers, kLeastOfRoom * edge.room);
+}
+
 std::vector<double> of(std::span<const Holding> edges, bool short_of_slots) {
   Holding all;
   for (const Holding& edge : edges) all.used += edge.used;

@@ -14,14 +14,18 @@ namespace convoy::share {
 // Above this many shares, an edge is given no more of a rush, and gives bands away.
 inline constexpr double kHeavy = 1.2;
 // Above this, it hands over viewers who belong elsewhere.
-inline constexpr double kCrowded = 1.3;
+inline constexpr double kCrowded = 1.28;
 // With this many, it takes no seek from another edge's viewer. That needs no news from the map.
-inline constexpr double kMost = 1.34;
+inline constexpr double kMost = 1.32;
 
 // `capacity` is 0 if it is unknown.
 constexpr Holding holding(double viewers, std::uint32_t capacity) {
   return {viewers, static_cast<double>(capacity > 0 ? capacity : kUsualEdgeViewers)};
 }
+
+// An edge with no more viewers than this is never crowded, whatever its share. While a cluster
+// fills, the shares soon catch up with it.
+double harmless(const Holding& edge);
 
 // In the order of `edges`, each of which has room. Spreading a lecture costs streams, so while the
 // stream servers are `short_of_slots`, an edge's share is all that it has room for.

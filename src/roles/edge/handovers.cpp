@@ -1,5 +1,7 @@
 #include "roles/edge/handovers.h"
 
+#include <utility>
+
 namespace convoy {
 namespace {
 
@@ -17,6 +19,7 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
+  find_strays(now);
   const bool leaving = directory_.draining() || directory_.stranded();
   std::size_t offers_left = room_in_doubt && !leaving ? 0 : most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
@@ -28,7 +31,8 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
         mover_.viewers_to_offer({.viewers = members.size(),
                                  .age = now - stream.created,
                                  .placed = directory_.is_placed(group),
-                                 .moved_here = stream.start_time > stream.created});
+                                 .moved_here = stream.start_time > stream.created,
+                                 .stray = strays_.contains(id)});
     if (count == 0) continue;
     const std::optional<Address> edge = directory_.better_edge(now, group, stream.lecture().frames,
                                                                stream.schedule().position(now));
@@ -39,6 +43,20 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
           {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
   }
   return next_round_ = now + Mover::kRound;
+}
+
+void Handovers::find_strays(Time now) {
+  const std::set<StreamId> before = std::exchange(strays_, {});
+  for (const auto& [id, stream] : table_.streams()) {
+    const bool suspected = mover_.is_new(now - stream.created) || before.contains(id);
+    // Until it runs it has no position, and is looked at again.
+    if (stream.running()
+            ? directory_.is_stray(now, stream.group().routed(), stream.lecture().frames,
+                                  stream.schedule().position(now), suspected)
+            : suspected) {
+      strays_.insert(id);
+    }
+  }
 }
 
 // A stream is steered by nobody while it is on offer, so it merges with no other.

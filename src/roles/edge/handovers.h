@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "roles/edge/mover.h"
 #include "roles/edge/plays.h"
 
@@ -26,6 +28,7 @@ class Handovers {
     std::size_t offered = 0;
   };
 
+  void find_strays(Time now);
   void settle_offers(Time now);
   std::size_t most_new_offers() const;
   bool may_offer(Time now, const SharedStream& stream) const;
@@ -38,6 +41,7 @@ class Handovers {
   const EdgeDirectory& directory_;
   Mover mover_;
   std::map<StreamId, Offer> offers_;
+  std::set<StreamId> strays_;
   Time next_round_;
 };
 

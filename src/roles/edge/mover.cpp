@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/routing/load_report.h"
-
 namespace convoy {
 namespace {
 
@@ -12,14 +10,16 @@ constexpr std::size_t kDrainedPerSecond = 500;
 constexpr std::size_t kMovedPerSecond = 100;
 // By then the map shows a crash or a herd that put a stream where it is.
 constexpr Duration kYoungestToMove = 3s;
-// Later it is on the wrong edge only because the map has changed.
-constexpr Duration kOldestStray = 15s;
+// A move saves one stream at most, which is not worth more handshakes than this.
+constexpr std::size_t kLargestStray = 8;
 constexpr Duration kLongestBackOff = 60s;
 
 }  // namespace
 
 void Mover::begin_round(Time now, const Orders& orders) {
   const std::size_t left = std::min(orders_.surplus, orders.surplus);
+  // A crowded edge was still sent viewers while the map that relieves it was on its way.
+  newest_ = orders.surplus > 0 ? kYoungestToMove : now - round_;
   round_ = now;
   orders_ = orders;
   // The director's figure still counts those who are on offer.
@@ -33,9 +33,9 @@ std::size_t Mover::viewers_to_offer(const Candidate& stream) const {
   // Those who have been moved once, perhaps because they were shed, are never handed back.
   if (stream.moved_here || round_ < backed_off_until_ || stream.age < kYoungestToMove) return 0;
   // One who is alone in a quiet lecture has nobody to meet, and goes home at their next request.
-  const bool stray = stream.age < kOldestStray && stream.viewers < kSmallestClass &&
-                     (stream.placed || stream.viewers > 1);
-  return stray ? stream.viewers : std::min({stream.viewers, orders_.surplus, kMovedPerSecond});
+  const bool pays =
+      stream.stray && stream.viewers <= kLargestStray && (stream.placed || stream.viewers > 1);
+  return pays ? stream.viewers : std::min({stream.viewers, orders_.surplus, kMovedPerSecond});
 }
 
 void Mover::on_offer(std::size_t viewers) {

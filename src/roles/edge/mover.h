@@ -26,9 +26,13 @@ class Mover {
     Duration age{};
     bool placed = false;      // Its group is.
     bool moved_here = false;  // It began with a handover.
+    bool stray = false;
   };
 
   void begin_round(Time now, const Orders& orders);
+  // A new stream is suspected of being a stray, until it is seen at home. An older one that the map
+  // leaves behind has its neighbours here, and its viewers will ask anew.
+  bool is_new(Duration age) const { return age <= newest_; }
   // How many of its viewers to offer in this round, if it has a better edge.
   std::size_t viewers_to_offer(const Candidate& stream) const;
   void on_offer(std::size_t viewers);
@@ -38,6 +42,7 @@ class Mover {
  private:
   Time round_;
   Orders orders_;  // With what is left of the surplus.
+  Duration newest_{};
   Time surplus_known_from_;
   Time paced_until_;
   Duration back_off_{};

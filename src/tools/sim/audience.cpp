@@ -87,7 +87,6 @@ void Audience::play(Time now, const TraceRow& row) {
             .paused = true,
             .updated = now,
             .screen = within(frames, position)};
-  viewer.meter->change_rate(now, kViewerSeconds, 1);
   set_paused(now, viewer, false);
   restart(now, id);
 }
@@ -102,7 +101,6 @@ void Audience::stop(Time now, ViewerId id) {
   pass_unwatched(viewer, viewer.end);
   if (!viewer.paused) set_paused(now, viewer, true);
   edges_.disconnect(now, id);
-  viewer.meter->change_rate(now, kViewerSeconds, -1);
   viewer.meter = nullptr;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/routing/control_link.h"
+
 namespace convoy::sim {
 namespace {
 
@@ -21,9 +23,18 @@ ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity) {
 
 }  // namespace
 
-Directory::Directory(std::uint32_t edges, std::uint32_t edge_capacity)
-    : capacity_(edge_capacity), decided_(map_of(edges, edge_capacity)), known_(decided_.map()) {
-  for (const NodeInfo& edge : known_.edges()) roster_.expect({}, edge);
+Directory::Directory(std::uint32_t edges, std::uint32_t edge_capacity,
+                     std::vector<std::uint32_t> rooms)
+    : capacity_(edge_capacity),
+      rooms_(std::move(rooms)),
+      decided_(map_of(edges, edge_capacity)),
+      known_(decided_.map()),
+      edges_(known_.edges()) {
+  for (const NodeInfo& edge : edges_) roster_.expect({}, edge);
+}
+
+EdgeIndex Directory::index_of(std::string_view name) const {
+  return std::ranges::lower_bound(edges_, name, {}, &NodeInfo::name) - edges_.begin();
 }
 
 std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
@@ -34,14 +45,13 @@ std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
   SentRoute of_page{.sent = now};
   SentRoute& held = present ? routes_[{group, *present}] : of_page;
   if (const std::uint64_t revision = known_.route_revision(group); held.revision != revision) {
-    const auto route = present
-                           ? known_.route_for_edge(known_.edges()[*present], clock, group, frames)
-                           : known_.route_for_page(student, clock, group, frames, frame);
+    const auto route = present ? known_.route_for_edge(edges_[*present], clock, group, frames)
+                               : known_.route_for_page(student, clock, group, frames, frame);
     held = {revision, now, route.value_or(wire::Route{})};
   }
   std::vector<EdgeIndex> choices;
   for (const Address& address : held.route.edges_for(frame, now - held.sent)) {
-    choices.push_back(known_.find_edge(address.substr(0, address.find('.'))).value_or(0));
+    choices.push_back(index_of(address.substr(0, address.find('.'))));
   }
   if (present && choices.front() != *present) {
     std::erase(choices, *present);
@@ -52,21 +62,35 @@ std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
 
 std::optional<EdgeIndex> Directory::better_edge(Time now, EdgeIndex here,
                                                 const StreamSample& stream) const {
-  const NodeInfo* better = known_.better_edge(known_.edges()[here].name, now.time_since_epoch(),
+  const NodeInfo* better = known_.better_edge(edges_[here].name, now.time_since_epoch(),
                                               stream.group, stream.lecture_frames, stream.position);
-  return better != nullptr ? std::optional<EdgeIndex>(better - known_.edges().data())
-                           : std::nullopt;
+  return better != nullptr ? std::optional(index_of(better->name)) : std::nullopt;
 }
 
 void Directory::report(Time now, EdgeIndex edge, std::uint32_t viewers,
                        std::span<const StreamSample> streams) {
-  const NodeName& name = known_.edges()[edge].name;
-  const NodeLoad load{.used = viewers};
+  const NodeName& name = edges_[edge].name;
+  const NodeLoad load{.used = viewers, .room = room(edge)};
   roster_.note_load(now, name, load);
   reports_[name] = summarise_load(now.time_since_epoch(), load, streams);
 }
 
+void Directory::lose(Time now, EdgeIndex edge) {
+  lost_ = edge;
+  loss_noticed_ = now + control::kSilenceLimit;
+}
+
 void Directory::decide(Time now) {
+  if (lost_ && now >= loss_noticed_) {
+    loss_noticed_ = kNever;
+    reports_.erase(edges_[*lost_].name);
+    publish(now, {.nodes = {{edges_[*lost_].name, std::nullopt}}});
+    roster_ = {};
+    for (const NodeInfo& edge : decided_.edges()) {
+      roster_.expect(now, edge);
+      roster_.note_load(now, edge.name, reports_[edge.name].load);
+    }
+  }
   roster_.review_room(now, /*reserve_nodes=*/1);
   roster_.review_shares();
   publish(now, roster_.changes_to(decided_.map()));

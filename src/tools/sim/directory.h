@@ -16,15 +16,20 @@ class Directory {
  public:
   static constexpr Duration kDecideEvery = 1s;
 
-  Directory(std::uint32_t edges, std::uint32_t edge_capacity);
+  // The edges take the `rooms` in turn, as if they had measured them.
+  Directory(std::uint32_t edges, std::uint32_t edge_capacity, std::vector<std::uint32_t> rooms);
 
-  std::size_t edges() const { return known_.edges().size(); }
-  // As `edge.capacity` sets it.
-  std::uint32_t capacity() const { return capacity_; }
+  // A lost one keeps its index.
+  std::size_t edges() const { return edges_.size(); }
+  std::uint32_t capacity(EdgeIndex edge) const { return capacity_of(room(edge), capacity_); }
   const Roster::Entry& standing(EdgeIndex edge) const {
-    return roster_.entries().at(known_.edges()[edge].name);
+    return roster_.entries().at(edges_[edge].name);
   }
   bool is_placed(GroupKey group) const { return known_.map().placements.contains(group); }
+  bool is_stray(Time now, EdgeIndex here, const StreamSample& stream, bool suspected) const {
+    return known_.is_stray(edges_[here].name, now.time_since_epoch(), stream.group,
+                           stream.lecture_frames, stream.position, suspected);
+  }
   // The edges that a player asks, in order. One that has none goes by its page's route.
   std::vector<EdgeIndex> choices(Time now, const StudentId& student,
                                  std::optional<EdgeIndex> present, GroupKey group, Frame frames,
@@ -33,6 +38,9 @@ class Directory {
 
   void report(Time now, EdgeIndex edge, std::uint32_t viewers,
               std::span<const StreamSample> streams);
+  // The edge falls silent, and leaves the map once the director has noticed.
+  void lose(Time now, EdgeIndex edge);
+  bool is_lost(EdgeIndex edge) const { return edge == lost_; }
   // After the reports.
   void decide(Time now);
   void spread_news(Time now);
@@ -44,11 +52,19 @@ class Directory {
     wire::Route route;
   };
 
+  std::uint32_t room(EdgeIndex edge) const {
+    return rooms_.empty() ? 0 : rooms_[edge % rooms_.size()];
+  }
+  EdgeIndex index_of(std::string_view name) const;
   void publish(Time now, MapDelta delta);
 
-  std::uint32_t capacity_;
+  std::uint32_t capacity_;  // As `edge.capacity` sets it.
+  std::vector<std::uint32_t> rooms_;
   Router decided_;
   Router known_;
+  std::vector<NodeInfo> edges_;  // Sorted by name.
+  std::optional<EdgeIndex> lost_;
+  Time loss_noticed_ = kNever;
   std::deque<std::pair<Time, MapDelta>> news_;
   Roster roster_;
   Placement placement_;

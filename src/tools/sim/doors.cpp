@@ -1,5 +1,6 @@
 #include "tools/sim/doors.h"
 
+#include <ranges>
 #include <utility>
 
 #include "base/core/promises.h"
@@ -17,10 +18,15 @@ Doors::Outcome Doors::ask(Time now, std::uint32_t viewer, std::span<const EdgeIn
                           const Directory& directory) {
   Outcome outcome;
   for (const EdgeIndex edge : choices) {
+    if (directory.is_lost(edge)) {
+      ++outcome.dialled;
+      outcome.overflowed = true;
+      continue;
+    }
     outcome.edge = edge;
     if (edge == edge_of_[viewer]) return outcome;
     ++outcome.dialled;
-    std::uint32_t limit = directory.capacity();
+    std::uint32_t limit = directory.capacity(edge);
     if (edge_of_[viewer]) limit = std::min(limit, directory.standing(edge).crowded_from);
     if (greet(now, edge) <= player::timing::kHedge && edges_[edge].viewers < limit) {
       seat(viewer, edge);
@@ -29,9 +35,19 @@ Doors::Outcome Doors::ask(Time now, std::uint32_t viewer, std::span<const EdgeIn
     outcome.overflowed = true;
   }
   outcome.refused = true;
-  outcome.edge = std::ranges::min_element(edges_, {}, &Edge::viewers) - edges_.begin();
+  outcome.edge = emptiest(directory);
   seat(viewer, outcome.edge);
   return outcome;
+}
+
+EdgeIndex Doors::emptiest(const Directory& directory) const {
+  return std::ranges::min(
+      std::views::iota(EdgeIndex{0}, static_cast<EdgeIndex>(edges_.size())), {},
+      [&](EdgeIndex edge) { return std::pair(directory.is_lost(edge), viewers(edge)); });
+}
+
+EdgeIndex Doors::busiest() const {
+  return std::ranges::max_element(edges_, {}, &Edge::viewers) - edges_.begin();
 }
 
 void Doors::move(Time now, std::uint32_t viewer, EdgeIndex edge) {

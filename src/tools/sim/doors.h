@@ -24,6 +24,8 @@ class Doors {
 
   std::optional<EdgeIndex> edge_of(std::uint32_t viewer) const { return edge_of_[viewer]; }
   std::uint32_t viewers(EdgeIndex edge) const { return edges_[edge].viewers; }
+  EdgeIndex emptiest(const Directory& directory) const;
+  EdgeIndex busiest() const;
   Outcome ask(Time now, std::uint32_t viewer, std::span<const EdgeIndex> choices,
               const Directory& directory);
   void move(Time now, std::uint32_t viewer, EdgeIndex edge);

@@ -20,7 +20,7 @@ namespace convoy::sim {
 using ViewerId = std::uint32_t;
 
 // The edges and stream servers, without frames: a stream is a position that moves as its
-// MergeGroup orders. Nothing fails, and messages take no time.
+// MergeGroup orders. Messages take no time.
 class Edges {
  public:
   class Listener {
@@ -39,6 +39,9 @@ class Edges {
   void request(Time now, ViewerId viewer, GroupKey key, double position, Duration patience);
   void halt(Time now, ViewerId viewer);
   void disconnect(Time now, ViewerId viewer);
+
+  // The busiest edge fails. Its streams go on at once, on the successors that their routes name.
+  void lose_edge(Time now);
 
   bool fed(ViewerId viewer) const { return sockets_[viewer].state != Socket::kIdle; }
   bool receiving(ViewerId viewer) const { return sockets_[viewer].state == Socket::kReceiving; }
@@ -91,6 +94,7 @@ class Edges {
     int batch = 1;
     Time rejoins_plan = kNever;  // Set while it is being handed over.
     bool moved_here = false;
+    bool stray = false;
     std::vector<ViewerId> receivers;
     std::vector<ViewerId> waiters;
   };
@@ -123,7 +127,7 @@ class Edges {
   EdgeIndex choose_edge(Time now, ViewerId viewer, GroupKey key, double position);
   void report(Time now, const std::vector<std::vector<StreamSample>>& samples);
   Stream& split(Time now, Stream& stream, std::size_t viewers);
-  void hand_over(Time now, Stream& stream, Group& to);
+  void move(Time now, Stream& stream, Group& to);
   void rejoin_plan(Time now, Stream& stream);
 
   PlannerSettings settings_;

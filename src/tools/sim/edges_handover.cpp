@@ -42,17 +42,24 @@ void Edges::follow_map(Time now) {
   if (now >= next_report_) report(now, samples);
 
   for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
+    if (directory_.is_lost(edge)) continue;
     movers_[edge].begin_round(now, {.surplus = directory_.standing(edge).surplus});
     for (const StreamSample& sample : samples[edge]) {
       Stream& stream = stream_with(sample.stream);
+      stream.stray =
+          directory_.is_stray(now, edge, sample, stream.stray || movers_[edge].is_new(sample.age));
       if (stream.rejoins_plan <= now) rejoin_plan(now, stream);
       if (stream.rejoins_plan != kNever) continue;
-      const std::size_t count = movers_[edge].viewers_to_offer(
-          {sample.viewers, sample.age, directory_.is_placed(sample.group), stream.moved_here});
+      const std::size_t count = movers_[edge].viewers_to_offer({sample.viewers, sample.age,
+                                                                directory_.is_placed(sample.group),
+                                                                stream.moved_here, stream.stray});
       const auto better = count > 0 ? directory_.better_edge(now, edge, sample) : std::nullopt;
-      if (!better) continue;
+      if (!better || directory_.is_lost(*better)) continue;
       movers_[edge].on_offer(count);
-      hand_over(now, split(now, stream, count), group_on(*better, sample.group));
+      meter(sample.group.lecture).add(kHandovers, static_cast<double>(count));
+      Stream& part = split(now, stream, count);
+      part.moved_here = true;
+      move(now, part, group_on(*better, sample.group));
     }
   }
 }
@@ -60,12 +67,37 @@ void Edges::follow_map(Time now) {
 void Edges::report(Time now, const std::vector<std::vector<StreamSample>>& samples) {
   next_report_ = now + Directory::kDecideEvery;
   Fill& fill = fills_.emplace_back(Fill{now});
+  double live = 0;
   for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
+    if (directory_.is_lost(edge)) continue;
+    ++live;
     directory_.report(now, edge, doors_.viewers(edge), samples[edge]);
     fill.fullest = std::max(fill.fullest, doors_.viewers(edge));
-    fill.mean += doors_.viewers(edge) / static_cast<double>(samples.size());
+    fill.mean += doors_.viewers(edge);
   }
+  fill.mean /= live;
   directory_.decide(now);
+}
+
+void Edges::lose_edge(Time now) {
+  const EdgeIndex lost = doors_.busiest();
+  directory_.lose(now, lost);
+  for (Stream& stream : streams_) {
+    if (stream.group == nullptr || stream.group->edge != lost) continue;
+    const GroupKey key = stream.group->key;
+    std::vector<EdgeIndex> successors =
+        directory_.choices(now, {}, lost, key, stream.group->frames, stream.position_at(now));
+    std::erase(successors, lost);
+    successors.push_back(doors_.emptiest(directory_));
+    move(now, stream, group_on(successors.front(), key));
+  }
+  for (ViewerId viewer = 0; viewer < sockets_.size(); ++viewer) {
+    if (doors_.edge_of(viewer) != lost) continue;
+    doors_.leave(viewer);
+    const Socket socket = sockets_[viewer];
+    if (socket.state != Socket::kWaiting) continue;
+    request(now, viewer, socket.group->key, socket.first_position, socket.first_frame - now);
+  }
 }
 
 // Gives that many of the receivers a stream of their own, unless they are all.
@@ -83,15 +115,13 @@ Edges::Stream& Edges::split(Time now, Stream& stream, std::size_t viewers) {
   return part;
 }
 
-void Edges::hand_over(Time now, Stream& stream, Group& to) {
+void Edges::move(Time now, Stream& stream, Group& to) {
   leave_plan(now, stream);
   obey(now, Steer{stream.id, now, stream.position_at(now)});
   waste_server_lead(now, stream);
   stream.opened = now;
-  stream.moved_here = true;
   for (const ViewerId viewer : stream.receivers) {
     doors_.move(now, viewer, to.edge);
-    to.meter.add(kHandovers, 1);
     to.meter.add(kConnections, 1);
   }
   stream.group = &to;

@@ -15,9 +15,8 @@ enum Quantity : std::uint8_t {
   kSteeredSeconds,     // Of the last hop: on a stream that is off nominal.
   kOffNominalSeconds,  // Of the playing time: with the screen off nominal.
   kWrites,
-  kSplits,         // Streams opened for a viewer.
-  kViewerSeconds,  // Paused ones included.
-  kHandovers,      // Viewers.
+  kSplits,     // Streams opened for a viewer.
+  kHandovers,  // Viewers.
   kConnections,
   kOverflows,  // Requests that their first choice did not serve.
   kRefusals,

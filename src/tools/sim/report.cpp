@@ -73,7 +73,7 @@ Json to_json(const Report& report, const Options& options) {
   const auto count = [&whole](Quantity quantity) { return std::llround(whole[quantity]); };
   json["refused"] = count(kRefusals);
   json["overflowed"] = count(kOverflows);
-  json["viewer_hours"] = whole[kViewerSeconds] / 3600;
+  json["viewer_hours"] = whole[kPlayingSeconds] / 3600;
   json["handovers"] = {{"offered", count(kHandovers)}, {"completed", count(kHandovers)}};
   json["connections_opened"] = count(kConnections);
   if (options.edges > 1) {
@@ -115,7 +115,7 @@ std::string to_table(const Report& report, const Options& options) {
   add_total("Peak streams in the whole run", static_cast<double>(report.peak_streams), 0);
   if (options.edges > 1) {
     const Totals& whole = report.whole_run;
-    const double hours = whole[kViewerSeconds] / 3600;
+    const double hours = whole[kPlayingSeconds] / 3600;
     add_total("  handovers a viewer-hour", ratio(whole[kHandovers], hours), 3);
     add_total("  connections a viewer-hour", ratio(whole[kConnections], hours), 2);
     add_total("  requests that overflowed", whole[kOverflows], 0);

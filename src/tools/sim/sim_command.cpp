@@ -100,6 +100,12 @@ Command::Action define(CLI::App& app) {
   app.add_option("--edge-capacity", options.edge_capacity,
                  "Viewers an edge. By default the cluster is at most half full")
       ->check(CLI::PositiveNumber);
+  app.add_option("--edge-rooms", options.edge_rooms,
+                 "The rooms that the edges measure, in turn, as in 9000,17000")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber);
+  add_time(app, "--lose-edge", options.lose_edge, "The busiest edge fails at this second",
+           kLongestRun);
   app.add_flag("--json", arguments->json, "Print one JSON object");
   return [arguments] { return run(*arguments); };
 }

@@ -15,7 +15,8 @@ constexpr Duration kMinute = 60s;
 Directory directory_for(const Trace& trace, const Options& options) {
   const std::size_t viewers = load::forecast_audience(trace, trace.end()).peak_viewers;
   const auto roomy = static_cast<std::uint32_t>(2 * viewers / options.edges);
-  return {options.edges, options.edge_capacity.value_or(std::max(roomy, kUsualEdgeViewers))};
+  const std::uint32_t usual = options.edge_rooms.empty() ? std::max(roomy, kUsualEdgeViewers) : 0;
+  return {options.edges, options.edge_capacity.value_or(usual), options.edge_rooms};
 }
 
 class Simulation {
@@ -26,7 +27,8 @@ class Simulation {
         from_(options.from),
         to_(to),
         audience_(options.planner, options.buffer, directory_for(trace, options), trace),
-        edges_(audience_.edges()) {}
+        edges_(audience_.edges()),
+        loss_(options.lose_edge ? Time(*options.lose_edge) : kNever) {}
 
   Report run() {
     run_until(from_ - 1us);
@@ -62,10 +64,13 @@ class Simulation {
       const Time edge_event = edges_.next_event();
       const Time viewer_event = audience_.next_event();
       const Time row = next_row_ < trace_.rows.size() ? Time(trace_.rows[next_row_].time) : kNever;
-      const Time now = std::min({edge_event, viewer_event, row});
+      const Time now = std::min({edge_event, viewer_event, row, loss_});
       if (now > limit) return;
       if (now == edge_event) {
         edges_.run_event(now);
+      } else if (now == loss_) {
+        loss_ = kNever;
+        edges_.lose_edge(now);
       } else if (now == viewer_event) {
         audience_.run_event(now);
       } else {
@@ -147,6 +152,7 @@ class Simulation {
   Time to_;
   Audience audience_;
   Edges& edges_;
+  Time loss_;
   std::size_t next_row_ = 0;
   std::size_t peak_streams_ = 0;
   Time next_progress_;
@@ -157,6 +163,9 @@ class Simulation {
 
 Report simulate(const Trace& trace, const Options& options) {
   validate(options.planner);
+  if (options.lose_edge && options.edges < 2) {
+    throw std::invalid_argument("--lose-edge needs at least two --edges");
+  }
   const Duration to =
       options.to.value_or(std::max(1s, std::chrono::ceil<std::chrono::seconds>(trace.end())));
   if (options.from >= to) {

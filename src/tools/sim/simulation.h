@@ -21,6 +21,9 @@ struct Options {
   std::uint32_t edges = 1;
   // In viewers. By default the cluster is at most half full.
   std::optional<std::uint32_t> edge_capacity;
+  // The rooms that the edges measure, in turn. With them, there is no capacity by default.
+  std::vector<std::uint32_t> edge_rooms;
+  std::optional<Duration> lose_edge;  // When the busiest edge fails.
   std::function<void(Duration done, Duration whole)> on_progress;
 };
 

@@ -170,6 +170,8 @@ TEST(Router, SharesABandOfSeveralOwnersAndLeavesItsViewersWhereTheyAre) {
   }
   EXPECT_EQ(successors.size(), 3);
   EXPECT_EQ(better(router, "e7", 5500), "stay");
+  // So a stream that began there goes home once the band has one owner.
+  EXPECT_TRUE(router.is_stray("e2", kClock, kGroup, kFrames, 5500, /*suspected=*/true));
 }
 
 TEST(Router, ServesAHerdsLongJumpsWhereItsViewersAre) {
@@ -179,7 +181,19 @@ TEST(Router, ServesAHerdsLongJumpsWhereItsViewersAre) {
   for (const Frame near : {12'000, 26'999}) EXPECT_EQ(route.edges_for(near, 0s)[0], "e0");
   EXPECT_EQ(route.edges_for(87'000, 0s)[0], "e1");
   EXPECT_THAT(route.edges_for(27'000, 0s), testing::ElementsAre("e5", "e0"));
-  EXPECT_THAT(route.edges_for(86'999, 0s), testing::ElementsAre("e5", "e1"));
+  EXPECT_THAT(route.edges_for(86'999, 0s), testing::ElementsAre("e5", "e0"));
+}
+
+TEST(Router, TakesAnOldStreamForAStrayOnlyRoundAHerd) {
+  ClusterMap map = banded(9);
+  const auto is_stray = [&map](Frame position) {
+    return Router(map).is_stray("e5", kClock, kGroup, kFrames, position, /*suspected=*/false);
+  };
+  EXPECT_FALSE(is_stray(13'000));
+  map.placements[kGroup].herd = 12'000;
+  EXPECT_TRUE(is_stray(13'000));
+  EXPECT_FALSE(is_stray(12'000 + kHerdRadius));
+  EXPECT_FALSE(is_stray(12'000 + kHerdReach));
 }
 
 TEST(Router, HandsNothingToAFullEdge) {

@@ -79,6 +79,23 @@ TEST(Placement, GivesAHerdSeveralOwnersOnlyWhileItArrives) {
   EXPECT_EQ(most_owners(), 1);
 }
 
+TEST(Placement, GivesThePhasesAheadOfAHerdToEdgesThatHaveNoneOfIt) {
+  AudienceModel model(12, kCapacity, kParty, 1);
+  arrive(model, 15'000, 5, true);
+  const GroupPlacement& placement = model.router().map().placements.at({kLecture});
+  const auto owners_at = [&](Frame seconds) {
+    const Frame phase =
+        (placement.herd.value_or(0) + seconds * kFramesPerSecond) % placement.frames;
+    const auto after = std::ranges::upper_bound(placement.bands, phase, {}, &Band::start);
+    return (after == placement.bands.begin() ? placement.bands.back() : *(after - 1)).owners;
+  };
+  EXPECT_NE(owners_at(20), owners_at(200));
+  for (const Frame seconds : {20, 200}) {
+    ASSERT_EQ(owners_at(seconds).size(), 1);
+    EXPECT_EQ(std::ranges::count(owners_at(0), owners_at(seconds).front()), 0);
+  }
+}
+
 TEST(Placement, HoldsStillUnderASteadyAudience) {
   AudienceModel model = settled_lecture(12, 20'000);
   model.run(600);

@@ -2,27 +2,40 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/routing/load_report.h"
-
 namespace convoy {
 namespace {
 
 constexpr Time kStart(100s);
 constexpr Mover::Candidate kOldClass{.viewers = 400, .age = 1h, .placed = true};
 
-TEST(Mover, SendsHomeOnlyYoungSmallStreamsThatCouldMerge) {
+TEST(Mover, SendsHomeOnlySmallStraysThatCouldMerge) {
   const auto offered = [](const Mover::Candidate& stream) {
     Mover mover;
     mover.begin_round(kStart, {});
     return mover.viewers_to_offer(stream);
   };
-  EXPECT_EQ(offered({1, 5s, true}), 1);
-  EXPECT_EQ(offered({2, 5s, false}), 2);
-  EXPECT_EQ(offered({1, 5s, false}), 0);
-  EXPECT_EQ(offered({1, 1s, true}), 0);
-  EXPECT_EQ(offered({1, 20s, true}), 0);
-  EXPECT_EQ(offered({kSmallestClass, 5s, true}), 0);
-  EXPECT_EQ(offered({1, 5s, true, /*moved_here=*/true}), 0);
+  const auto stray = [](std::size_t viewers, Duration age, bool placed) {
+    return Mover::Candidate{.viewers = viewers, .age = age, .placed = placed, .stray = true};
+  };
+  EXPECT_EQ(offered(stray(1, 5s, true)), 1);
+  EXPECT_EQ(offered(stray(8, 1h, true)), 8);
+  EXPECT_EQ(offered(stray(2, 5s, false)), 2);
+  EXPECT_EQ(offered(stray(1, 5s, false)), 0);
+  EXPECT_EQ(offered(stray(1, 1s, true)), 0);
+  EXPECT_EQ(offered(stray(9, 5s, true)), 0);
+  EXPECT_EQ(offered({.viewers = 1, .age = 5s, .placed = true}), 0);
+  EXPECT_EQ(offered({1, 5s, true, /*moved_here=*/true, /*stray=*/true}), 0);
+}
+
+TEST(Mover, LooksForStraysAmongTheLastRoundsStreamsOrOlderOnesIfCrowded) {
+  Mover mover;
+  mover.begin_round(kStart, {});
+  mover.begin_round(kStart + 700ms, {});
+  EXPECT_TRUE(mover.is_new(700ms));
+  EXPECT_FALSE(mover.is_new(701ms));
+  mover.begin_round(kStart + 1200ms, {.surplus = 1});
+  EXPECT_TRUE(mover.is_new(3s));
+  EXPECT_FALSE(mover.is_new(4s));
 }
 
 std::size_t offered_in(Duration time, const Mover::Orders& orders) {

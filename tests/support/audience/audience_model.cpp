@@ -58,6 +58,7 @@ void AudienceModel::route(Party& party) {
   const GroupKey group{party.lecture};
   party.age = {};
   party.moved_here = false;
+  party.stray = false;
   if (party.edge == nullptr && !router_.map().placements.contains(group)) {
     const Address address = router_
                                 .route_for_page(std::to_string(random_()), clock_, group,
@@ -113,8 +114,10 @@ void AudienceModel::move_on(Party& party) {
   }
   const GroupKey group{party.lecture};
   Mover& mover = movers_[party.edge - names_.data()];
+  party.stray = router_.is_stray(*party.edge, clock_, group, kSyntheticFrames, party.position,
+                                 party.stray || mover.is_new(party.age));
   // Each of a party is alone on a stream.
-  if (mover.viewers_to_offer({1, party.age, /*placed=*/true, party.moved_here}) == 0 ||
+  if (mover.viewers_to_offer({1, party.age, /*placed=*/true, party.moved_here, party.stray}) == 0 ||
       !router_.map().placements.contains(group)) {
     return;
   }

@@ -70,6 +70,7 @@ class AudienceModel {
     int overlap_left = 0;
     Duration age{};  // Of its stream.
     bool moved_here = false;
+    bool stray = false;
   };
 
   const NodeName* intern(const NodeInfo& edge) const;

@@ -133,6 +133,22 @@ TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
   EXPECT_LT(fraction(ten.top), 1.05 * fraction(one.top));
 }
 
+TEST(Simulation, KeepsAPremiereEvenOnUnequalEdgesOfWhichOneFails) {
+  const Trace trace = make_workload({.name = "premiere", .scale = 0.25, .seed = 7, .until = 400s});
+  const Options whole{.from = 240s, .to = 400s, .edges = 10, .edge_rooms = {17'000, 9000}};
+  Options failing = whole;
+  failing.lose_edge = 245s;
+  const Report kept = simulate(trace, whole);
+  const Report lost = simulate(trace, failing);
+  EXPECT_LT(kept.fullest_edge_over_mean, 1.35);
+  EXPECT_EQ(kept.top_edges, 10);
+  EXPECT_EQ(lost.top_edges, 9);
+  EXPECT_EQ(lost.whole_run[kRefusals], 0);
+  EXPECT_NEAR(lost.cluster.totals[kPlayingSeconds] / kept.cluster.totals[kPlayingSeconds], 1, 1e-3);
+  failing.edges = 1;
+  EXPECT_THROW(simulate(trace, failing), std::invalid_argument);
+}
+
 TEST(Simulation, RoughTrafficGivesTheSameReportTwice) {
   const Trace trace = make_workload({.name = "rough", .scale = 0.1, .seed = 8, .until = 600s});
   const Options options{.edges = 3};
