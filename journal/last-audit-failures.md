@@ -25,8 +25,9 @@ An edge now owes its answer until it speaks.
 | **Put the servers' fractions together, and give whole slots to the first few** | Every edge has the same order, and each server enforces its own limit. The reserve is then exact, with no slack |
 
 `burst` at `--scale 0.4` had such refusals in 25 of its intervals before, and in none after. That second run had 339 slow or refused saves round one second, with no word in the replicas' logs.
-We suspect the shared disk. At `--scale 0.5`, where rounding stopped newcomers at 92%, it kept every check. At full size on eight cores it was starved and broke the promises
-66,000 times, with no refusal below 94%.
+We suspect the shared disk. Five more runs had `--scale 0.5` and eight cores of a busy machine. The first kept every check, with the generator 40 ms late at worst.
+In the other four it was 189 to 398 ms late, and they had 36 to 4,887 violations, nearly all of rate and start. One of those used the first run's program. In two, most of the refused
+never got in. At full size it was starved, and broke the promises 66,000 times. None of the six showed a refusal below 94%.
 
 A draining server now moves an eighth of its streams at a time. It was empty in 1.6 s, and 1.7 s before.
 

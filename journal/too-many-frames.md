@@ -91,7 +91,7 @@ A longer rest would cost victims time, and no rest covers a burst of 900 ms. So 
 
 ## A sweep of fresh seeds
 
-Nine of 16,500 seeds from 700000 on failed, at four commits. Each passed at its own commit after its change.
+Nine of 16,600 seeds from 700000 on failed, at four commits. Each passed at its own commit after its change, and 3,000 more then passed.
 
 | Seed | Fault | Change |
 |---|---|---|
