@@ -10,6 +10,8 @@ constexpr Duration kBurst = promise::kLateFrame / 2;
 
 }  // namespace
 
+bool Sender::spreads(double bytes) const { return bytes >= link_rate_ * to_seconds(kBurst); }
+
 void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message,
                   double behind_bytes) {
   viewer.last_sent = now;
@@ -17,8 +19,8 @@ void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& mess
   stats_.bytes_sent += message->size();
   if (const auto earlier = waiting_.extract(viewer.link))
     network_.send(viewer.link, earlier.mapped().encoding, earlier.mapped().message);
+  if (!spreads(behind_bytes)) return network_.send(viewer.link, encoding, message);
   const Duration wait = std::min(from_seconds(behind_bytes / link_rate_), promise::kCoveredDelay);
-  if (wait < kBurst) return network_.send(viewer.link, encoding, message);
   Waiting& waiting = waiting_[viewer.link] = {kNever, encoding, message};
   turns_.bring_forward(waiting.due, now + wait / kBurst * kBurst, viewer.link);
 }

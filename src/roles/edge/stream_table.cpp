@@ -324,6 +324,10 @@ void StreamTable::unplan(Time now, SharedStream& stream) {
 
 Needs StreamTable::needs_of(Time now, const SharedStream& stream) const {
   Needs needs = stream.needs(now);
+  // A copy's turn comes sooner when others leave, which no brake can foresee.
+  const Work copy = work_of_sending(stream.lecture(), stream.group().speed);
+  const auto others = static_cast<double>(stream.members().size()) - 1;
+  if (sender_.spreads(others * copy.bytes / kBatchesPerSecond)) needs.unbraked = true;
   needs.frugal = std::ldexp(mix(stream.id(), 0) >> 32, -32) >= steering_share_;
   return needs;
 }

@@ -9,7 +9,6 @@ constexpr double kBytesPerMillislot = 1.5e6 / 8 / 1000;
 // With TLS, from docs/viewer-cost.md. The bytes include the headers of every layer.
 constexpr Work kWrite{.processor = 15e-6, .bytes = 120};
 constexpr Work kByte{.processor = 0.7e-9, .bytes = 1.05};
-constexpr int kBatchesPerSecond = 5;
 
 }  // namespace
 

@@ -20,6 +20,8 @@ struct Work {
   Work operator*(double times) const { return {processor * times, bytes * times, frames * times}; }
 };
 
+inline constexpr int kBatchesPerSecond = 5;  // Full ones.
+
 // What a message takes of a link.
 double bytes_on_link(std::size_t message_bytes);
 // Sending one copy of a stream in full batches, to a viewer or to an edge.

@@ -58,7 +58,9 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
   const Duration transit = note_transit(now, *frames.stamp);
   if (!frames.apart) arrival.transit = transit;
   arrival.delay = transit - std::min(quickest_, quickest_before_);
+  // A gap that the brake made itself is as long as it may be, and the path adds to it.
   arrival.past_mending =
+      !frames.apart &&
       arrival.delay + std::ssize(frames.payloads) * frames.period > promise::kLongestBurst;
   return arrival.delay;
 }

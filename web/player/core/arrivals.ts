@@ -69,7 +69,8 @@ export class Arrivals {
     if (stamp === undefined) return undefined;
     const transit = own ? this.noteTransit(now, stamp) : undefined;
     const delay = transit === undefined ? undefined : transit - Math.min(...this.quickest);
-    const pastMending = (delay ?? 0) + payloads.length * period > LONGEST_BURST_MS;
+    // A gap that the brake made itself is as long as it may be, and the path adds to it.
+    const pastMending = !apart && (delay ?? 0) + payloads.length * period > LONGEST_BURST_MS;
     this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay, pastMending });
     this.unjudged++;
     return delay;
