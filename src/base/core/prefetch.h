@@ -11,6 +11,7 @@ namespace convoy {
 
 inline void fetch_early(const void* memory, std::size_t bytes) {
   constexpr std::size_t kCacheLine = 64;
+  if (memory == nullptr) return;
   const auto* first = static_cast<const char*>(memory);
   for (std::size_t offset = 0; offset < bytes; offset += kCacheLine) {
     __builtin_prefetch(first + offset);

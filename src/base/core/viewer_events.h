@@ -34,7 +34,7 @@ class ViewerEvents {
   // A request goes to this edge, on a new connection or the present one. Not for handovers.
   virtual void on_asked(Time, std::string_view /*edge*/) {}
   // This edge admits one. Its connection has been open since `opened`, and TCP measures this round
-  // trip on it, in which no program's delay has a part.
+  // trip on it, which leaves out the edge's work but includes delayed acknowledgements.
   virtual void on_answered(Time, std::string_view /*edge*/, Time /*opened*/,
                            Duration /*round_trip*/) {}
   // An edge offers a move, and the player goes over to the new edge.
