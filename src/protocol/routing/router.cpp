@@ -16,6 +16,10 @@ constexpr std::size_t kSuccessors = 3;
 constexpr std::size_t kSuccessorsInLongRoutes = 2;
 constexpr std::size_t kLongRouteBands = 4;
 
+// Strays wait while their owner is crowded, and would crowd it again if all came at once. So each
+// edge sends to a heavy one in only one second of this many.
+constexpr int kTurnsAtHeavyEdge = 4;
+
 // Past this, the cache starts afresh. It exceeds 12,000 lectures at six speeds.
 constexpr std::size_t kMaxCachedGroups = 100'000;
 
@@ -287,6 +291,7 @@ const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupK
   const NodeInfo* owner = &edges_[band.edges.front()];
   if (band.owners > 1 || owner->name == here || owner->full || owner->crowded) return nullptr;
   if (node->second.crowded) return owner->heavy ? nullptr : owner;
+  if (owner->heavy && (hash_name(here) + clock / 1s) % kTurnsAtHeavyEdge != 0) return nullptr;
   return is_stray(here, clock, group, frames, position, /*suspected=*/true) ? owner : nullptr;
 }
 

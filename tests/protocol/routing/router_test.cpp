@@ -141,7 +141,25 @@ TEST(Router, GivesACrowdedEdgeNoMarginAndOnlyLightEdgesToHandTo) {
   EXPECT_EQ(better(Router(map), "e2", 20'000), "stay");
   map.nodes["e1"].heavy = true;
   EXPECT_EQ(better(Router(map), "e0", 70'000), "stay");
-  EXPECT_EQ(better(Router(map), "e2", 70'000), "e1");
+}
+
+TEST(Router, LetsEdgesSendStraysToAHeavyOwnerInTurns) {
+  ClusterMap map = banded(40);
+  map.nodes["e1"].heavy = true;
+  const Router router(map);
+  std::multiset<NodeName> senders;
+  for (const Duration second : {0s, 1s, 2s, 3s}) {
+    const std::size_t before = senders.size();
+    for (const NodeInfo& edge : router.edges()) {
+      if (router.better_edge(edge.name, kClock + second, kGroup, kFrames, 70'000) != nullptr) {
+        senders.insert(edge.name);
+      }
+    }
+    EXPECT_LT(senders.size() - before, 20);
+  }
+  for (const NodeInfo& edge : router.edges()) {
+    EXPECT_EQ(senders.count(edge.name), edge.name == "e1" ? 0 : 1) << edge.name;
+  }
 }
 
 TEST(Router, SpreadsTheStartOfALectureUntilItIsPlaced) {

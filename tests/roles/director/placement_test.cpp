@@ -52,7 +52,7 @@ TEST(Placement, PassesARushOnSoThatFewViewersMove) {
   EXPECT_LT(model.fullest_over_mean(), 1.35);
   EXPECT_LT(model.totals.handed_over, 2000);
   // Those from the first minutes are small, as the shares were.
-  EXPECT_LT(model.bands(kLecture), 130);
+  EXPECT_LT(model.bands(kLecture), 110);
 }
 
 TEST(Placement, KeepsUpWithAThousandArrivalsASecond) {
@@ -111,7 +111,7 @@ TEST(Placement, CarriesOnFromAStandingMap) {
   EXPECT_EQ(model.router().map(), unbroken.router().map());
   EXPECT_EQ(model.totals.handed_over, unbroken.totals.handed_over);
   model.run(51);
-  EXPECT_LT(model.totals.handed_over, 100);  // The rate of a steady audience, above.
+  EXPECT_EQ(model.totals.handed_over, 0);
 }
 
 TEST(Placement, IsNotMisledByViewersWhomTwoEdgesReport) {
@@ -156,8 +156,8 @@ TEST(Placement, HoldsReleaseNightOnFortyEdges) {
   }
   arrive(model, 20'000, 600, true);
   // The mean is 75%, and newcomers are refused from 97.5%.
-  EXPECT_LT(model.totals.peak_fill, 0.96);
-  EXPECT_LT(model.totals.handed_over, 9000);
+  EXPECT_LT(model.totals.peak_fill, 0.93);
+  EXPECT_LT(model.totals.handed_over, 3000);
 }
 
 TEST(Placement, SharesOutARushThatFillsAnEdgesRoomEverySecond) {
