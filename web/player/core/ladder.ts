@@ -53,8 +53,11 @@ export class Ladder {
   private probes: { kbit_s: number; delay: number }[] = [];
   /** The size of a message with no key frame, for each frame in it. */
   private plainFrameBytes = 0;
-  /** The mean delay of messages that no key frame has held up. */
+  /** The mean delay of messages that no key frame has held up. A busy page's few long ones count little. */
   private jitter = 0;
+  /** The latest key frame, and its bytes and those since, for each kbit/s of a rendition. */
+  private interval = { frame: -Infinity, key: 0, rest: 0 };
+  private last = { rung: 0, next: -1, at: 0 };
   private ban = { from: Infinity, until: -Infinity, length: 0 };
   private stalledAt = -Infinity;
   private stalledTwice = false;
@@ -128,6 +131,7 @@ export class Ladder {
   afterFrames(now: number, frames: Frames, speed: number, lead: number): number | undefined {
     const present = this.rungs.findIndex(({ id }) => id === frames.rendition);
     const keyBytes = this.probe(frames);
+    this.probeStep(now, frames, present);
     // A lossy link often falls behind and catches up, which is what the cushion is for.
     const overfull = this.path.fallingBehind || this.isTooMuch(this.rungs[present], speed);
     const struggling = (overfull && lead < this.path.delay) || this.stalledTwice;
@@ -136,11 +140,9 @@ export class Ladder {
     const fitting = this.highest(now, (rung) => this.fits(rung, speed));
     const hoped = this.probes.length > 0 ? fitting : this.sharpest;
     this.path.headroom = hoped > present && present >= 0 ? HEADROOM_MS : 0;
-    // Just after a key frame, little has to be sent twice.
-    if (present < 0 || keyBytes === 0) return undefined;
-    const ratio = ({ mean_kbit_s }: Rendition): number =>
-      mean_kbit_s / this.rungs[present]!.mean_kbit_s;
-    const keyDelay = (rung: Rendition): number => (8 * keyBytes * ratio(rung)) / this.capacity;
+    if (present < 0 || !this.noteSizes(frames, keyBytes, this.rungs[present]!)) return undefined;
+    const keyDelay = ({ mean_kbit_s }: Rendition): number =>
+      (8 * this.interval.key * mean_kbit_s) / this.capacity;
     // The cushion must be ready for the larger key frames before they come.
     if (fitting > present) this.path.expectDelay(keyDelay(this.rungs[present + 1]!));
     // Delays that the key frames do not explain are losses, which keep TCP's window small.
@@ -151,7 +153,7 @@ export class Ladder {
       return lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS, 1) ** 2;
     };
     // Key frames that are too small to be delayed prove nothing, and only a try will tell.
-    const unseen = this.probes.some(({ delay }) => delay < 2 * UNSEEN_DELAY_MS);
+    const unseen = keyBytes > 0 && this.probes.some(({ delay }) => delay < 2 * UNSEEN_DELAY_MS);
     const better = this.highest(now, (rung, index) =>
       index <= fitting
         ? keyDelay(rung) <= spare(rung)
@@ -213,6 +215,30 @@ export class Ladder {
     return this.idOf(0);
   }
 
+  /**
+   * Whether a step would send little twice, and well before the next key frame. With a camera that
+   * is only just after one. A slide may wait for its cushion, or take a second step.
+   */
+  private noteSizes(frames: Frames, keyBytes: number, { mean_kbit_s }: Rendition): boolean {
+    if (keyBytes > 0) {
+      this.interval = { frame: frames.first, key: keyBytes / mean_kbit_s, rest: 0 };
+      return true;
+    }
+    const { interval } = this;
+    interval.rest += bytesOf(frames) / mean_kbit_s;
+    const passed = frames.first - interval.frame;
+    return passed > 0 && passed < this.keyInterval / 2 && interval.rest < interval.key / 8;
+  }
+
+  /** A step up brings the larger key frame at once. The gap that it leaves shows the least that the link can do. */
+  private probeStep(now: number, { first, payloads }: Frames, present: number): void {
+    const { rung, next, at } = this.last;
+    this.last = { rung: present, next: first + payloads.length, at: now };
+    if (present <= rung || first !== next) return;
+    const bytes = this.interval.key * this.rungs[present]!.mean_kbit_s;
+    if ((8 * bytes) / (now - at + UNSEEN_DELAY_MS) > this.capacity) this.noteBurst(bytes, now - at);
+  }
+
   /** The size of the key frame among these, or 0. */
   private probe(frames: Frames): number {
     const { first, payloads } = frames;
@@ -220,7 +246,7 @@ export class Ladder {
     if (!key) {
       this.plainFrameBytes = bytesOf(frames) / payloads.length;
       if (first % this.keyInterval >= this.keyInterval / 2)
-        this.jitter += (this.path.delay - this.jitter) / 8;
+        this.jitter += (Math.min(this.path.delay, 2 * LOSSY_JITTER_MS) - this.jitter) / 8;
       return 0;
     }
     const { delay, calibrated } = this.path;
