@@ -145,7 +145,7 @@ TEST_P(Proxy, PostersThatNoEdgeCanReadCostNobodyElseAPage) {
   const std::string token = token_for({"ada"});
   for (const std::string edge : {"edge-1", "edge-2", "edge-3"}) {
     wait_until("it has the lecture",
-               [&] { return get("/edges/" + edge + path, token).status == 200; });
+               [&] { return get(fmt::format("/edges/{}{}", edge, path), token).status == 200; });
   }
   std::vector<std::future<int>> posters(4);
   for (auto& asked : posters) {

@@ -71,7 +71,7 @@ std::string query_for(const auth::Launch& launch) {
 
 // Not every platform names its storage's frame again with the launch, so the state carries it.
 std::string new_state(const std::string& frame) {
-  const std::string state = auth::random_secret().substr(0, 32);
+  std::string state = auth::random_secret().substr(0, 32);
   if (frame.empty() || frame.size() > kLongestFrameName) return state;
   return state + "-" + absl::WebSafeBase64Escape(frame);
 }
