@@ -26,3 +26,16 @@ order, and lists them as down.
 The smaller faults had one cause each. Counts went negative because the page joined two directors' histories,
 whose counts start from different origins. Ended streams stayed live because the picture's clock moved only when
 a stream was seen. Clicks were lost because rows were replaced between press and release.
+
+## Figures that were too high
+
+40 or 70 viewers on a local cluster, before and after:
+
+| Case | True | Before | After | Cause |
+|---|---|---|---|---|
+| Streams, with two of three servers killed | 20 | up to 38 | 20 | Streams that waited for a slot counted |
+| Interruptions then | 34 | 105 in 8 s, and rising | 34 | Each failed retry counted |
+| Viewers, with an edge frozen | 70 | 95 | 70 | Its last report counted until it was given up |
+
+A frozen edge's report now counts only until its players would leave, so the chart can dip for a second. The sentences on what ran out moved
+from the page to the director, so that `convoy status` has them.

@@ -38,3 +38,11 @@ our request with what Moodle's `mod/lti/auth.php` demands. A run against a real 
 - **The first launch in a real browser ended on a blank page.** We had made the launch's cookie partitioned, so
   that it survives in a frame. But a browser that blocks other sites' cookies also denies the frame its
   `sessionStorage`, and the catalogue threw on its first line. It now keeps the token in memory there.
+
+## Clocks, cookies and links
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Moodle's launches expire after 60 s, so 61 s of skew refused them all | Ignore `exp`. Allow a margin | Ten minutes, the cookie's life. The nonce shows that a launch is fresh, but with no margin at all a student could keep one for later. Beyond it the clock is certainly wrong, and an alert says so |
+| Older Safari drops the cookie in a frame | Only the platform's storage. Both | Both. The storage is asked only if the cookie is missing |
+| A copied link, which signs nobody in | Put a token in it. Start a launch. Keep it for the next launch | Keep it, in a cookie. A token would share the student's identity, and a tool cannot start a launch. A frame that cannot read that cookie offers no link |
