@@ -17,8 +17,8 @@ Figures here are single runs, taken to choose between designs. The local ones sh
 | A panel with each link's usual lag, rate and loss, and terms of office | The 64 links with the lowest hashes, and one timed byte on each | A third of the code |
 | A retry after 1 to 3 s, with a handshake at every edge | The connection stays, silent, and the wait grows with the crowd | Four machines capped at 30 Mbit/s, rate stated: no violation, where there were 887 of rate, 6,003 of start and 4 of resume |
 
-The code went from 1,586 lines and 79 constants to 1,350 and 35. We aimed at half the lines and missed: a sixth of what is left reads Linux's files,
-and passes are a tenth.
+The code went from 1,586 lines and 79 constants to 1,350 and 35, and the rules for links below took it back to 1,460. We aimed at half the lines and missed:
+a seventh of what is left reads Linux's files, and passes are a tenth.
 
 ## A light load says little
 
@@ -27,9 +27,23 @@ virtual machines, an eighth full, rooms then ran from 3,200 to 20,000. The share
 3,000, because waking five threads is most of it. So the more an edge was given, the roomier it looked, and the more it was given: the very loop
 that the design forbids, only slower.
 
-Now what is measured is the cost of the present work. More work is priced from the list until the node is a fifth full, and by measurement from two fifths.
-Rooms on the next run were 9,700 to 22,000, which was still enough for 0.8 handovers a viewer-hour. So the director also ignores differences among edges
-that all have room for three times the mean.
+Our second price was the list's until the node was a fifth full, and the measured one from two fifths. Rooms were then 9,700 to 22,000, which was still
+enough for 0.8 handovers a viewer-hour. So the director also ignores differences among edges that all have room for three times the mean.
+
+Over ten minutes a room still ranged by 17% on the median edge, and by up to 46%. Those machines idle at 0.18 to 0.3 of a core, depending on their neighbours,
+so they sat just where trust began, and the room multiplied the noise by eight. Now the list stands until the readings disprove it. We replayed one night's records of 43 edges
+through each rule. The replay guesses the deciding thread's share from the process's, and gave 16% for the old rule, as the edges had.
+
+| Wake-ups may be all of a share of, and are gone at | Median range | Edges over 15% | In the simulation, whose edges are 40% full and 20 times slower than the list |
+|---|---|---|---|
+| **0.25, 0.4** | 10% | 3 | Passes |
+| 0.3, 0.4 | 9% | 2 | Equal edges report unequal rooms: 127 handovers in a herd, where 96 are allowed |
+| 0.33, 0.45 (`experiments/wider_idle_share`) | Not run | 2 of 59 in the next night's records, against 4 | The same, and the room is still moving 30 s after the load has stopped growing |
+| 0.25, 0.3 | 11% | 8 or more | Not run |
+
+On the next real night, 52 of 60 edges stayed within 15%, with a median of 10%. **The target is missed on the other eight.** One shed for a slow network. In the four others that we
+looked at, the room fell when a failure's victims took the edge past a quarter of a core. Any rule must begin to believe its readings somewhere, and a node that sits there is unsteady.
+Most of the remaining 10% is real: streams merge, so a viewer costs less.
 
 ## How long trouble must last
 
@@ -43,14 +57,36 @@ networks often carry 60 to 90% for a second or two, and then recover.
 | 0.3 s in a rush, otherwise 2 s (`f051a10`) | Not run | Three edges of 38 shed in 1,200 s, at 73 to 90%. They made 6,300 of the run's 15,800 handovers |
 | **1 s in a rush. Otherwise until it is 500 ms behind** (`3571504`) | See the manual | See [the runs](calm-release-night.md) |
 
-We kept the last. No rule met the target for an unstated link, and the quick ones harm the main job. What would meet it is a limit on how fast
-admissions may grow on a link of unknown rate, and that refuses a premiere on a healthy one.
+None met the target for an unstated link, and the quick ones harmed the main job. We concluded that only a limit on how fast admissions grow could do both. That was wrong:
+all four asked how long trouble had lasted, and none asked what got through. **A hiccup carries less than the link did a moment ago. An overfilled link carries more.** So a rush can be judged at once,
+and a hiccup given over two seconds.
 
-## Against 0.3.0
+A trace of every look also showed that the signs came late. An edge's guard closed over a second after its link had filled, as a link's longer round trip was forgotten whenever
+a short message was acknowledged. A stream server took 4 s, as it waited for most links to be late, while BBR put the whole backlog on its largest flow.
+
+| Change, in order | Early viewers' rate violations: `edge-link` | `stream-link` |
+|---|---|---|
+| Before | 87, 95 | 242, 293 |
+| Earlier signs, and a rush is judged after 0.2 s | 10 | 12 |
+| No routine move while a ceiling is in doubt. The director had sent a class from the first full edge to the next | 0 | |
+| An evicted stream respects the next server's guard, and a server times its bytes a tick sooner | | 0 |
+
+A hiccup during a herd still looks like a rush, so that ceiling is tested within a minute. This has a price: on a real bottleneck the test admits a sixth more viewers, and lets them go again.
+
+We did not build withholding frames from the newest while waiting. To help, it must start before the queue overflows, about 80 ms behind, which most hiccups reach. It then hides whether the link has recovered,
+so the newest would stand still for the whole 2 s. It is the one idea that we have for keeping players from dialling anew in a deep hiccup, or for making a halved link cost fewer violations than in 0.3.0.
+
+## A saturated core finished no handshakes
+
+The table below has resume violations on a halved core. We did not see one again, but found a cause that fits: handshakes ran only when the loop had nothing else to do, so a player who had dialled anew could not save
+within 5 s. The same made refusals take up to 3.8 s on an edge that was merely full, with 1,066 late answers in one run. With a tenth of the loop's time for handshakes there were 71, at 200 newcomers a second. With a fifth, and
+steering that leaves them room, there were none.
+
+## The first design against 0.3.0
 
 `benchmarks/overload/run.py --tls --seed 77`, at 0.3.0 and `f2cc3c9` alternately, three runs each on eight quiet cores. Each commit used its own generator and checker.
 
-| Row | 0.3.0 | Now |
+| Row | 0.3.0 | `f2cc3c9` |
 |---|---|---|
 | `edge-link`, not stated: rate violations | 323, 383, 324, and 27 of start in one run | **Worse:** 509, 457, 615 |
 | among the earliest viewers | 4, 2, 6 | **Worse:** 65, 38, 84 |
@@ -78,11 +114,20 @@ admissions may grow on a link of unknown rate, and that refuses a premiere on a 
   multiplied that price by the new count and refused for half a second. The two-host script test found it, in 2 runs of 6. Trust now follows the highest share of
   a core that the loop has really used, and that test passed 6 of 6. No full-size run has this change.
 
-## What is left
+## A lone edge whose link halves under a class
 
-On a halved link with one large class and no other edge, the result depends on the estimate. What gets through during the storm read 27 to 60% where the link had 50%.
-A batch to the whole class must also fit the link's queue, so only about two thirds of such a link is free of loss. Keeping 31 to 36% of the viewers passes the audit's `letting-go`, and
-other shares fail it one way or the other. Spreading a large stream's copies over the batch's interval would remove the burst. It is not built.
+The audit's `letting-go` needs 31.5% of the viewers kept, and calm after 10 s. Players dial anew from 0.9 s on, and that storm keeps itself going while the link is over about three quarters full.
+
+| Design | Result |
+|---|---|
+| Keep 85% of what got through, with a batch in one burst | A batch did not fit the link's queue. A second verdict left 30% |
+| Spread each batch at the link's rate, and wait 2.25 s | By then 36% got through, and 23% stayed |
+| Measure in the first second, judge at 850 ms behind, and spread the retries of those let go | One run passed. In the next 40% stayed, the storm lasted 9 s, and a second verdict followed |
+| Keep the measured ceiling, and shed extra until the backlog has gone (`experiments/catch_up_room`) | Calm after 6 s. But the link then refilled to 85%, and both runs had late frames: 4 and 136 violations |
+| **Under 55% is a collapse: judge at 1 s, and take 40% for what fits** | A third stays, and it is calm after 5 to 7 s |
+
+The 40% is fitted to this case, and wastes a third of a link that has really halved, until its ceiling is tested. Two runs in three then still failed, with too many frames long after the trouble. A copy's turn comes sooner when
+others leave, so a stream that is spread now keeps the fast side's margin. And a gap that the brake made itself was, with the path's delay, past mending, so players now always report those.
 
 ## A drain that hung
 
