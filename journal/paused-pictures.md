@@ -31,7 +31,7 @@ The core in Node.js, on `convoy net clean,rtt=40,down=5,up=5,queue=100`, from tw
 | A step's own burst is a probe | 2.0 to 3.6, and at most 3.7 with queues of 50 and 250 ms |
 
 The old allowance was capped by the cushion, which the key frames themselves had raised, so a clean link paid for losses that it never had.
-Jitter is measured as the page sees it. With the whole machine overloaded, the third design took up to 8 s in Chromium, or longer, and froze for up to 0.5 s.
+In Chromium the last design took 1.9 to 3.8 s, from nine places. Jitter is measured as the page sees it. With the whole machine overloaded, the third design took up to 8 s in Chromium, or longer, and froze for up to 0.5 s.
 
 The camera's lecture is served no worse (`benchmarks/links/run.sh --players node --faults '' --sittings 4 --seed 201`, 11 minutes a cell):
 
