@@ -7,6 +7,7 @@ were the same, but the herd queued at its one owner, and 757 starts were late.
 
 This replaces [the forecast, the slices and the marks](bands.md). [The manual](../docs/routing.md) has the rules and today's figures.
 Figures here are from `convoy sim --edges 32 --edge-capacity 10000` unless marked. Constants were chosen on seeds 1 and 2, and the tables use 11 to 13.
+Their viewer-hours include paused time, so handovers a playing hour are 1.28 times as many. [Fewer moves](fewer-moves.md) later changed the marks, the strays and the phases round a herd.
 
 ## Two designs for a herd
 
