@@ -13,7 +13,7 @@ dpkg-deb --field "${packages[-1]}" Depends | grep -q librocksdb
 for role in stream edge store director; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
-promtool check rules usr/share/convoy/alerts.yml >/dev/null
+promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null
 promtool test rules "$alert_cases" >/dev/null
 convoy keys --config etc/convoy/convoy.toml create >/dev/null
 
