@@ -1,0 +1,49 @@
+# Cheaper players in the load generator
+
+**The generator takes a fifth less time, and nothing that it checks has changed.** Another third is the most that is left.
+
+## Problem
+
+In [a full-size night](calm-release-night.md), a generator that lost 29% of its time to its host fell behind, and had 1,489 of the 1,627 unexplained
+violations. The generators took 18.9 cores, more than the edges. On one machine their cost limits the audience.
+
+## The profile
+
+Release night at a scale of 0.08 with TLS cost about 25 µs a message, and a message held two frames. The kernel had 52% of that, and our code 37%.
+
+- Asio re-arms a socket with `epoll_ctl` for each wait, and allocates an operation. That was about an eighth.
+- Our code had no hot spot. Each function's time lay where it first touched an object: the connection, its key, the player, the viewing, two checkers and
+  four queues. A viewer's turn comes every 40 to 200 ms, and by then all have left the cache. Each pointer leads to the next, so the misses came one by one.
+
+## The roofline
+
+A player with a socket of its own must be woken, make one `recv` for each message, acknowledge it and decrypt it. On loopback the acknowledgement
+is processed in the same call. In the final profile (3,000 players on one lecture) the kernel has 63%, the cipher 1% and handshakes 2%.
+So players that did nothing would cost two thirds of today's. That is an estimate from the profile: we wrote no bare receiver.
+
+## Options
+
+Generator time for each frame checked, on release night at a scale of 0.04 for 400 s with TLS. The three builds ran side by side on six cores of a busy
+32-core AMD EPYC virtual machine, three times.
+
+| Build | µs a frame | Against the first, in each run | The edges' µs a frame |
+|---|---|---|---|
+| `2cbf6d9` | 9.7–10.6 | | 10.4–11.4 |
+| Connections in an `epoll` set of their own (`9c88d42`) | 8.9–9.7 | −8.4 to −8.8% | 10.5–11.5 |
+| **And a player's memory fetched together** (`1a5482f`) | 7.8–8.6 | −19.4 to −19.9% | 10.4–11.3 |
+
+On the next full-size night the generators took 12.3 cores, and the busiest thread 33% of one instead of 52%. That run also had 23% fewer messages, and other machines.
+
+| Not adopted | Why |
+|---|---|
+| Huge pages for the allocator | One run gave no gain. We had expected much from fewer page walks in a virtual machine, and did not check that it got any |
+| Asio's own reads, which skip the re-arming | Each waiting connection needs a buffer of its own |
+| `io_uring` | It saves the entry into `recv` but not TCP's work, and containers often forbid it. Not built |
+| Fewer acknowledgements, by `TCP_QUICKACK` | They are a sixth of the time, but a browser sends them, and the edge's costs would be understated |
+| The kernel's arrival times in place of the reader's clock | It would hide the generator's lag, and so change what is judged |
+
+## After a hold-up
+
+A thread that has been held up finds every socket readable, and the last viewer waits for the whole sweep. We stopped a generator of 3,000 players eight times for
+200 ms, beside the old build. Its latest turn came 241–288 ms late, against 264–303, in three runs. Neither broke the rate.
+The ranges overlap, so **catching up is not shown to be quicker**. More threads would shorten the sweep, for more wake-ups. We did not try them.
