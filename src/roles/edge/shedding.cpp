@@ -88,7 +88,7 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    letting_go_until_ = now + 2 * kTimeToMove;
+    letting_go_until_ = now + std::max(2 * kTimeToMove, latest_retry());
     for (Viewer* viewer : viewers) {
       if (just_came(viewer)) entitlements_.revoke(now, *viewer);
       let_go(now, *viewer);
@@ -108,8 +108,8 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
 }
 
 void Shedding::let_go(Time now, Viewer& viewer) {
-  const Duration retry = random_between(random_, std::max(promise::kVictimRetry, soonest_retry_),
-                                        std::max<Duration>(2s, 3 * soonest_retry_));
+  const Duration retry =
+      random_between(random_, std::max(promise::kVictimRetry, soonest_retry_), latest_retry());
   viewer.told.retry_at_ = now + std::chrono::floor<std::chrono::milliseconds>(retry);
   plays_.let_go(now, viewer, short_of_, retry);
   admission_.free_place(viewer);

@@ -35,6 +35,7 @@ class Shedding {
  private:
   std::vector<Viewer*> choose_newest();
   void shed(Time now);
+  Duration latest_retry() const { return std::max<Duration>(2s, 3 * soonest_retry_); }
   void free_slots_of_unreachable(Time now);
 
   const Network& network_;
