@@ -216,6 +216,7 @@ TEST(ABadLink, SlowsAClassOnlyToTheStandingMarginAndKeepsItsViewerInIt) {
   while (simulation.peak_streams(meeting, meeting + 100ms) > 1) meeting += 100ms;
   EXPECT_LE(meeting, 120s);
   EXPECT_EQ(simulation.peak_streams(3s, meeting), 2);
+  EXPECT_EQ(simulation.peak_streams(meeting + 500ms, meeting + 1s), 1);
   finish_with_no_harm_to(simulation, {classmates});
   EXPECT_EQ(simulation.verdict(unlucky).violations[check::Promise::kOrder], 0);
   EXPECT_EQ(total(simulation.cluster(), &EdgeStats::admitted), 11);

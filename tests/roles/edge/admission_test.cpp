@@ -37,6 +37,26 @@ TEST_F(Admitting, AnEdgeAtItsCeilingTurnsAwayNewPlaysButNotVictims) {
   EXPECT_EQ(victim.frames.at(0).frame, 9U);
 }
 
+TEST_F(Admitting, OneWhoNeverHeardThatTheyWereLetGoDoesNotPassThoseWhoWait) {
+  constexpr int kClass = 3000;
+  constexpr double kRate = kClass * 10e3;
+  directory.room_elsewhere = false;
+  edge_host.machine().set_link(kRate, kRate);
+  start(2, 5000, {.gauges = &edge_host.machine()});
+  for (int i = 0; i < kClass; ++i) play(0);
+  world.run_for(5s);
+  const Client& newest = play(0, "ann");
+  world.run_for(10s);
+  edge_host.machine().set_link(kRate / 6, kRate);
+  for (int i = 0; i < 100 && newest.told<wire::Detached>().empty(); ++i) world.run_for(100ms);
+  ASSERT_EQ(newest.told<wire::Detached>().size(), 1U);
+  world.run_for(7s);
+  const Client& again = connect(recovery(newest.next(), pass_at(newest.next(), "ann")), "ann");
+  world.run_for(2s);
+  EXPECT_TRUE(again.frames.empty());
+  EXPECT_EQ(again.told<wire::Detached>().size(), 1U);
+}
+
 TEST_F(Admitting, ASeekThatAFailureCutShortMayUseTheReserve) {
   fill_up_to_the_reserve();
   wire::Play seek{.lecture = 7, .frame = 60'000, .reason = PlayReason::kSeek, .viewing = 5};

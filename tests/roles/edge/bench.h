@@ -78,7 +78,9 @@ struct FakeDirectory : EdgeDirectory {
     return drain_to;
   }
   double reserve_nodes() const override { return reserve; }
+  bool others_have_room() const override { return room_elsewhere; }
 
+  bool room_elsewhere = true;
   double reserve = 1;
   std::vector<StreamServerEntry> servers;
   bool others_save = false;
