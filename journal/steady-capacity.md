@@ -41,7 +41,7 @@ through each rule. The replay guesses the deciding thread's share from the proce
 | 0.33, 0.45 (`experiments/wider_idle_share`) | Not run | 2 of 59 in the next night's records, against 4 | The same, and the room is still moving 30 s after the load has stopped growing |
 | 0.25, 0.3 | 11% | 8 or more | Not run |
 
-On the next real night, 52 of 60 edges stayed within 15%, with a median of 10%. **The target is missed on the other eight.** One shed for a slow network. In the four others that we
+On the next real night, 52 of 60 edges stayed within 15%, with a median of 10%, and 46 on the night after. **The target is missed on the others.** Of the first eight, one shed for a slow network. In the four others that we
 looked at, the room fell when a failure's victims took the edge past a quarter of a core. Any rule must begin to believe its readings somewhere, and a node that sits there is unsteady.
 Most of the remaining 10% is real: streams merge, so a viewer costs less.
 
@@ -73,6 +73,12 @@ a short message was acknowledged. A stream server took 4 s, as it waited for mos
 
 A hiccup during a herd still looks like a rush, so that ceiling is tested within a minute. This has a price: on a real bottleneck the test admits a sixth more viewers, and lets them go again.
 
+**On a new seed the target was met in only some runs**, and on separate machines in none. The manual has the three runs of each row. With 128-byte frames at 10 Mbit/s, 4 and at least 16 of the 286 earliest viewers had a violation.
+Four machines capped at 30 Mbit/s had 6,755 rate violations, where `bd9c455` had 3,093, 15 of start and 1 of resume. Each edge shed at about 11 s, and again 25 to 30 s later, when its ceiling was tested.
+
+In a release night at `547d3ae`, one edge of 60 shed for a slowdown of 2.7 s, and 31 s later for "53% in 0.3 s". That took its room to about 400 for the rest of the run, and cost 1,369 handovers. By reading, the second verdict was no rush:
+trouble had lasted, but its measurement had just begun afresh, and 0.3 s of it passed for a collapse. Asking for a whole second of measurement should mend that.
+
 We did not build withholding frames from the newest while waiting. To help, it must start before the queue overflows, about 80 ms behind, which most hiccups reach. It then hides whether the link has recovered,
 so the newest would stand still for the whole 2 s. It is the one idea that we have for keeping players from dialling anew in a deep hiccup, or for making a halved link cost fewer violations than in 0.3.0.
 
@@ -80,7 +86,7 @@ so the newest would stand still for the whole 2 s. It is the one idea that we ha
 
 The table below has resume violations on a halved core. We did not see one again, but found a cause that fits: handshakes ran only when the loop had nothing else to do, so a player who had dialled anew could not save
 within 5 s. The same made refusals take up to 3.8 s on an edge that was merely full, with 1,066 late answers in one run. With a tenth of the loop's time for handshakes there were 71, at 200 newcomers a second. With a fifth, and
-steering that leaves them room, there were none.
+steering that leaves them room, there were none in three runs, and 50 in a fourth.
 
 ## The first design against 0.3.0
 
@@ -128,6 +134,11 @@ The audit's `letting-go` needs 31.5% of the viewers kept, and calm after 10 s. P
 
 The 40% is fitted to this case, and wastes a third of a link that has really halved, until its ceiling is tested. Two runs in three then still failed, with too many frames long after the trouble. A copy's turn comes sooner when
 others leave, so a stream that is spread now keeps the fast side's margin. And a gap that the brake made itself was, with the path's delay, past mending, so players now always report those.
+
+## A failure on top of a stated link
+
+`edge-link-stated-kill` with 128-byte frames had no violation on eight quiet cores at `f2cc3c9`. On six busy ones it had 105 of rate at 30 Mbit/s, and 50 and 54 at 10 Mbit/s. In the run that we looked into, the victims of the edge's death
+overflowed a survivor's queue for 2 s. At 10 Mbit/s the code from before these changes had 103. We did not run that at 30 Mbit/s, so a regression there is not ruled out.
 
 ## A drain that hung
 
