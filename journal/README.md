@@ -25,9 +25,10 @@ Each file records one decision: the problem, the options with their numbers, and
 | Decision | Outcome |
 |---|---|
 | [The steering limit](steering-limit.md) | A fixed 4% each way. **Replaced** by [the rate budget](rate-budget.md) |
-| [The rate budget](rate-budget.md) | A standing margin on the slow side, and a brake on the fast side. Its 200 ms timeout is **replaced** in [the distant players](distant-players.md) |
+| [The rate budget](rate-budget.md) | A standing margin on the slow side, and a brake on the fast side. Its 200 ms timeout is **replaced** in [the distant players](distant-players.md), and its votes in [piled-up delays](piled-up-delays.md) |
 | [Too many frames](too-many-frames.md) | Held frames leave on schedule, and a player carries its last 10 s to a new edge |
 | [The distant players](distant-players.md) | Resend after 60 ms. Extra beats and gentler steering gained little |
+| [Piled-up delays](piled-up-delays.md) | Any one viewer whose brake fills slows their stream, and a player doubts its quickest transit by its usual delay |
 
 ## Admission
 
@@ -44,6 +45,7 @@ Each file records one decision: the problem, the options with their numbers, and
 |---|---|
 | [Bands](bands.md) | Cut a busy lecture by phase. Filling edges to 80%, the forecast, slices and routine handovers are **replaced** by [spreading](spreading.md) |
 | [Spreading](spreading.md) | Edges keep near equal shares by steering requests, and few viewers move. A herd's owners take turns |
+| [Fewer moves](fewer-moves.md) | Light edges get the phases round a herd, and only true strays move |
 | [Short routes](short-routes.md) | A route stays under 2 KB by naming the viewer's own edge for far bands |
 | [Membership](membership.md) | Links decide who is alive, and etcd only elects the director |
 
@@ -55,6 +57,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Failure detection](failure-detection.md) | A deaf edge resets its viewers, and a slow peer is given time. Giving a server up for a late echo is **replaced** in [too many frames](too-many-frames.md) |
 | [Bad copies](bad-copies.md) | A stream that its server cannot read moves to another before it is given up |
 | [Stranded edges](stranded-edges.md) | The director drains an edge that reaches fewer shards than another |
+| [Four violations in the audit](last-audit-failures.md) | The reserve in whole slots, a stranded edge that empties sooner, and a new stream's whole lead at once |
 
 ## The position store
 
@@ -81,6 +84,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The cushion](cushion.md) | Four times the worst recent delay, won from a wait, a slow screen and a fast stream |
 | [Choosing a rendition](choosing-renditions.md) | Each key frame's lateness measures the link |
 | [The other place](other-place.md) | Play at once, and ask before a save displaces another device's place |
+| [Paused pictures](paused-pictures.md) | A second connection fetches the sharpest frame, and a clean link steps up in 2 to 4 s |
+| [Waiting pages](waiting-pages.md) | A page offers Play at the release by a timer, and asks nothing then |
 | [Beside hls.js](links.md) | Quicker starts on poor links, slower seeks on good ones, and more freezes on `mobile` |
 
 ## Lectures and the library
@@ -104,12 +109,14 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Lone streams](lone-streams.md) | Our own TLS records, mimalloc, ISA-L's checksum and prefetching |
 | [Edge threads](edge-threads.md) | One deciding thread and several socket threads, on two to four cores |
 | [TLS handshakes](tls-handshakes.md) | X25519 first, on threads that give way. No resumption across edges, as browsers would not use it |
+| [First frames](first-frames.md) | Where their time goes at full size, and a successor that did not read |
 
 ## Security and operations
 
 | Decision | Outcome |
 |---|---|
 | [Tokens and the launch](tokens-and-launch.md) | A token must state its permission, and a launch keeps its state in a cookie |
+| [Issuers](issuers.md) | The store records the first course platform, which keeps the plain ids |
 | [Links between nodes](links-between-nodes.md) | TLS under a key from the cluster secret, with no certificates |
 | [One host name](one-host-name.md) | A path for each edge, behind nginx or HAProxy |
 | [The dashboard](dashboard.md) | Only a recent report counts in anything's favour |
@@ -123,6 +130,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
 | [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
 | [The load generator](load-generator.md) | It checks every frame, and measures its own lag with a message to itself |
+| [Cheaper players](cheap-players.md) | Connections stay in an `epoll` set of their own, and memory is fetched early |
 | [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |
 | [Judging a run](judging-a-run.md) | A bare probe of numbered datagrams says which violations a machine's stall explains |
 | [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build |
@@ -135,4 +143,5 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Getting to 90,000](full-size.md) | Writes, routes and the edge's own caution were the bottlenecks |
 | [Failures on separate machines](separate-machines.md) | Power loss on every machine lost no acknowledged position |
 | [Release night](release-night.md) | 0.3.0's runs with TLS and a lossy tenth. None at full size kept the rate promise |
-| [A calm release night](calm-release-night.md) | Four full-size runs with the new capacity and spreading. None passed; the last refused nobody and shed once |
+| [A calm release night](calm-release-night.md) | Seven full-size runs with the new capacity and spreading. A premiere passed, and no night did |
+| [Release night on one machine](one-machine-night.md) | Two runs of three with 53,400 viewers had no violation |

@@ -1,6 +1,6 @@
 # A calm release night
 
-**No run passed.** This lists every full-size run on separate machines since capacity and spreading were rebuilt.
+**One premiere passed, and no night did.** This lists every full-size run on separate machines since capacity and spreading were rebuilt.
 
 ## The problem
 
@@ -9,7 +9,7 @@ The question was whether [steady capacity](steady-capacity.md) and the new map m
 
 ## Method
 
-Virtual machines of four cores, TLS, default settings and frames of 128 bytes. The 200 stream servers were packed onto fewer machines, never one each.
+Virtual machines of four cores, or three from run 5 on, TLS, default settings and frames of 128 bytes. The 200 stream servers were packed onto fewer machines, never one each.
 Machines that lost much time to their hosts in a burn-in were left out. Others turned noisy later. Each row is one run, and the verdict is that of `merge.sh`.
 
 ## The runs
@@ -54,6 +54,47 @@ Stream servers sent 98.8 GB, and the last hop carried 249.7 GB.
 - A generator that is starved in slices shorter than the probe's threshold falls behind with no stall on record. We did not widen what counts as explained.
 - The simulation has 0.06 handovers a viewer-hour on release night and 0.8 to 0.9 on the premiere. Real machines have about three times that.
 
+## Three more runs
+
+Run 4's generator was not the whole story: most of its violations had [too many frames](piled-up-delays.md), which was Convoy's fault. The tunnels were also near their limit. Each has two
+threads, which need about 0.37 of a core each for 1,000 viewers. So these runs have [fewer writes](send-ahead.md#fewer-writes-on-a-full-size-night), [a cheaper generator](cheap-players.md), and 1,500 viewers on a machine.
+The probe also counts a sender's stop in a datagram's delay, which explains more than before.
+
+| | 5: night | 6: premiere | 7: night |
+|---|---|---|---|
+| Commit, seed | `51411b2`, 2029 | `f6e38f6` with a draft of `547d3ae`, 2030 | `547d3ae`, 2031 |
+| Machines, edges | 143, 60 | 131, 48 | 143, 60 |
+| Verdict | Fail | **Pass** | Fail |
+| The probe's stalls | 5,122 | 275 | 22,211 |
+| Near rate violations (unexplained) | 741 (19) | 147 (0) | 11,766 (399) |
+| Near start violations (unexplained) | 0 | 0 | 33 (7) |
+| Near viewers whom explained ones touched | 0.59% | 0.21% | 3.94% |
+| Near starts over 100 ms, of those from the cluster | 3,461 of 261,315 | 1,908 of 160,847 | 3,583 of 262,481 |
+| Handovers a viewer-hour | 0.31 | 0.78 | 0.26 |
+| Edges that shed | 1 | 0 | 1 |
+
+[The manual](../docs/scale.md) has their other figures. Before them, two runs of 10,000 viewers on 16 machines had one violation and none, before and after the changes. One of their
+generators was stopped on purpose for up to 180 ms at a time. That let delays pile up to 700 ms, but did not overfill a window in 450 s.
+
+**Run 5's** 19 were on three edges that lost 12 to 27% of their time. 15 were overfull, which led to [a doubt of the quickest transit](piled-up-delays.md#a-queue-that-never-empties).
+The other 4 met holds of up to 225 ms each way. We do not know how those became a delay beyond the budget.
+
+**Run 6** had the edge cut 6 s into the herd, and the twelve noisiest machines of run 5 left out. A second reader of the probes' logs agreed with 146 of its explanations. The last rests on a queue into
+one of the busiest edges, so it passes by the rule although Convoy's load probably shared in it.
+
+**Run 7** had four times the stalls, although its machines were chosen by 35 minutes under load. Stolen time moves from machine to machine, so choosing helps little.
+377 of its unexplained violations were on two generators that lost half their time for seconds, and whose own threads were mostly 140 ms late or more. That lag adds to the path's delay,
+and the probe does not see the sum. 54 had a stall on their path that was held against Convoy, nearly all for an edge's burst of packets. Without those two machines the run would still have failed, by 29.
+One edge shed for a slowdown of 2.7 s, and again 31 s later, when it took its own refilling for a rush. It made 1,369 of the 5,037 handovers.
+
+We did not run an eighth: we had no fix for run 7's cause, and another try would only have drawn other machines.
+
+## What to try next
+
+- Take a frame's arrival from the kernel's timestamp, so that a generator's lag is not counted as the path's. That changes what is judged, and needs a review.
+- Let an edge whose machine is starved take fewer viewers. Its gauges see neither stolen time in the tunnel nor the tunnel's queue.
+- Ask the open connection sooner in a herd's seek, which has two fifths of the premiere's [slow starts](first-frames.md).
+
 ## Not run
 
-`exam-eve` at full size; 200 stream servers on a machine each; three nights in a row on one machine; and 0.3.0 on the same machines.
+`exam-eve` at full size; 200 stream servers on a machine each; and 0.3.0 on the same machines.
