@@ -85,7 +85,7 @@ one of the busiest edges, so it passes by the rule although Convoy's load probab
 **Run 7** had four times the stalls, although its machines were chosen by 35 minutes under load. Stolen time moves from machine to machine, so choosing helps little.
 377 of its unexplained violations were on two generators that lost half their time for seconds, and whose own threads were mostly 140 ms late or more. That lag adds to the path's delay,
 and the probe does not see the sum. 54 had a stall on their path that was held against Convoy, nearly all for an edge's burst of packets. Without those two machines the run would still have failed, by 29.
-One edge shed for a slowdown of 2.7 s, and again 31 s later, when it took its own refilling for a rush. It made 1,369 of the 5,037 handovers.
+One edge shed for a slowdown of 2.7 s, and [again 31 s later](steady-capacity.md#a-second-verdict-on-too-short-a-measurement). It made 1,369 of the 5,037 handovers.
 
 We did not run an eighth: we had no fix for run 7's cause, and another try would only have drawn other machines.
 
@@ -98,3 +98,6 @@ We did not run an eighth: we had no fix for run 7's cause, and another try would
 ## Not run
 
 `exam-eve` at full size; 200 stream servers on a machine each; and 0.3.0 on the same machines.
+
+`exam-eve`, with 180,000 viewers, has been run at a tenth of its size, at `53b5fb9`. It had no refusal or broken promise, and the 3,224 victims
+of its faults went on within 1.64 s.

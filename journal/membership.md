@@ -46,3 +46,9 @@ If only edges chose, some server would be in few subsets or none. If only server
 have too few. So both choose, by the same hash: a server its 6 best edges, and an edge its 24 best
 servers. In the test, 40 edges whose demand differs fourfold fill 85% of 200 servers with none past 90%,
 where the recovery reserve begins.
+
+## The control plane at 0.3.0
+
+`benchmarks/control/run.py 100` runs 100 real nodes and etcd on two cores, with no viewers. These are the worst of three runs of 0.3.0.
+A node sends and receives 80 bytes a second, and the director takes 2% of a core. A killed edge is off the other maps in 0.63 s, and a frozen
+one in 1.7 s. All nodes find the next director in 3.6 s. A stall of 600 ms changes no map.

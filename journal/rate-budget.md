@@ -141,3 +141,17 @@ Simulated streams per playing viewer, from `benchmarks/merging/run.sh`.
 | 100 ms | 9.88% | 19.5% | 3.55% | 2.74% | 38.0% | 55.7% |
 | **265 ms** | 11.0% | 21.6% | 3.91% | 2.97% | 38.7% | 56.4% |
 | 360 ms | 11.8% | 23.3% | 4.20% | 3.17% | 39.2% | 57.0% |
+
+## Other networks, at 0.3.0
+
+Violations a viewer-hour, by the method of [the manual](../docs/networks.md#rate-violations), with a resend wait of 200 ms.
+
+| Network | Viewer-hours | No buffer | Default buffer |
+|---|---|---|---|
+| `clean`, `fibre`, or a lossless 100 ms | 9 | 0 | 0 |
+| Paths held for 350 ms, beyond the [budget](../docs/architecture.md#the-rate-budget) | 9 | 44 | 34 |
+| Links between nodes held for 350 ms every 15 s, or losing 1% | 9 | 0 | 0 |
+| Those links blacked out for 250 ms every 15 s | 9 | 0.2 | 0 |
+| `mobile` without its outages | 15 | 69 | 68 |
+
+The buffer protects only the screen, which had about an eighth of the violations on `wifi` and `mobile`.

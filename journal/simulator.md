@@ -38,3 +38,9 @@ We expected band boundaries and handovers to use up much of the 5% that ten edge
 0.1% with no buffer and 1.4% with it, where there are fewer streams and waiters at a boundary miss the
 stream behind it. A stream near a boundary steers towards its only neighbour, which is inwards, so
 few are handed over: 0.1 to 0.3 a second for 20,000 viewers.
+
+## A million viewers, with the batches of 0.3.0
+
+`convoy sim --workload release-night --scale 11.2 --from 900 --to 3300` has 1,008,000 viewers, 224,000
+of them on the new lecture, with each lecture in one merge group. That lecture needs 0.98% (117%) and
+the cluster 21.8% (109%).

@@ -140,6 +140,11 @@ others leave, so a stream that is spread now keeps the fast side's margin. And a
 `edge-link-stated-kill` with 128-byte frames had no violation on eight quiet cores at `f2cc3c9`. On six busy ones it had 105 of rate at 30 Mbit/s, and 50 and 54 at 10 Mbit/s. In the run that we looked into, the victims of the edge's death
 overflowed a survivor's queue for 2 s. At 10 Mbit/s the code from before these changes had 103. We did not run that at 30 Mbit/s, so a regression there is not ruled out.
 
+## A second verdict on too short a measurement
+
+In the seventh full-size run one edge shed again 31 s after its first verdict, by what had got through in 0.3 s. By reading, `judge_trouble` takes a collapse for proven when the trouble
+has lasted a second, although its measurement began later. Requiring `std::min(lasted, trouble_) == kLasting` passes the simulation's tests. It has had no real run, and is not made.
+
 ## A drain that hung
 
 A stream server's drain asks another server for each stream. One whose cache was cold said so, and was never asked for that stream again, and the loop
