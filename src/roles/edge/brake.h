@@ -26,11 +26,7 @@ class Brake {
   Time until(Frame frame) const;
   // kNoFrame if every frame may go at that time.
   Frame first_held(Time time) const;
-  void prefetch_ends() const {
-    if (holds_.empty()) return;
-    fetch_early(holds_.front());
-    fetch_early(holds_.back());
-  }
+  void prefetch_ends() const { fetch_ends_early(holds_); }
 
  private:
   struct Hold {
