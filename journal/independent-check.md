@@ -467,17 +467,49 @@ The removed and altered assertions under `tests/` and `web/test/` since 0.3.0 we
 ### The whole audit at `cc2d2e4`
 
 `tests/audit/audit.py --seed 60613 --jobs 5 --scale 0.6`, with `burst` alone at `--scale 1` and without `--web`, ran once on a quiet machine of 32 cores.
-It was run by a model that wrote none of the product. **It kept 36 of 40 scenarios.** The records were lost with the machine. [The causes were found later](last-audit-failures.md), and one was the judge's.
-One later change, to an idle edge's measured price, is not covered.
+**It kept 36 of 40 scenarios.** `overload-faults`, `stranded`, `drains` and `burst` had one violation each. [The causes were found later](last-audit-failures.md), and one was the judge's.
+A deaf edge with TLS took 2.07 s. The upgrade from 0.3.0 passed.
 
-| Scenario | The violation | Where to look first (by reading, untested) |
+## After `cc2d2e4`
+
+A model that had written none of the product read every removed or altered assertion and checker since `2cbf6d9`. The five promises had not changed, so the audit gained no check.
+It has no course platform, so it does not see that each issuer's students are kept apart. `issuers_test` and `store_test` do.
+
+| Test or checker | Verdict | Was the old one wrong? |
 |---|---|---|
-| `overload-faults` | `stream-15 fed 31 streams`, with a cap of 30 | The count is from the clients' side. The server's own sampled count stayed within the cap. Frames that an edge holds outlive their slot, which could overlap the slot's next stream |
-| `stranded` | One viewer was told of no quorum at 24.02 s, although there was one | The same kind as 0.3.0's five: an answer from the cut edge after the audit's limit |
-| `drains` | One `no_slot`, with room | A drain's handovers hold two slots for a moment, as in `just-stranded` above |
-| `burst` | `127 refused at 94%` | The same kind as at `150c73b`, now on a quiet machine, so slow sampling is a weaker excuse |
+| The audit's `check_caps` | As strict: it drops only the time between a server's failure and the stream's return | Yes. But the count of 31 never recurred, so that cause is inferred |
+| `ABadLink` | **Looser:** the class may meet at 120 s, not 93 | No. The product now slows a class to keep one viewer's rate, which a new test checks |
+| `renditions.test.ts` | **Looser** for 3 s, in which a slowed link may be taken for a dead edge. Its workload is harder | Partly: it never reached the large rendition |
+| A launch's expiry | **Looser** by the ten minutes that the docs now allow between the clocks | No |
+| The bare probe's stamps | **Looser**, within the rule: a frame meets both its sender's stop and the path. But 20 ms turns at each end can add 40 ms, and the judge's limit is 250 ms where the budget covers 265 | Yes: it missed that sum |
+| `AChaserStopsBatching…` | As strict: the same assertions, on a gap below the new limit for long chases | No |
+| The mover's, the router's, the dashboard's shortages, `src/tools/check` | As strict. They follow new rules, or have moved | No |
+| Three bounds in `placement_test` | Stricter | |
 
-Four faults missed their aim and stayed within the limit: a deaf edge with TLS took 2.07 s, a mute one 1.59 s, a deaf stream server 1.44 s, and a stream server's death
-without a quorum 1.05 s. While they settled, `shedding` had 1,982 violations and `letting-go` 10,227, which the audit counts apart.
+### Two verdicts on separate machines
 
-`tests/audit/upgrade.py` from 0.3.0 passed at the same commit. Saving stopped for 0.2 s, and all 134 positions were right.
+It judged the probes' raw logs again, with a script of its own. Both verdicts follow the rule, and would have been the same with the old stamps.
+
+| Run | Plainly the machine's | Doubtful |
+|---|---|---|
+| `premiere` at `219054e`, which passed with 147 explained violations | 146 were at one edge, whose host took 60% of its time while its packets were steady. 66 of its paths lost datagrams, whatever their stamps | **One** met an inbound queue of 381 ms, with no timer stopped. That edge had 1.6 times the median edge's packets, and was 93% busy for 0.1 s before 13 to 27% was stolen. It later carried more calmly, so the rule explains it, but Convoy's load probably had a share |
+| `release-night` at `547d3ae`, which failed with 406 unexplained violations | In 11,296 of the 11,393 explained, an end of the viewer's path lost at least 30% of its time. Three of the players' machines had 90% of all violations | In 51, neither end lost 15%. 252 rest on a delay of under 305 ms, and 121 would probably be unexplained with the old stamps |
+
+### Every run
+
+**The whole audit ran once at `af6c697`, and kept 39 of 40 scenarios**, with 119 million frames. It had the new seed 90173, and the sizes and the kind of machine of `cc2d2e4`'s run.
+One later change, `e1f359d`, only rewrites a prefetch and is not covered. The generator lagged by 52 ms at most, and no fault missed the class. The upgrade from 0.3.0 passed: saving stopped for 0.2 s, and all 134 positions were right.
+[Failures](../docs/failures.md) has the times. Five faults missed their aim. While they settled, `shedding` had 2,034 violations and `letting-go` 10,390, which are counted apart.
+
+Before it, eleven scenarios ran once with seed 11 at `--scale 0.6`, on six cores of a shared machine, at `dd4befa` or `1bd1b59`. Only `letting-go` failed, and it ran again after a change.
+
+| `letting-go` | The violation | Cause |
+|---|---|---|
+| `1bd1b59`, seed 11 | One stayed while older viewers went | They never heard `detached`, and their next dial got through after the edge's 6 s of keeping the order. `af6c697` keeps it for the longest wait |
+| `af6c697`, seed 11 | Two were let go late, 13.0 and 14.4 s after the halving | **Open.** Both were told in 1.5 s, and dialled anew to save. At their due retry the edge took them for viewers who had not heard, and let them go again without looking for room |
+| `af6c697`, seed 90173 | One was let go late, after 10.05 s of the 10 allowed | Probably the same: it was saving, and was then admitted and detached at once. Its earlier rows were lost with the machine |
+
+The judge times a viewer's last `no_slot`. Timing the first would pass the second run, but would hide a lost turn, so the check stays.
+
+The director now spreads the class evenly over the four edges. So `just-stranded` may hit barely the quarter that it must: 461 of 1,800 with seed 11. Killing a second server would exceed
+the reserve, so its script is unchanged.
