@@ -121,6 +121,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
     if (play.save) handle(now, viewer, *play.save);
     return shedding_.let_go(now, viewer);
   }
+  if (fate == Shedding::Fate::kWaits)
+    return refuse(now, viewer, RefusalReason::kEdgeFull, shedding_.short_of());
   if (fate == Shedding::Fate::kStays) admission_.hold_place(viewer, play.speed);
   if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);

@@ -88,7 +88,8 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    letting_go_until_ = now + std::max(2 * kTimeToMove, latest_retry());
+    letting_go_until_ = now + 2 * kTimeToMove;
+    turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) {
       if (just_came(viewer)) entitlements_.revoke(now, *viewer);
       let_go(now, *viewer);
@@ -98,13 +99,17 @@ void Shedding::shed(Time now) {
 
 Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   const Viewer::Request& request = *asking.request;
-  if (now >= letting_go_until_ || request.play.reason != wire::PlayReason::kRecover ||
-      request.demand != Demand::kOwed || !request.play.feed) {
+  if (request.play.reason != wire::PlayReason::kRecover || request.demand != Demand::kOwed ||
+      !request.play.feed) {
     return Fate::kOpen;
   }
-  if (asking.place.since() < oldest_let_go_) return Fate::kStays;
+  const bool letting_go = now < letting_go_until_;
+  if (asking.place.since() < oldest_let_go_) return letting_go ? Fate::kStays : Fate::kOpen;
   // One who asks before the time that they were given has not heard it.
-  return now >= asking.told.retry_at_ || directory_.others_have_room() ? Fate::kOpen : Fate::kGoes;
+  if (now >= asking.told.retry_at_ || directory_.others_have_room()) return Fate::kOpen;
+  if (letting_go) return Fate::kGoes;
+  // By now a new connection may as well be of one who has heard, and must not be let go twice.
+  return now < turns_until_ ? Fate::kWaits : Fate::kOpen;
 }
 
 void Shedding::let_go(Time now, Viewer& viewer) {

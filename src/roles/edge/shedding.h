@@ -27,9 +27,10 @@ class Shedding {
         random_(random) {}
 
   // On a link that overflows, players dial anew. That must not change who stays and who goes.
-  enum class Fate : std::uint8_t { kOpen, kStays, kGoes };
+  enum class Fate : std::uint8_t { kOpen, kStays, kGoes, kWaits };
   Fate fate_of(Time now, const Viewer& asking) const;
   void let_go(Time now, Viewer& viewer);
+  Shortage short_of() const { return short_of_; }
   Time poll(Time now);
 
  private:
@@ -50,6 +51,7 @@ class Shedding {
   Shortage short_of_ = Shortage::kNone;
   Duration oldest_let_go_{};             // When the cluster had admitted them,
   Time letting_go_until_ = Time::min();  // and for how long that decides.
+  Time turns_until_ = Time::min();       // The last of them asks again by then.
   Duration soonest_retry_{};
   Time began_ = kNever;  // The present shedding.
   Time next_shed_ = kNever;

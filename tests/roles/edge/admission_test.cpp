@@ -54,7 +54,8 @@ TEST_F(Admitting, OneWhoNeverHeardThatTheyWereLetGoDoesNotPassThoseWhoWait) {
   const Client& again = connect(recovery(newest.next(), pass_at(newest.next(), "ann")), "ann");
   world.run_for(2s);
   EXPECT_TRUE(again.frames.empty());
-  EXPECT_EQ(again.told<wire::Detached>().size(), 1U);
+  EXPECT_EQ(again.told<wire::Refused>().size(), 1U);
+  EXPECT_TRUE(again.told<wire::Detached>().empty());
 }
 
 TEST_F(Admitting, ASeekThatAFailureCutShortMayUseTheReserve) {
