@@ -30,6 +30,9 @@ class EdgeLink {
   Time overdue_at() const { return silent_at(gap_ + timing::kSilence); }
   Time beat_due() const;
 
+  // An admission, and what has followed it, while it waits to be proved by a frame.
+  std::vector<wire::EdgeMessage> unproven;
+
  private:
   Context& context_;
   Address address_;

@@ -86,6 +86,8 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
     return is_present(link) ? lose_link(now, "malformed") : on_close(now, link);
   }
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
+  if (control && awaits_proof(now, speaker, *control)) return speaker.unproven.push_back(*control);
+  for (const auto& earlier : std::exchange(speaker.unproven, {})) on_control(now, link, earlier);
   if (is_present(link)) watch_.expect_answer(false);
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
@@ -95,6 +97,16 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   }
   if (binary) return on_frames(now, link, message);
   if (control) on_control(now, link, *control);
+}
+
+// Taking an admission ends its rivals, and its edge may yet fail before the first frame.
+bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message) {
+  if (!link.unproven.empty()) return is_any_of<wire::Source, wire::Route>(message);
+  const auto* admitted = std::get_if<wire::Admitted>(&message);
+  if (admitted == nullptr || is_present(link.id()) || !requester_.has_asked(&link)) return false;
+  const Request& request = *requester_.request();
+  return request.needs_its_rivals(now) && request.play().feed && admitted->due_in == 0s &&
+         request.play().lecture < kSyntheticLectures;
 }
 
 void Feed::on_close(Time now, LinkId link) {

@@ -88,6 +88,7 @@ class Feed {
   EdgeLink* trusted_link() const { return watch_.doubted() ? nullptr : link_.get(); }
   bool is_present(LinkId link) const { return link_ && link_->id() == link; }
   bool splicing() const { return splice_.old_link() != nullptr; }
+  bool awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message);
   bool is_owed() const { return flowing() || asked_present_edge() || watch_.expects_answer(); }
   Time doubt_deadline() const;
 

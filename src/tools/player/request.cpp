@@ -22,6 +22,10 @@ EdgeLink* Request::find(LinkId link) const {
   return nullptr;
 }
 
+bool Request::needs_its_rivals(Time now) const {
+  return attempts_.size() > 1 && now + timing::kHedge + context_.handshake_time() > answer_by_;
+}
+
 bool Request::exhausted(Time now) const {
   return (attempts_.empty() && next_edge_ == edges_.size()) || (edge_full_ && refuse_at_ <= now);
 }

@@ -28,6 +28,8 @@ class Request {
   // Those that were asked by then, and have not answered.
   std::vector<Address> silent_edges(Time asked_by) const;
   EdgeLink* find(LinkId link) const;
+  // Several edges have been asked, and one that was asked later could not answer in time.
+  bool needs_its_rivals(Time now) const;
 
   // Drops overdue edges and asks the next one if that is due: over `present` or a kept link, if one
   // leads there.

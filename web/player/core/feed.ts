@@ -1,12 +1,19 @@
 import { EdgeWatch } from "./edge-watch.js";
 import type { Environment } from "./environment.js";
 import type { Link, LinkEvents } from "./link.js";
-import type { EdgeMessage, Frames, Message, Play, Save } from "./protocol.js";
+import {
+  type EdgeMessage,
+  type Frames,
+  type Message,
+  type Play,
+  type Save,
+  STANDARD_RENDITION,
+} from "./protocol.js";
 import { Reception } from "./reception.js";
 import { type Refusal, type Refused, Requester } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Splice, type StreamNews } from "./splice.js";
-import { GIVE_UP_MS } from "./timing.js";
+import { GIVE_UP_MS, HEDGE_MS } from "./timing.js";
 
 export type Notice = Message<"saved" | "unsaved" | "ticket" | "interrupted" | "rewound">;
 
@@ -177,6 +184,23 @@ export class Feed implements LinkEvents {
   }
 
   onMessage(link: Link, message: EdgeMessage | Frames): void {
+    if (this.awaitsProof(link, message)) return void link.unproven.push(message);
+    for (const each of [...link.unproven.splice(0), message]) this.take(link, each);
+  }
+
+  /** Taking an admission ends its rivals, and its edge may yet fail before the first frame. */
+  private awaitsProof(link: Link, message: EdgeMessage | Frames): boolean {
+    if (link.unproven.length > 0) return message.type === "source" || message.type === "route";
+    const { request } = this.requester;
+    if (message.type !== "admitted" || link === this.link || !request?.wasPutTo(link)) return false;
+    // Rivals would crowd the link with their own copies of a large first frame.
+    const small =
+      this.listener.timeToCarry(request.play.rendition ?? STANDARD_RENDITION) < HEDGE_MS / 4;
+    const prompt = small && request.play.feed !== false && !message.due_in_ms;
+    return prompt && request.needsItsRivals(this.routes.handshake);
+  }
+
+  private take(link: Link, message: EdgeMessage | Frames): void {
     if (link === this.link) this.watch.expectsAnswer = false;
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.

@@ -13,6 +13,8 @@ export interface LinkEvents {
 export class Link {
   silence: Wait;
   opened = false;
+  /** An admission, and what has followed it, while it waits to be proved by a frame. */
+  readonly unproven: (EdgeMessage | Frames)[] = [];
   private readonly socket: Socket;
   private sent: number;
   private framesDue = -Infinity;

@@ -27,6 +27,7 @@ export class Request {
   private attempts: Attempt[] = [];
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
+  private readonly answerBy: number;
   private refuseAt: number;
 
   constructor(
@@ -36,7 +37,14 @@ export class Request {
     private readonly edges: string[],
     private readonly urgent: boolean,
   ) {
-    this.refuseAt = environment.now() + (urgent ? ANSWER_BY_MS : SILENCE_MS + USUAL_WITHIN_MS);
+    this.answerBy = urgent ? environment.now() + ANSWER_BY_MS : Infinity;
+    this.refuseAt = urgent ? this.answerBy : environment.now() + SILENCE_MS + USUAL_WITHIN_MS;
+  }
+
+  /** Several edges have been asked, and one that was asked later could not answer in time. */
+  needsItsRivals(handshake: number): boolean {
+    const answered = this.environment.now() + HEDGE_MS + handshake;
+    return this.attempts.length > 1 && answered > this.answerBy;
   }
 
   /** No edge is left to answer, or one was full and the rest have had their time. */
