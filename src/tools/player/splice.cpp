@@ -7,7 +7,15 @@ namespace {
 constexpr std::size_t kMostEarlyMessages = 100;
 }  // namespace
 
+void Splice::on_offer(Time now, const wire::Handover& offer) {
+  due_ = now + offer.due_in;
+  offers_delay_ = context_.path.delay();
+}
+
 Duration Splice::on_open(Time now) {
+  // A delay that held up the offer, and is over, will not hold up the frame.
+  const Duration over = offers_delay_ - context_.path.delay();
+  if (over > promise::kLateFrame) due_ -= over;
   opened_at_ = now;
   return due_ - now - context_.round_trip - timing::kHandoverEarly;
 }

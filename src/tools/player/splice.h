@@ -15,7 +15,7 @@ class Splice {
 
   explicit Splice(Context& context) : context_(context) {}
 
-  void on_offer(Time now, const wire::Handover& offer) { due_ = now + offer.due_in; }
+  void on_offer(Time now, const wire::Handover& offer);
   // The new edge's link is open. Returns when to ask for the frame.
   Duration on_open(Time now);
   bool schedules_agree(Time now, const wire::Admitted& admitted);
@@ -34,6 +34,7 @@ class Splice {
  private:
   Context& context_;
   Time due_;  // When the old edge would deliver the offer's frame.
+  Duration offers_delay_{};
   Time opened_at_;
   std::unique_ptr<EdgeLink> old_link_;
   Frame boundary_ = 0;

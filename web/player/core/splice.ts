@@ -2,7 +2,12 @@ import type { Environment } from "./environment.js";
 import type { Link } from "./link.js";
 import type { Frames, Message } from "./protocol.js";
 import type { Routes } from "./routes.js";
-import { HANDOVER_EARLY_MS, LARGEST_STEP_BACK_MS, LARGEST_STEP_FORWARD_MS } from "./timing.js";
+import {
+  HANDOVER_EARLY_MS,
+  LARGEST_STEP_BACK_MS,
+  LARGEST_STEP_FORWARD_MS,
+  LATE_FRAME_MS,
+} from "./timing.js";
 
 const MOST_EARLY_MESSAGES = 100;
 
@@ -18,6 +23,7 @@ export class Splice {
   boundary = 0;
   /** When the old edge would deliver the offer's frame. */
   private due = 0;
+  private offersDelay = 0;
   private openedAt = 0;
   private readonly early: StreamNews[] = [];
 
@@ -28,10 +34,14 @@ export class Splice {
 
   onOffer({ due_in_ms = 0 }: Message<"handover">): void {
     this.due = this.environment.now() + due_in_ms;
+    this.offersDelay = this.routes.path.delay;
   }
 
   /** The new edge's connection is open. Returns when to ask for the frame. */
   onOpen(): number {
+    // A delay that held up the offer, and is over, will not hold up the frame.
+    const over = this.offersDelay - this.routes.path.delay;
+    if (over > LATE_FRAME_MS) this.due -= over;
     this.openedAt = this.environment.now();
     return this.due - this.openedAt - this.routes.roundTrip - HANDOVER_EARLY_MS;
   }
