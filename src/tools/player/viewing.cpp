@@ -426,6 +426,9 @@ void Viewing::keep_fed(Time now) {
   }
   if (order.kind == FeedOrder::Kind::kHalt) halt(now);
   if (order.kind != FeedOrder::Kind::kExtend || ask_at_ > now) return;
+  const bool urgent = order.patience < 1s;
+  // Even a full edge takes a save, which would otherwise wait while one after another refuses.
+  if (!urgent && !feed_.connected() && saver_.unsettled() && connect_at_ <= now) return;
   halt(now);
   wire::Play play = identity();
   play.frame = buffer_.end();
@@ -433,7 +436,7 @@ void Viewing::keep_fed(Time now) {
   // A crowded edge would otherwise leave it to the present one, which has just failed it.
   play.after_failure = ask_at_ != Time::min();
   patient_ = true;
-  feed_.ask(now, play, buffer_.end(), /*urgent=*/order.patience < 1s);
+  feed_.ask(now, play, buffer_.end(), urgent);
 }
 
 void Viewing::recover(Time now) {

@@ -585,6 +585,10 @@ export class Viewing implements FeedListener {
     }
     const order = afterProgress(this.bufferState(this.playhead.position));
     if (order.kind === "keep") return;
+    const urgent = order.kind === "extend" && order.patience === LEAST_PATIENCE_MS;
+    // Even a full edge takes a save, which would otherwise wait while one after another refuses.
+    const savesFirst = this.feed.edge === undefined && this.saver.unsettled !== undefined;
+    if (!urgent && savesFirst && this.environment.now() >= this.connectAt) return;
     this.halt();
     if (order.kind !== "extend") return;
     this.patient = true;
@@ -592,7 +596,7 @@ export class Viewing implements FeedListener {
     const play = { ...this.identity(), frame: end, patience_ms: Math.floor(order.patience) };
     // A crowded edge would otherwise leave it to the present one, which has just failed it.
     if (this.askAt > -Infinity) play.after_failure = true;
-    this.feed.ask(play, end, order.patience === LEAST_PATIENCE_MS);
+    this.feed.ask(play, end, urgent);
   }
 
   /** For a run that has shown nothing. A recovery is too slow for it, and has no place to save. */
