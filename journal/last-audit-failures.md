@@ -56,3 +56,15 @@ A batch accounts for 200 ms, and about 465 ms break the rate.
 
 Only four new streams in a tick get their lead so, as a burst must stay [spread out](measuring-room.md). The late orders were found by reading: one that a blackout held up
 set its server back by the delay, for up to 10 s. The test's own command then passed 60 times in 60.
+
+## Three more seeds
+
+Any change to the players' timing draws the 6,400 seeds anew, and about one in 2,000 has then shown an older fault. **So other seeds probably still fail.**
+
+| Seed | What happened | Now |
+|---|---|---|
+| 5886 | An edge fell silent between `admitted` and the first frame. The rival that had been asked was closed at the admission, and a new handshake took the start to 615 ms | Where no later rival could answer in time, an admission waits for its first frame. A shorter wait before the doubt would have passed by 2 ms, for this round trip alone. A large first frame is not waited for, as rivals would send theirs too |
+| 1062 | A cut held up an offer by 520 ms, and the player put the new edge's schedule back by as much | It takes off a delay that has ended by the time that the new connection opens. Ignoring late offers would keep viewers on an edge whose link is full |
+| 5181 | A paused viewer with no connection made a seek. Two full edges refused their request for frames, and the save waited for three handshakes | The save goes first, which even a full edge takes |
+
+The last two have no scenario of their own, so only these seeds test them, and only in the C++ player.

@@ -58,5 +58,5 @@ had seen included some of the queue, and they took the least for the path's quic
 | Bound it by the time at which the request was sent | Certain, but it doubts a whole round trip, so every distant viewer would lag |
 | **Doubt it by the median delay, up to 40 ms** | Kept. A queue wavers, and a clean path pays a millisecond or two |
 
-21 simulated viewers chase behind queues of 30 to 90 ms that end at once. Each had an overfull window before, and none has now. A queue whose floor is higher than its
-wavering, or than 48 ms, can still overfill one window when it vanishes.
+21 simulated viewers chase behind queues of 30 to 90 ms that end at once. Each had an overfull window before, and none has now. With the plain median one of them failed when
+another change drew the run anew, so what is beyond 8 ms now counts twice. The seventh night had the plain median. A queue whose floor is well above its wavering, or over 48 ms, can still overfill one window when it vanishes.

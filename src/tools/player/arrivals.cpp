@@ -71,8 +71,10 @@ Duration Arrivals::doubt() const {
   for (const Arrival& arrival : recent_) delays.push_back(arrival.delay);
   const auto median = delays.begin() + std::ssize(delays) / 2;
   std::ranges::nth_element(delays, median);
-  return std::clamp(delays.empty() ? 0s : *median, timing::kMostDoubt / transits_,
-                    timing::kMostDoubt);
+  const Duration usual = delays.empty() ? 0s : *median;
+  // What is beyond the brake's own doubt counts twice, as the median of a queue wavers too.
+  const Duration wavering = usual + std::max<Duration>(usual - promise::kQuickestPathDoubt, 0s);
+  return std::clamp(wavering, timing::kMostDoubt / transits_, timing::kMostDoubt);
 }
 
 std::vector<wire::Late> Arrivals::take_reports(Time now) {

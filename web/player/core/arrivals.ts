@@ -146,7 +146,9 @@ export class Arrivals {
   private doubt(): number {
     const delays = this.recent.map(({ delay }) => delay ?? 0).sort((a, b) => a - b);
     const median = delays[delays.length >> 1] ?? 0;
-    return Math.min(Math.max(median, MOST_DOUBT_MS / this.transits), MOST_DOUBT_MS);
+    // What is beyond the brake's own doubt counts twice, as the median of a queue wavers too.
+    const wavering = median + Math.max(median - QUICKEST_PATH_DOUBT_MS, 0);
+    return Math.min(Math.max(wavering, MOST_DOUBT_MS / this.transits), MOST_DOUBT_MS);
   }
 
   private emptyReport(): Late {
