@@ -31,3 +31,6 @@ comes with a burst. So whoever merges says how many machines they failed, and an
 
 `tests/shipping/verdict_test.sh` plants three stalls of 600 ms in one run: of an edge alone, of a machine after a burst, and of a machine by
 itself. Only the third explains anything.
+
+That test once found the second stall explained. A machine that stops reads its last packets only when it wakes, so a burst in its last 100 ms was left out.
+The reading that spans a stall's start now counts.

@@ -97,8 +97,11 @@ class Machine:
             return "its processors were full"
         before = self.seconds(end - 1 - USUAL_OVER, end - 1).values()
         usual = median([packet_rate(uses) for uses in before if uses] or [0])
+        after = bisect_right(self.ends, end)
+        # A machine that stops reads its last packets only when it wakes.
+        across = [use for use in self.uses[after : after + 1] if use.start < start]
         ahead = 0.0
-        for use in onset:
+        for use in onset + across:
             ahead += use.packets - usual * (use.end - use.start)
             if ahead > BURST * usual:
                 return f"a burst of {ahead:.0f} packets on its usual {usual:.0f} a second"

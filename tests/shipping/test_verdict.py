@@ -72,6 +72,12 @@ class Explaining(unittest.TestCase):
         self.assertFalse(explained(probes(spread[:2])))
         self.assertFalse(explained(probes([("far", "lost", 30, 200, "e1")]), player="far"))
 
+    def test_a_burst_counts_although_its_machine_read_it_only_on_waking(self) -> None:
+        calm = "".join(f"used {START + tenth / 10:.3f} 100 20 20 0 1000\n" for tenth in range(300))
+        for packets, blamed in [(7000, False), (15000, True)]:
+            machine = Machine("e1", calm + f"used {START + 30:.3f} 700 20 20 0 {packets}\n", START)
+            self.assertEqual("a burst" in machine.blame(30.05, 1e6), blamed)
+
     def test_a_stall_that_convoy_caused_explains_nothing(self) -> None:
         def on_the_edge(shape):
             return probes([STOPPED], lambda host, time: shape(time) if host == "e1" else (20, 1000))
