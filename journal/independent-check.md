@@ -497,19 +497,21 @@ It judged the probes' raw logs again, with a script of its own. Both verdicts fo
 
 ### Every run
 
-**The whole audit ran once at `af6c697`, and kept 39 of 40 scenarios**, with 119 million frames. It had the new seed 90173, and the sizes and the kind of machine of `cc2d2e4`'s run.
-One later change, `e1f359d`, only rewrites a prefetch and is not covered. The generator lagged by 52 ms at most, and no fault missed the class. The upgrade from 0.3.0 passed: saving stopped for 0.2 s, and all 134 positions were right.
-[Failures](../docs/failures.md) has the times. Five faults missed their aim. While they settled, `shedding` had 2,034 violations and `letting-go` 10,390, which are counted apart.
+**The whole audit ran once at `406919a`, and kept 39 of 40 scenarios**, with the new seed 47629 and the sizes and kind of machine of `cc2d2e4`'s run. Later changes are not covered.
+**Open:** `burst` refused 50 plays at 16.83 s, with just under the required 94% of slots taken. It failed so at `cc2d2e4`, at 16.91 s. The record was lost, so the cause is unknown.
+The generator lagged by 32 ms at most. Six faults [missed their aim](../docs/failures.md). While settling, `shedding` had 2,209 violations and `letting-go` 10,362, counted apart.
+`letting-go` also passed once each with seeds 11 and 90173. No assertion got looser in `9b89b0b` or `406919a`.
 
-Before it, eleven scenarios ran once with seed 11 at `--scale 0.6`, on six cores of a shared machine, at `dd4befa` or `1bd1b59`. Only `letting-go` failed, and it ran again after a change.
+At `af6c697`, seed 90173 kept 39 of 40, and the upgrade from 0.3.0 passed: saving stopped for 0.2 s, and all 134 positions were right.
+Before that, eleven scenarios ran with seed 11 on six shared cores, at `dd4befa` or `1bd1b59`. Both times only `letting-go` failed.
 
 | `letting-go` | The violation | Cause |
 |---|---|---|
-| `1bd1b59`, seed 11 | One stayed while older viewers went | They never heard `detached`, and their next dial got through after the edge's 6 s of keeping the order. `af6c697` keeps it for the longest wait |
-| `af6c697`, seed 11 | Two were let go late, 13.0 and 14.4 s after the halving | **Open.** Both were told in 1.5 s, and dialled anew to save. At their due retry the edge took them for viewers who had not heard, and let them go again without looking for room |
-| `af6c697`, seed 90173 | One was let go late, after 10.05 s of the 10 allowed | Probably the same: it was saving, and was then admitted and detached at once. Its earlier rows were lost with the machine |
+| `1bd1b59`, seed 11 | One stayed while older viewers went | They never heard `detached`, and dialled again after the edge's 6 s of keeping the order. `af6c697` keeps it for the longest wait |
+| `af6c697`, seed 11 | Two were let go late, after 13.0 and 14.4 s | Both had been told, and dialled anew to save. The edge took them for viewers who had not heard, and let them go again. `9b89b0b` refuses them instead |
+| `af6c697`, seed 90173 | One was let go after 10.05 s of the 10 allowed | Probably the same |
 
-The judge times a viewer's last `no_slot`. Timing the first would pass the second run, but would hide a lost turn, so the check stays.
+The judge times a viewer's last `no_slot`, as timing the first would hide a lost turn.
 
 The director now spreads the class evenly over the four edges. So `just-stranded` may hit barely the quarter that it must: 461 of 1,800 with seed 11. Killing a second server would exceed
 the reserve, so its script is unchanged.
