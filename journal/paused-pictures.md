@@ -46,3 +46,9 @@ With the seed 101 and only the first change, `mobile` went from 0.16% frozen to 
 
 The test of a link that slows down had never left the smallest rendition, so it had never tested a retreat. Once it did, the picture froze for 2.9 s.
 The player now also retreats when two probes running are below the rendition's rate, which leaves 1.5 s.
+
+## The main job afterwards
+
+`benchmarks/edge/run.sh CONVOY night`, alternately at `51411b2`, before these changes, and `d5f2c22`, with seeds 61 to 63 on eight cores of a shared virtual machine.
+Edges and stream servers took 325, 410 and 346 µs for a viewer-second before, and 393, 356 and 391 after. The generator's cost rose and fell with them, so we take the difference
+for the machine's. Streams were equal, and no run had a violation. Its lectures have one rendition, so it does not price a paused picture's handshake and slot.
