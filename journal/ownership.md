@@ -8,7 +8,7 @@ with the other tab's 900.
 
 The trouble was the question. Nobody can know later which of two admissions came first, and no student
 cares. They expect the device that they are watching to keep their place.
-[The new rule](../docs/store.md#which-device-owns-a-position) asks only that, and came in `3fa6987`.
+[The new rule](../docs/positions.md#which-device-owns-a-position) asks only that, and came in `3fa6987`.
 
 ## The options
 

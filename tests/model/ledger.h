@@ -10,9 +10,9 @@
 namespace convoy::testing {
 
 // All that one student's devices sent and heard, and all that edges wrote for them. It judges the
-// rule of docs/store.md over every pair of a write and an acknowledgement, so a wrong write counts
-// even if it was lost or hidden. A viewing must also have been offered the place that it displaces.
-// Times are counts of events.
+// rule of docs/positions.md over every pair of a write and an acknowledgement, so a wrong write
+// counts even if it was lost or hidden. A viewing must also have been offered the place that it
+// displaces. Times are counts of events.
 class Ledger {
  public:
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }

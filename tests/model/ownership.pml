@@ -1,5 +1,5 @@
 /*
- * Which device owns a position (docs/store.md): two devices, two edges and three replicas.
+ * Which device owns a position (docs/positions.md): two devices, two edges and three replicas.
  * It follows src/roles/edge/position_writer.cpp, src/tools/player/saver.cpp and the quorums of
  * src/roles/store/store_client.cpp. tests/model/run checks it.
  *

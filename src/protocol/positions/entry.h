@@ -9,7 +9,7 @@
 
 #include "protocol/positions/record.h"
 
-// The one encoding of positions, shared by the wire, the disks and backups (docs/store.md).
+// The one encoding of positions, shared by the wire, the disks and backups (docs/positions.md).
 
 namespace convoy::store {
 

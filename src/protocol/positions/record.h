@@ -8,8 +8,8 @@
 
 #include "base/core/types.h"
 
-// What the store keeps for one student and lecture. docs/store.md, "Which device owns a position",
-// gives the rules.
+// What the store keeps for one student and lecture. docs/positions.md, "Which device owns a
+// position", gives the rules.
 
 namespace convoy {
 

@@ -8,7 +8,7 @@
 namespace convoy {
 
 // Writes the saves that one viewing sends on one connection, and takes the tickets that they need.
-// docs/store.md, "Which device owns a position", gives the rules, and tests/model/ownership.pml
+// docs/positions.md, "Which device owns a position", gives the rules, and tests/model/ownership.pml
 // checks them. Shared ownership lets the last save finish after the connection has closed.
 class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
  public:

@@ -6,7 +6,7 @@
 
 #include "base/core/file.h"
 
-// The backup format of docs/store.md. Everything here throws std::runtime_error on failure.
+// The backup format of docs/positions.md. Everything here throws std::runtime_error on failure.
 
 namespace convoy::store {
 

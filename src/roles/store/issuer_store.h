@@ -9,8 +9,8 @@
 namespace convoy::store {
 
 // Keeps each course platform's students apart, since two platforms give the same id to different
-// people (docs/store.md, "A student's data"). The first issuer that a store meets keeps its ids as
-// they are, which is how 0.3.0 stored them. Any other's ids get a prefix.
+// people (docs/positions.md, "A student's data"). The first issuer that a store meets keeps its ids
+// as they are, which is how 0.3.0 stored them. Any other's ids get a prefix.
 
 // The record that names that first issuer. No student's id has a control character.
 inline const PositionKey kFirstIssuer{
