@@ -36,7 +36,7 @@ Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
   // A connection for saving alone costs next to nothing.
-  if (!request.play.feed || (owed && place.held_)) return Shortage::kNone;
+  if (!request.needs_place() || (owed && place.held_)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     // A victim has nowhere better to be, whereas one who moves is playing.
@@ -44,23 +44,23 @@ Shortage Admission::take_place(Viewer& viewer) {
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
   }
 
-  const Work copy = work_of_sending(viewer.lecture, request.play.speed);
-  const Work stream = work_of_receiving(viewer.lecture, request.play.speed);
+  const Work copy = work_of_sending(request.lecture, request.play.speed);
+  const Work stream = work_of_receiving(request.lecture, request.play.speed);
   if (each_stream_.processor == 0) each_stream_ = stream;
   Room::Load load = room_.load(booked() + copy + stream + place.work_ * -1, request.demand);
   // A seek costs the link nothing, unless it is to a higher rate.
   if (copy.bytes <= place.work_.bytes) load.link = 0;
   if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
   if (place.held_) return Shortage::kNone;
-  hold_place(viewer, request.play.speed);
+  hold_place(viewer, request);
   if (owed && request.play.reason == wire::PlayReason::kRecover) ++victims_;
   return Shortage::kNone;
 }
 
-void Admission::hold_place(Viewer& viewer, SpeedPercent speed) {
+void Admission::hold_place(Viewer& viewer, const Viewer::Request& request) {
   free_place(viewer);
   viewer.place.held_ = true;
-  viewer.place.work_ = work_of_sending(viewer.lecture, speed);
+  viewer.place.work_ = work_of_sending(request.lecture, request.play.speed);
   places_ += viewer.place.work_;
   ++places_taken_;
 }

@@ -14,8 +14,8 @@ class Admission {
 
   // For the viewer's request. Returns what is short, or kNone once the viewer holds a place.
   Shortage take_place(Viewer& viewer);
-  // Books the viewer's present lecture and speed, whatever room there is.
-  void hold_place(Viewer& viewer, SpeedPercent speed);
+  // Books the request's rendition and speed, whatever room there is.
+  void hold_place(Viewer& viewer, const Viewer::Request& request);
   void free_place(Viewer& viewer);
   // Once a second for each admitted viewer.
   void watch(Time now, const Viewer& viewer);

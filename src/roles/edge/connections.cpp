@@ -13,6 +13,8 @@ constexpr Duration kPlayInterval = 100ms;
 constexpr int kPlayBurst = 20;
 constexpr Duration kMessageInterval = 5ms;
 constexpr int kMessageBurst = 200;
+// No first frame could get past so many unread bytes in time, and each would bring a lead-in.
+constexpr std::size_t kMostUnreadBytes = 512 << 10;
 constexpr Duration kSlowAdmission = promise::kStart / 5;
 constexpr Duration kNeverAdmitted = 60s;
 constexpr Duration kNewRetry = 1s;
@@ -34,12 +36,12 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       last_hop_(make_last_hop(sender_, settings.multicast)),
       table_(network, directory, settings.planner, sender_, *last_hop_, random_, *this),
       plays_(table_, sender_, random_, *this),
-      recovery_(table_, plays_, sender_, directory),
+      entitlements_(directory, settings.sign, sender_),
+      recovery_(table_, plays_, entitlements_, sender_, directory),
       handovers_(table_, plays_, sender_, directory),
       routes_(directory, sender_),
       saving_(store, sender_, random_, *this),
       admission_(network, directory, settings, table_, stats_),
-      entitlements_(directory, settings.sign, sender_),
       shedding_(network, directory, viewers_, admission_, entitlements_, table_, plays_, handovers_,
                 random_) {}
 
@@ -76,6 +78,11 @@ void Connections::on_message(Time now, LinkId link, Encoding encoding, std::stri
   if (!viewer->conduct.messages_.allow(now, kMessageInterval, kMessageBurst)) {
     return expel(now, *viewer, {"flooding", "more than 200 messages a second"});
   }
+  // Answers would pile up without end.
+  if (viewer->conduct.seconds_backlogged_ > 0 &&
+      ++viewer->conduct.messages_backlogged_ > kMessageBurst) {
+    return expel(now, *viewer, {"flooding", "200 messages while the answers went unread"});
+  }
   if (encoding != Encoding::kText) {
     return expel(now, *viewer, {"malformed", "a player sends text messages only"});
   }
@@ -111,6 +118,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.request = {play, now};
+  viewer.request->play.switching = play.switching && viewer.seat.stream() != nullptr;
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
   viewer.request->demand = entitlements_.judge(now, viewer);
@@ -123,7 +131,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   }
   if (fate == Shedding::Fate::kWaits)
     return refuse(now, viewer, RefusalReason::kEdgeFull, shedding_.short_of());
-  if (fate == Shedding::Fate::kStays) admission_.hold_place(viewer, play.speed);
+  if (fate == Shedding::Fate::kStays) admission_.hold_place(viewer, *viewer.request);
   if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }
@@ -133,8 +141,10 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
 
 std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer,
                                                         const wire::Play& play) {
-  if (!viewer.conduct.plays_.allow(now, kPlayInterval, kPlayBurst))
+  if (!viewer.conduct.plays_.allow(now, kPlayInterval, kPlayBurst) ||
+      network_.backlog_bytes(viewer.link) > kMostUnreadBytes) {
     return RefusalReason::kTooManyRequests;
+  }
   const std::optional<LectureInfo> lecture = library_.find(play.lecture, play.rendition);
   // A new recording may lack a rendition that the old one had.
   const std::optional<LectureInfo> known = lecture ? lecture : library_.find(play.lecture);
@@ -156,17 +166,15 @@ std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer
     return RefusalReason::kEdgeFull;
   }
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
-  viewer.lecture = *lecture;
+  viewer.request->lecture = *lecture;
   viewer.request->play.recording = lecture->recording;
   return std::nullopt;
 }
 
 void Connections::serve(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
-  const bool past_end = *play.frame >= viewer.lecture.frames;
-  if (play.feed && !past_end && play.reason != PlayReason::kRecover) {
-    return plays_.place(now, viewer);
-  }
+  if (play.feed && play.reason != PlayReason::kRecover) return plays_.place(now, viewer);
+  const bool past_end = *play.frame >= viewer.request->lecture.frames;
   admit(now, viewer, {});
   if (play.feed && past_end) sender_.tell(now, viewer, wire::Ended{});
   if (play.feed && !past_end) recovery_.meet_again(now, viewer, play);
@@ -178,7 +186,8 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   const wire::Play& play = request.play;
   plays_.release(viewer);
   viewer.group = request.group();
-  if (play.feed) admission_.hold_place(viewer, play.speed);
+  viewer.lecture = request.lecture;
+  if (request.needs_place()) admission_.hold_place(viewer, request);
   viewer.told.forget_server();
   const std::uint64_t viewing = saving_.on_admitted(now, viewer, request);
   ++stats_.admitted;
@@ -210,10 +219,9 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
                                     waiting_[request.demand] * edge_rules::kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);
   // One who is still being fed plays on, and does not ask again.
-  if (short_of != Shortage::kNone && !viewer.fed()) {
+  if (short_of != Shortage::kNone && !viewer.fed())
     ++waiting_[*(viewer.conduct.waiting_ = request.demand)];
-    viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
-  }
+  viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
   const bool everywhere = reason == RefusalReason::kEdgeFull && short_of != Shortage::kNone &&
                           request.demand == Demand::kNew && !directory_.others_have_room();
   sender_.tell(now, viewer,

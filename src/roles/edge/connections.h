@@ -74,13 +74,13 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::unique_ptr<LastHop> last_hop_;
   StreamTable table_;
   Plays plays_;
+  Entitlements entitlements_;
   Recovery recovery_;
   Handovers handovers_;
   RouteNotices routes_;
   Saving saving_;
   std::map<LinkId, Viewer> viewers_;
   Admission admission_;
-  Entitlements entitlements_;
   Shedding shedding_;
   std::unordered_map<StudentId, int> connections_by_student_;
   std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.

@@ -105,13 +105,15 @@ void Connections::make_rounds(Time now) {
 }
 
 bool Connections::check_connection(Time now, Viewer& viewer) {
-  const bool in_time = now < viewer.conduct.asks_by_;
-  if (viewer.conduct.waiting_ && !viewer.writer) return in_time;
-  if (now - viewer.conduct.last_heard_ > kSilentViewer) return false;
-  if (!viewer.writer) return viewer.request || in_time;
-  const bool backlogged = network_.backlog_bytes(viewer.link) > kNoticeableBacklogBytes;
-  viewer.conduct.seconds_backlogged_ = backlogged ? viewer.conduct.seconds_backlogged_ + 1 : 0;
-  if (viewer.conduct.seconds_backlogged_ >= kSecondsOfBacklog && viewer.fed()) {
+  Viewer::Conduct& conduct = viewer.conduct;
+  if (network_.backlog_bytes(viewer.link) > kNoticeableBacklogBytes) {
+    ++conduct.seconds_backlogged_;
+  } else {
+    conduct.seconds_backlogged_ = conduct.messages_backlogged_ = 0;
+  }
+  if (!viewer.writer) return viewer.request || now < conduct.asks_by_;
+  if (now - conduct.last_heard_ > kSilentViewer) return false;
+  if (conduct.seconds_backlogged_ >= kSecondsOfBacklog && viewer.fed()) {
     // The player reads this only once the backlog has gone, so it need not wait any longer.
     plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});
   }

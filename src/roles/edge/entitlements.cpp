@@ -16,7 +16,7 @@ bool only_swaps(const Viewer& viewer) {
   const wire::Play& play = viewer.request->play;
   const SharedStream& present = *viewer.seat.stream();
   const std::uint64_t has = stream_link::millislots_for(present.lecture(), present.group().speed);
-  const std::uint64_t wants = stream_link::millislots_for(viewer.lecture, play.speed);
+  const std::uint64_t wants = stream_link::millislots_for(viewer.request->lecture, play.speed);
   return (present.audience_size() == 1 && wants <= has) || (play.switching && wants < has);
 }
 
@@ -30,7 +30,8 @@ Demand Entitlements::judge(Time now, Viewer& viewer) const {
   if (!pass) pass = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
   if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
   if (!pass) return Demand::kNew;
-  if (only_swaps(viewer)) return Demand::kOwed;
+  const bool moves_paused = play.reason == PlayReason::kHandover && !play.feed;
+  if (moves_paused || only_swaps(viewer)) return Demand::kOwed;
   const bool goes_on = play.reason != PlayReason::kSeek || play.after_failure || play.patience > 0s;
   return goes_on && play.frame && pass->covers(clock, *play.frame) ? Demand::kOwed : Demand::kNew;
 }
@@ -77,6 +78,16 @@ void Entitlements::renew(Time now, Viewer& viewer) {
   }
   if (!place.pass_) return;
   if (!newly_owed && abs(clock - place.pass_->issued) < Pass::kRenewal) return;
+  send_pass(now, viewer);
+}
+
+void Entitlements::on_rewound(Time now, Viewer& viewer, Frame frame) {
+  if (!viewer.place.pass_) return;
+  viewer.place.pass_->stretch_to(frame);
+  send_pass(now, viewer);
+}
+
+void Entitlements::send_pass(Time now, Viewer& viewer) {
   if (std::string pass = issue_pass(now, viewer); !pass.empty()) {
     sender_.tell(now, viewer, wire::Pass{std::move(pass)});
   }

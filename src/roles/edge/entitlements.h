@@ -21,8 +21,10 @@ class Entitlements {
   void revoke(Time now, Viewer& viewer);
   // Once a second for each admitted viewer.
   void renew(Time now, Viewer& viewer);
+  void on_rewound(Time now, Viewer& viewer, Frame frame);
 
  private:
+  void send_pass(Time now, Viewer& viewer);
   std::string issue_pass(Time now, Viewer& viewer) const;
 
   const EdgeDirectory& directory_;

@@ -16,16 +16,26 @@ constexpr Duration kCompanionReach = 2 * kLookEvery;
 constexpr Duration kLongestPromise = 10min;
 constexpr Duration kCountEvery = 50ms;
 constexpr Duration kLongestHandover = 5s;
+// A player asks for a time in the middle of the 160 ms that it can accept.
+constexpr Duration kHandoverSpread = 40ms;
+
+// The player cannot know what is on its way, and the present stream goes on until the answer. So a
+// switch's frame is settled last of all.
+void follow_present_stream(Viewer& viewer) {
+  if (!viewer.request->play.switching) return;
+  const SharedStream* present = viewer.seat.stream();
+  viewer.request->play.frame = present ? present->next_for(viewer) : viewer.seat.left_at();
+}
 
 }  // namespace
 
 void Plays::place(Time now, Viewer& viewer) {
-  const SharedStream* present = viewer.seat.stream();
-  if (viewer.request->play.switching && present != nullptr) {
-    // The player cannot know what is on its way, and an earlier frame would cost it its cushion.
-    viewer.request->play.frame = std::min(present->next_for(viewer), viewer.lecture.frames - 1);
-  }
+  follow_present_stream(viewer);
   const wire::Play play = viewer.request->play;
+  if (*play.frame >= viewer.request->lecture.frames) {
+    answers_.admit(now, viewer, {});
+    return sender_.tell(now, viewer, wire::Ended{});
+  }
   if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
     return apply(now, viewer);
   }
@@ -37,12 +47,30 @@ void Plays::place(Time now, Viewer& viewer) {
   wait_for(now, viewer, *play.frame, except);
 }
 
+Time Plays::handover_time(const Viewer::Request& request) {
+  return request.arrived + std::min(request.play.due_in, kLongestHandover);
+}
+
+StreamId& Plays::meeting_for(const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  const wire::Play& play = request.play;
+  Meeting own{request.group(), *play.frame, request.demand};
+  if (play.switching) own.switches_from = viewer.seat.stream() ? viewer.seat.stream()->id() : 0;
+  if (play.reason != wire::PlayReason::kHandover) return meetings_[own];
+  const auto at = [&](Duration offset) {
+    own.handover = {play.stream, handover_time(request) + offset};
+    return own;
+  };
+  const auto near = meetings_.lower_bound(at(-kHandoverSpread));
+  const bool met = near != meetings_.end() && near->first <= at(kHandoverSpread);
+  return met ? near->second : meetings_[at({})];
+}
+
 void Plays::apply(Time now, Viewer& viewer) {
   Viewer::Request& request = *viewer.request;
   const Frame frame = *request.play.frame;
   const bool handover = request.play.reason == wire::PlayReason::kHandover;
-  StreamId& shared =
-      meetings_[{request.group(), frame, request.demand, handover ? request.play.stream : 0}];
+  StreamId& shared = meeting_for(viewer);
   SharedStream* stream = table_.find(shared);
   const bool can_share = stream != nullptr && stream->next() == frame &&
                          (handover || stream->start_time <= request.deadline());
@@ -62,14 +90,14 @@ SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popul
   Time start;
   Time queue_until;
   if (handover) {
-    start = request.arrived + std::min(request.play.due_in, kLongestHandover);
+    start = handover_time(request);
   } else if (popular && now < short_of_slots_until_) {
     // A scarce slot should go to all who want this frame, not to the next one to ask.
     start = deadline - wire::kShortestAnswer;
     queue_until = std::min(now + promise::kLongestQueue, start);
   }
   SharedStream& stream =
-      table_.create(now, request.group(), viewer.lecture, *request.play.frame, start);
+      table_.create(now, request.group(), request.lecture, *request.play.frame, start);
   if (handover) StreamTable::start_steady(stream, start + edge_rules::kSettlingTime);
   table_.open_source(now, stream, !handover, request.demand, deadline, queue_until);
   return stream;
@@ -183,7 +211,23 @@ std::uint64_t Plays::millislots_promised(Time now) const {
 }
 
 void Plays::on_running(Time now, SharedStream& stream) {
-  for (Viewer* viewer : stream.take_applicants()) admit_onto(now, *viewer, stream);
+  const std::vector<Viewer*> applicants = stream.take_applicants();
+  Frame first = stream.next();
+  for (Viewer* viewer : applicants) {
+    follow_present_stream(*viewer);
+    first = std::max(first, *viewer->request->play.frame);
+  }
+  if (first > stream.next() && first < stream.lecture().frames) table_.skip_to(now, stream, first);
+  for (Viewer* viewer : applicants) {
+    if (viewer->request->play.frame == stream.next()) {
+      admit_onto(now, *viewer, stream);
+      continue;
+    }
+    // Its switch has fallen behind its companions', or the lecture has ended meanwhile.
+    table_.review(stream);
+    viewer->request->stream = nullptr;
+    place(now, *viewer);
+  }
 }
 
 void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
@@ -203,11 +247,12 @@ void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) 
 }
 
 bool Plays::join_passing_stream(Time now, Viewer& viewer) {
+  follow_present_stream(viewer);
   const Viewer::Request& request = *viewer.request;
   const Frame frame = *request.play.frame;
   // A running stream has no lead-in to give.
   if (request.play.reason == wire::PlayReason::kHandover ||
-      frame % viewer.lecture.key_interval != 0) {
+      frame % request.lecture.key_interval != 0 || frame >= request.lecture.frames) {
     return false;
   }
   SharedStream* passing =
@@ -239,7 +284,7 @@ void Plays::poll(Time now) {
     next_tidy_ = now + 1s;
     std::erase_if(meetings_, [&](const auto& meeting) {
       const SharedStream* stream = table_.find(meeting.second);
-      return stream == nullptr || stream->next() != std::get<Frame>(meeting.first);
+      return stream == nullptr || stream->next() != meeting.first.frame;
     });
   }
 }

@@ -21,7 +21,7 @@ class Plays {
   Plays(StreamTable& table, Sender& sender, Random& random, Answers& answers)
       : table_(table), sender_(sender), random_(random), answers_(answers) {}
 
-  // The viewer's request has its frame, which is within the lecture.
+  // The viewer's request has its frame, and wants frames.
   void place(Time now, Viewer& viewer);
   void withdraw_request(Viewer& viewer);
   // Takes the viewer off their stream, or out of the wait for one.
@@ -41,7 +41,14 @@ class Plays {
 
  private:
   // Requests that agree on all of this share one stream while it has not begun.
-  using Meeting = std::tuple<GroupKey, Frame, Demand, StreamId>;
+  struct Meeting {
+    GroupKey group;
+    Frame frame = 0;
+    Demand demand = Demand::kNew;
+    std::optional<StreamId> switches_from;
+    std::optional<std::pair<StreamId, Time>> handover;  // The old stream, and the frame's time.
+    auto operator<=>(const Meeting&) const = default;
+  };
   struct Spot {
     GroupKey group;
     Frame frame = 0;
@@ -55,6 +62,9 @@ class Plays {
 
   static Spot spot_of(const Viewer& viewer);
   void send_off(Time now, Viewer& viewer, const wire::Detached& word);
+  static Time handover_time(const Viewer::Request& request);
+  // The stream of those whom the request meets, or 0.
+  StreamId& meeting_for(const Viewer& viewer);
   void apply(Time now, Viewer& viewer);
   SharedStream& open_for_request(Time now, const Viewer& viewer, bool popular);
   void admit_onto(Time now, Viewer& viewer, SharedStream& stream);

@@ -1,5 +1,7 @@
 #include "roles/edge/recovery.h"
 
+#include <utility>
+
 namespace convoy {
 namespace {
 
@@ -17,6 +19,14 @@ constexpr Frame kRewindSpread = 30 * kFramesPerSecond;
 
 }  // namespace
 
+void Recovery::ask(Time now, Viewer::Victim& victim, bool has_place,
+                   std::optional<Frame> interrupted_at) {
+  victim.step_ = has_place ? Step::kAsked : Step::kSettled;
+  victim.ticketed_ = false;
+  victim.interrupted_at_ = interrupted_at;
+  victim.answer_by_ = now + promise::kPlaceAnswer;
+}
+
 void Recovery::on_source_lost(Time now, SharedStream& stream) {
   const Frame missing = stream.first_missing();
   std::vector<Viewer*> victims;
@@ -28,8 +38,7 @@ void Recovery::on_source_lost(Time now, SharedStream& stream) {
       plays_.wait_for(now, *viewer, next);
       continue;
     }
-    viewer->victim.step_ = viewer->victim.superseded_ ? Step::kSettled : Step::kAsked;
-    viewer->victim.interrupted_at_ = missing;
+    ask(now, viewer->victim, !viewer->victim.superseded_, missing);
     victims.push_back(viewer);
   }
   sender_.tell_all(now, victims, wire::Interrupted{missing});
@@ -70,36 +79,45 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
       std::min(now + promise::kGatheringQuiet, gathering.began + promise::kLongestGathering);
   gathering.last_asked = now;
   table_.seat(now, viewer, *stream, frame);
-  viewer.victim.interrupted_at_.reset();
-  viewer.victim.step_ = play.save ? Step::kAsked : Step::kSettled;
+  ask(now, viewer.victim, play.save.has_value(), std::nullopt);
   ++sender_.stats().recovered;
   next_round_ = std::min(next_round_, now + kRound);
 }
 
-void Recovery::on_save(Viewer& viewer, const wire::Save& save) {
-  viewer.victim.superseded_ = false;
-  if (viewer.victim.step_ == Step::kSettled) return;
-  // A save that crossed `interrupted` on the way says nothing of where the viewer stands now.
-  if (viewer.victim.step_ == Step::kAsked && viewer.victim.interrupted_at_ &&
-      save.interrupted != viewer.victim.interrupted_at_) {
-    return;
+void Recovery::on_save(Time now, Viewer& viewer, const wire::Save& save) {
+  Viewer::Victim& victim = viewer.victim;
+  victim.superseded_ = false;
+  if (victim.step_ == Step::kSettled) return;
+  const bool in_time = now < victim.answer_by_;
+  if (victim.step_ == Step::kAsked) {
+    // A save that crossed `interrupted` on the way says nothing of where the viewer stands now.
+    const bool crossed = victim.interrupted_at_ && save.interrupted != victim.interrupted_at_;
+    if (victim.ticketed_ ? !in_time : crossed) return;
+    victim.step_ = Step::kSaving;
+    victim.saving_since_ = now;
+    victim.awaited_sequence_ = save.sequence;
   }
-  // A retry must not hide that the store has refused: the gathering would end before its answer.
-  if (viewer.victim.step_ != Step::kUnsaved) viewer.victim.step_ = Step::kSaving;
-  viewer.victim.place_ = save;
+  // Otherwise a player could keep its companions waiting with one save after another.
+  if (in_time) victim.awaited_sequence_ = save.sequence;
+  victim.stands_at_ = save.position;
 }
 
-void Recovery::on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer) {
+void Recovery::on_save_answered(Time now, Viewer& viewer, const wire::EdgeMessage& answer) {
   Viewer::Victim& victim = viewer.victim;
-  const auto* saved = std::get_if<wire::Saved>(&answer);
-  victim.superseded_ = saved == nullptr &&
-                       std::get<wire::Unsaved>(answer).reason == wire::UnsavedReason::kSuperseded;
+  const auto* unsaved = std::get_if<wire::Unsaved>(&answer);
+  victim.superseded_ = unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kSuperseded;
   if (victim.step_ != Step::kSaving && victim.step_ != Step::kUnsaved) return;
-  if (saved != nullptr) {
-    victim.step_ = saved->sequence >= victim.place_.sequence ? Step::kSettled : Step::kSaving;
-  } else {
+  if (const auto* saved = std::get_if<wire::Saved>(&answer)) {
+    victim.step_ = saved->sequence >= victim.awaited_sequence_ ? Step::kSettled : Step::kSaving;
+  } else if (unsaved != nullptr) {
     // Also for an earlier save: the place's own waits behind it, and would fail too late.
     victim.step_ = victim.superseded_ ? Step::kSettled : Step::kUnsaved;
+  } else if (victim.step_ == Step::kSaving &&
+             std::get<wire::Ticket>(answer).sequence >= victim.awaited_sequence_) {
+    // It is the player's turn again. What the store took for a first ticket is not the player's
+    // time.
+    victim.step_ = Step::kAsked;
+    if (!std::exchange(victim.ticketed_, true)) victim.answer_by_ += now - victim.saving_since_;
   }
 }
 
@@ -122,12 +140,10 @@ Time Recovery::poll(Time now, Time read_until) {
 bool Recovery::is_complete(Time now, Time read_until, const Gathering& gathering,
                            const SharedStream& stream) {
   if (now < gathering.open_until) return false;
-  const Duration waited = read_until - gathering.last_asked;
-  if (waited > kSaveWithin) return true;
-  const bool asking = waited < promise::kPlaceAnswer;
+  if (read_until - gathering.last_asked > kSaveWithin) return true;
   return std::ranges::none_of(stream.audience(), [&](const Viewer* viewer) {
     return viewer->victim.step_ == Step::kSaving ||
-           (asking && viewer->victim.step_ == Step::kAsked);
+           (viewer->victim.step_ == Step::kAsked && read_until < viewer->victim.answer_by_);
   });
 }
 
@@ -161,7 +177,7 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
 void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::vector<Viewer*> stalled = stream.audience();
   std::erase_if(stalled, [&](const Viewer* viewer) {
-    const Frame stands_at = viewer->victim.place_.position;
+    const Frame stands_at = viewer->victim.stands_at_;
     const Frame lacks =
         std::max(stream.next_for(*viewer), viewer->victim.interrupted_at_.value_or(0));
     return viewer->victim.step_ != Step::kUnsaved || stands_at < lacks ||
@@ -182,6 +198,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
     }
     viewer->path.on_rewound(std::max(stream.next_for(*viewer), shared->next()) - shared->next());
     plays_.release(*viewer);
+    entitlements_.on_rewound(now, *viewer, shared->next());
     sender_.tell(now, *viewer, wire::Rewound{shared->next()});
     ++sender_.stats().rewound;
     table_.seat(now, *viewer, *shared, shared->next());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/edge/entitlements.h"
 #include "roles/edge/plays.h"
 
 namespace convoy {
@@ -9,15 +10,20 @@ namespace convoy {
 // only then does the stream ask for a slot. Frames that it holds leave on schedule meanwhile.
 class Recovery {
  public:
-  Recovery(StreamTable& table, Plays& plays, Sender& sender, const EdgeDirectory& directory)
-      : table_(table), plays_(plays), sender_(sender), directory_(directory) {}
+  Recovery(StreamTable& table, Plays& plays, Entitlements& entitlements, Sender& sender,
+           const EdgeDirectory& directory)
+      : table_(table),
+        plays_(plays),
+        entitlements_(entitlements),
+        sender_(sender),
+        directory_(directory) {}
 
   void on_source_lost(Time now, SharedStream& stream);
   // For a viewer just admitted with `recover`, before their save is issued.
   void meet_again(Time now, Viewer& viewer, const wire::Play& play);
 
-  static void on_save(Viewer& viewer, const wire::Save& save);
-  static void on_save_answered(Viewer& viewer, const wire::EdgeMessage& answer);
+  static void on_save(Time now, Viewer& viewer, const wire::Save& save);
+  static void on_save_answered(Time now, Viewer& viewer, const wire::EdgeMessage& answer);
   // Nobody is late with an answer that may be waiting unread: see Network::read_until.
   Time poll(Time now, Time read_until);
   Time next_round() const { return next_round_; }
@@ -37,6 +43,8 @@ class Recovery {
     std::optional<MeetingPlace> place;  // Absent if the stream was running here.
   };
 
+  static void ask(Time now, Viewer::Victim& victim, bool has_place,
+                  std::optional<Frame> interrupted_at);
   SharedStream* find_companions(Time now, const MeetingPlace& place);
   static bool is_complete(Time now, Time read_until, const Gathering& gathering,
                           const SharedStream& stream);
@@ -46,6 +54,7 @@ class Recovery {
 
   StreamTable& table_;
   Plays& plays_;
+  Entitlements& entitlements_;
   Sender& sender_;
   const EdgeDirectory& directory_;
   std::map<StreamId, Gathering> gatherings_;

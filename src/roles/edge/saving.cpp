@@ -21,7 +21,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 const Frame saved = result.place().value_or(0);
                 if (result.record)
                   asker->request->highest_epoch = result.record->highest_ticket().epoch;
-                asker->request->play.frame = saved < asker->lecture.frames ? saved : 0;
+                asker->request->play.frame = saved < asker->request->lecture.frames ? saved : 0;
                 listener_.serve(then, *asker);
               });
 }
@@ -47,7 +47,7 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
 void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
   wire::Save within = save;
   within.position = std::min(save.position, viewer.lecture.frames);
-  Recovery::on_save(viewer, within);
+  Recovery::on_save(now, viewer, within);
   viewer.writer->save(now, within);
 }
 
@@ -63,8 +63,7 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
   // Its player would take that for an outage of the store, and go back by itself.
   if (no_quorum && viewer->victim.sent_away()) return;
   if (saved != nullptr) viewer->acknowledged = saved->position;
-  // After a ticket the player sends the save again.
-  if (saved != nullptr || unsaved != nullptr) Recovery::on_save_answered(*viewer, answer);
+  Recovery::on_save_answered(now, *viewer, answer);
   sender_.tell(now, *viewer, answer);
 }
 

@@ -37,6 +37,11 @@ Frame SharedStream::next_for(const Viewer& viewer) const {
   return seat.waits_for_.value_or(seat.member_index_ < in_step_ ? next_ : seat.behind_at_);
 }
 
+std::vector<Viewer*> SharedStream::finished() const {
+  if (next_ < lecture_.frames) return {};
+  return {members_.begin(), members_.begin() + static_cast<std::ptrdiff_t>(in_step_)};
+}
+
 bool SharedStream::holds_all_for(const Viewer& viewer) const {
   return viewer.seat.halt_before_.value_or(Brake::kNoFrame) <= first_missing();
 }
@@ -72,24 +77,38 @@ bool SharedStream::can_serve(Time now, Frame frame) const {
           schedule_.due(first_missing()) > now + kLeastHealthyLead);
 }
 
-void SharedStream::seat(Viewer& viewer, Frame first) {
+void SharedStream::take_on(Viewer& viewer) {
   invariant(viewer.seat.stream_ == nullptr, "a viewer is on one stream at most");
   viewer.seat.stream_ = this;
+  if (viewer.seat.halt_before_) cuts_.emplace(*viewer.seat.halt_before_, viewer.link);
+}
+
+void SharedStream::halt_before(Viewer& viewer, Frame frame) {
+  forget_halt(viewer);
+  viewer.seat.halt_before_ = frame;
+  cuts_.emplace(frame, viewer.link);
+}
+
+void SharedStream::forget_halt(const Viewer& viewer) {
+  if (viewer.seat.halt_before_) cuts_.erase({*viewer.seat.halt_before_, viewer.link});
+}
+
+void SharedStream::seat(Viewer& viewer, Frame first) {
+  take_on(viewer);
   viewer.seat.waits_for_ = first;
   waiters_.emplace(std::pair(first, viewer.link), &viewer);
-  if (viewer.seat.halt_before_) cut_before(*viewer.seat.halt_before_);
 }
 
 void SharedStream::seat_merged(Viewer& viewer, Frame next) {
   if (next > next_) return seat(viewer, next);
-  invariant(viewer.seat.stream_ == nullptr, "a viewer is on one stream at most");
-  viewer.seat.stream_ = this;
-  if (viewer.seat.halt_before_) cut_before(*viewer.seat.halt_before_);
+  take_on(viewer);
   make_member(viewer, next);
 }
 
 void SharedStream::unseat(Viewer& viewer) {
+  forget_halt(viewer);
   if (viewer.seat.waits_for_) {
+    viewer.seat.behind_at_ = *viewer.seat.waits_for_;
     waiters_.erase({*viewer.seat.waits_for_, viewer.link});
   } else {
     if (viewer.seat.member_index_ < in_step_) leave_behind(viewer);
@@ -136,6 +155,15 @@ void SharedStream::absorb(SharedStream& other) {
 void SharedStream::move_to(Frame first) {
   invariant(!scheduled_ && held_.empty(), "only an unstarted stream can be moved");
   held_.move_to(first);
+  next_ = first;
+}
+
+void SharedStream::skip_to(Frame first) {
+  invariant(audience_size() == 0 && first >= next_, "only an unwatched stream skips, and forwards");
+  for (; !held_.empty() && held_.first() < first; held_.drop_first()) {
+    lead_in_.emplace_back(held_.payloads(held_.first(), held_.first() + 1).front());
+  }
+  if (held_.empty()) held_.move_to(first);
   next_ = first;
 }
 
@@ -198,8 +226,8 @@ void SharedStream::release(Time now, LastHop& hop, std::vector<Viewer*>& halted)
   admit_waiters(now, batch_due ? next_ + 1 : next_, hop);
   if (batch_due) send_batch(now, hop);
   send_to_those_behind(now, hop, halted);
-  if (cuts_.empty() || *cuts_.begin() > next_) return;
-  cuts_.erase(cuts_.begin(), cuts_.upper_bound(next_));
+  if (cuts_.empty() || cuts_.begin()->first > next_) return;
+  cuts_.erase(cuts_.begin(), cuts_.lower_bound({next_ + 1, kNoViewer}));
   for (Viewer* viewer : audience()) {
     if (viewer->seat.halt_before_ && *viewer->seat.halt_before_ <= next_for(*viewer))
       halted.push_back(viewer);
@@ -227,8 +255,10 @@ void SharedStream::admit_waiters(Time now, Frame up_to, LastHop& hop) {
 void SharedStream::send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop) {
   wire::Frames part = message(next_, next_, now);
   part.lead_in = true;
-  part.first -= lead_in_.size();
-  for (auto next = lead_in_.begin(); next != lead_in_.end();) {
+  // A stream that has skipped may have passed a later key frame.
+  const Frame count = std::min<std::size_t>(next_ % lecture_.key_interval, lead_in_.size());
+  part.first -= count;
+  for (auto next = lead_in_.end() - count; next != lead_in_.end();) {
     part.first += part.payloads.size();
     part.payloads.clear();
     std::size_t bytes = 0;
@@ -248,7 +278,8 @@ void SharedStream::send_batch(Time now, LastHop& hop) {
   brake_.forget_until(now);
   Frame end = std::min(reached - reached % batch_ + batch_, brake_.first_held(now));
   end = std::clamp(end, next_ + 1, first_missing());
-  if (const auto cut = cuts_.upper_bound(next_); cut != cuts_.end()) end = std::min(end, *cut);
+  if (const auto cut = cuts_.lower_bound({next_ + 1, kNoViewer}); cut != cuts_.end())
+    end = std::min(end, cut->first);
   brake_.hold(next_ + promise::most_frames_in_window(group_.speed), due + spacing_ - kRoundingRoom);
 
   if (first_braked_ < end) {

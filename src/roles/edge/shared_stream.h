@@ -28,7 +28,8 @@ class SharedStream {
   int batch() const { return batch_; }
   Frame next() const { return next_; }
   Frame first_missing() const { return held_.end(); }
-  bool finished() const { return next_ == lecture_.frames && in_step_ == members_.size(); }
+  // The members who have been sent the lecture's last frame.
+  std::vector<Viewer*> finished() const;
   // From the moment it has its frames until its source is lost.
   bool running() const { return running_; }
   // From that same moment, for good.
@@ -66,11 +67,14 @@ class SharedStream {
   // The viewer's brake has new holds.
   void notice_brake(const Viewer& viewer);
   // No message will span this frame, so that a viewer can leave just before it.
-  void cut_before(Frame frame) { cuts_.insert(frame); }
-  void halt_before(Viewer& viewer, Frame frame) { cut_before(*(viewer.seat.halt_before_ = frame)); }
+  void cut_before(Frame frame) { cuts_.emplace(frame, kNoViewer); }
+  // Replaces the viewer's earlier halt.
+  void halt_before(Viewer& viewer, Frame frame);
 
   // For a stream that holds nothing: it is to begin at `first`.
   void move_to(Frame first);
+  // For a stream that has sent nothing: the frames before `first` become its lead-in.
+  void skip_to(Frame first);
   // Frames come in order. Those before the stream's first are its lead-in.
   void receive(Time now, Frame first, HeldFrames::Payloads payloads);
   // Puts the first frame not sent at `when`, at nominal rate.
@@ -107,6 +111,7 @@ class SharedStream {
     bool planned = false;
   };
   friend class StreamTable;
+  static constexpr LinkId kNoViewer = 0;
 
   wire::Frames message(Frame first, Frame end, Time stamp) const;
   void admit_waiters(Time now, Frame up_to, LastHop& hop);
@@ -116,6 +121,8 @@ class SharedStream {
   Time ready(const Viewer& behind) const;
   std::span<Viewer* const> behind() const { return std::span(members_).subspan(in_step_); }
 
+  void take_on(Viewer& viewer);
+  void forget_halt(const Viewer& viewer);
   void make_member(Viewer& viewer, Frame next);
   void swap_members(std::size_t one, std::size_t other);
   void bring_into_step(Viewer& viewer);
@@ -138,7 +145,7 @@ class SharedStream {
   std::size_t in_step_ = 0;
   Frame first_braked_ = Brake::kNoFrame;  // No member in step has a hold before this frame.
   std::map<std::pair<Frame, LinkId>, Viewer*> waiters_;
-  std::set<Frame> cuts_;
+  std::set<std::pair<Frame, LinkId>> cuts_;  // Each with the viewer who halts there.
   bool scheduled_ = false;
   bool running_ = false;
 };

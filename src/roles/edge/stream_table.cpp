@@ -76,6 +76,12 @@ void StreamTable::seat(Time now, Viewer& viewer, SharedStream& stream, Frame fir
   review(stream);
 }
 
+void StreamTable::skip_to(Time now, SharedStream& stream, Frame first) {
+  stream.skip_to(first);
+  stream.steer(std::max(now, stream.start_time), first, 0, stream.batch());
+  pace(now, stream);
+}
+
 void StreamTable::unseat(Viewer& viewer) {
   if (viewer.seat.stream() == nullptr) return;
   review(*viewer.seat.stream());
@@ -215,8 +221,7 @@ void StreamTable::release(Time now, SharedStream& stream) {
   stream.release(now, last_hop_, leaving);
   if (late) sender_.stats().late_frames += sender_.stats().frames_sent - sent_before;
   for (Viewer* viewer : leaving) unseat(*viewer);
-  if (stream.finished()) {
-    leaving = stream.members();
+  if (leaving = stream.finished(); !leaving.empty()) {
     sender_.tell_all(now, leaving, wire::Ended{});
     for (Viewer* viewer : leaving) unseat(*viewer);
   } else if (stream.running()) {

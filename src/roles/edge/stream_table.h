@@ -43,6 +43,8 @@ class StreamTable : SourcePool::Listener {
 
   void seat(Time now, Viewer& viewer, SharedStream& stream, Frame first);
   void unseat(Viewer& viewer);
+  // For a stream that has just got its first frames: it begins at this later one instead.
+  void skip_to(Time now, SharedStream& stream, Frame first);
   // Has the next poll look at the stream's audience again.
   void review(const SharedStream& stream) { to_review_.push_back(stream.id()); }
   // Runs the stream at nominal rate, outside its merge group, until `until`.

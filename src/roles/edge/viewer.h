@@ -49,7 +49,13 @@ struct Viewer {
     SharedStream* stream = nullptr;   // Opening for it. Null while the saved position is read.
     std::uint64_t highest_epoch = 0;  // As that read found it.
     Demand demand = Demand::kNew;
+    LectureInfo lecture;  // In the rendition asked for.
 
+    // It brings a place along from another edge, though it may want no frames yet.
+    bool moves_in() const {
+      return play.reason == wire::PlayReason::kHandover && demand == Demand::kOwed;
+    }
+    bool needs_place() const { return play.feed || moves_in(); }
     GroupKey group() const { return {play.lecture, play.speed, play.rendition, play.recording}; }
     Time deadline() const {
       return arrived + std::clamp(play.within, wire::kShortestAnswer, wire::kLongestAnswer);
@@ -60,7 +66,10 @@ struct Viewer {
    public:
     SharedStream* stream() const { return stream_; }
     bool halting() const { return halt_before_.has_value(); }
+    // Requires that the viewer is on no stream.
     void cancel_halt() { halt_before_.reset(); }
+    // The first frame that the viewer's last stream did not send.
+    Frame left_at() const { return behind_at_; }
 
    private:
     friend SharedStream;
@@ -97,8 +106,12 @@ struct Viewer {
     Step step_ = Step::kSettled;
     bool sent_away_ = false;
     bool superseded_ = false;              // As last told. Such a viewing has no place to save.
+    bool ticketed_ = false;                // Since being asked.
     std::optional<Frame> interrupted_at_;  // As last told.
-    wire::Save place_;
+    Time answer_by_;
+    Time saving_since_;
+    Frame stands_at_ = 0;
+    std::uint64_t awaited_sequence_ = 0;
   };
 
   // What the viewer was last told, so that it is not told again.
@@ -149,6 +162,7 @@ struct Viewer {
   class Conduct {
     friend class Connections;
     int seconds_backlogged_ = 0;
+    int messages_backlogged_ = 0;  // That it sent in those seconds.
     Time last_heard_;
     Time asks_by_;                   // One that was never admitted is closed after this.
     std::optional<Demand> waiting_;  // It was refused for want of room, and may ask again.
@@ -172,7 +186,7 @@ struct Viewer {
   Grant grant;
   std::optional<Request> request;
   std::optional<GroupKey> group;  // The first play fixes the lecture, and admission the rest.
-  LectureInfo lecture;
+  LectureInfo lecture;            // As last admitted.
 
   // Saving's.
   std::shared_ptr<PositionWriter> writer;  // Null until admitted.

@@ -106,6 +106,34 @@ TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {
   EXPECT_FALSE(victim.frames.empty());
 }
 
+TEST_F(Admitting, ARewoundViewerHoldsAPassForTheirNewPlace) {
+  start();
+  store.quorum = false;
+  const Client& client = play(5000, "ann");
+  world.run_for(1s);
+  server_of(client).kill();
+  while (client.told<wire::Rewound>().empty()) world.run_for(1ms);
+  ASSERT_FALSE(client.told<wire::Pass>().empty());
+  const Duration clock = directory.cluster_clock(edge_host.now());
+  const auto pass = Passes(sign).read(clock, client.told<wire::Pass>().back().pass, "ann", 7);
+  EXPECT_TRUE(pass.value().covers(clock, client.told<wire::Rewound>()[0].frame));
+}
+
+TEST_F(Admitting, APausedViewerWhoIsHandedOverStaysBooked) {
+  start(1, 100, {.capacity = 3});
+  wire::Play move{.lecture = 7, .reason = PlayReason::kHandover, .viewing = 5, .feed = false};
+  connect(move, "only-saves");
+  move.pass = pass_at(50, "ann");
+  Client& paused = connect(move, "ann");
+  world.run_for(100ms);
+  for (Frame i = 0; i < 3; ++i) play(i * 5000);
+  world.run_for(1s);
+  paused.send(seek(paused, 50));
+  world.run_for(1s);
+  ASSERT_FALSE(paused.frames.empty());
+  EXPECT_EQ(streams_served(), 3U);
+}
+
 // Each of ten servers of 15 slots keeps a slot and a half.
 TEST_F(Admitting, NewcomersGetEverySlotBeyondTheReserve) {
   start(10, 15);

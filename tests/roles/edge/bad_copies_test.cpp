@@ -187,6 +187,20 @@ TEST_F(BadCopies, ViewersOfTwoRecordingsNeverShareAStream) {
   EXPECT_EQ(streams_served(), 2);
 }
 
+TEST_F(BadCopies, AWithdrawnRequestForANewRecordingGivesNobodyItsFrames) {
+  start_with(1);
+  Client& first = connect({.lecture = 7, .frame = 500, .recording = 1, .patience = 3s});
+  world.run_for(100ms);
+  const Client& other = connect({.lecture = 7, .frame = 500, .recording = 1, .patience = 3s});
+  world.run_for(100ms);
+  edges_copy.recording = copies["stream0"].recording = 2;
+  first.send(seek(first, 0));
+  first.send(wire::Play{.request = 3, .lecture = 7, .frame = 0, .recording = 1});
+  world.run_for(5s);
+  EXPECT_TRUE(other.frames.empty());
+  EXPECT_EQ(other.told<wire::Detached>().size(), 1U);
+}
+
 TEST_F(BadCopies, ACachedLectureGoesToTheSameServersUntilTheyFill) {
   edges_copy.fetched = true;
   start_with(8);

@@ -172,7 +172,7 @@ class Client : public LinkHandler, public Actor {
   void on_close(Time, LinkId) override { closed = true; }
   Time poll(Time now) override {
     if (now >= next_beat_) {
-      send(wire::Beat{});
+      if (beats) send(wire::Beat{});
       next_beat_ = now + 5s;
     }
     return next_beat_;
@@ -183,6 +183,7 @@ class Client : public LinkHandler, public Actor {
   std::vector<Received> lead_in;
   std::uint64_t sequence = 0;
   bool answers_interruptions = true;
+  bool beats = true;
   bool closed = false;
 
  private:

@@ -46,6 +46,58 @@ TEST_F(Renditions, ASwitchGoesOnFromWhereTheStreamHasGotTo) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+// The old stream goes on while the new one opens, here for up to 110 ms.
+TEST_F(Renditions, ASwitchRepeatsNoFrameHoweverLongItTakes) {
+  start();
+  Client& client = connect({.lecture = 0, .frame = 0});
+  Client& companion = connect({.lecture = 0, .frame = 0});
+  for (int turn = 0; turn < 60; ++turn) {
+    for (auto& [name, server] : servers) world.host(name).set_distance(turn * 900us);
+    world.run_for(430ms);
+    for (Client* each : {&client, &companion}) {
+      each->lead_in.clear();
+      each->send(switch_to(*each, (turn + 1) % 2));
+      world.run_for(turn % 3 * 30ms);
+    }
+    world.run_for(300ms);
+    for (const Client* each : {&client, &companion}) {
+      ASSERT_EQ(each->told<wire::Admitted>().size(), turn + 2U);
+      ASSERT_TRUE(each->in_order()) << "at switch " << turn;
+      const Frame first = each->told<wire::Admitted>().back().frame;
+      ASSERT_EQ(each->frames.at(first).rendition, (turn + 1) % 2);
+      ASSERT_EQ(each->frames[first - 1].rendition, turn % 2);
+      ASSERT_EQ(each->lead_in.size(), first % kFramesPerSecond);
+      for (std::size_t i = 0; i < each->lead_in.size(); ++i) {
+        ASSERT_EQ(each->lead_in[i].frame, first - each->lead_in.size() + i);
+      }
+    }
+  }
+}
+
+TEST_F(Renditions, ASwitchAtTheEndRepeatsNoFrame) {
+  start();
+  Client& client = connect({.lecture = 0, .frame = kSyntheticFrames - 25});
+  for (auto& [name, server] : servers) world.host(name).set_distance(120ms);
+  while (client.frames.size() < 20) world.run_for(1ms);
+  client.send(switch_to(client, 1));
+  world.run_for(2s);
+  EXPECT_EQ(client.frames.size(), 25U);
+  EXPECT_EQ(client.told<wire::Admitted>().at(1).frame, kSyntheticFrames);
+}
+
+TEST_F(Renditions, ASwitchWithNothingFlowingIsAnOrdinarySeek) {
+  start();
+  Client& client = connect({.lecture = 0, .frame = 0});
+  world.run_for(1s);
+  client.send(wire::Late{.hold = {270}, .hold_for = {9s}});
+  client.send(wire::Halt{});
+  wire::Play seek = switch_to(client, 1);
+  seek.frame = 5000;
+  client.send(seek);
+  world.run_for(100ms);
+  EXPECT_GT(client.next(), 5000U);
+}
+
 TEST_F(Renditions, ASwitchKeepsTheBrake) {
   start();
   Client& client = connect({.lecture = 0, .frame = 0});
