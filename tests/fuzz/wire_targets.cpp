@@ -39,18 +39,37 @@ void viewer_messages(std::string_view input) {
 
 void websocket(std::string_view input) {
   constexpr std::size_t kLimit = 200;
+  constexpr std::size_t kLongestHeader = 14;
   using Outcome = net::FrameReader::Outcome;
   for (const auto side : {net::WebSocketSide::kClient, net::WebSocketSide::kServer}) {
     net::FrameReader reader(side, kLimit);
-    std::vector<char> bytes(input.begin(), input.end());
-    for (std::span<char> rest = bytes;;) {
-      const auto result = reader.read(rest);
-      if (result.outcome != Outcome::kMessage && result.outcome != Outcome::kFragment) break;
-      invariant(result.used > 0 && result.used <= rest.size(), "a frame lies within the input");
-      invariant(std::string(result.payload).size() <= kLimit, "a message keeps to the limit");
-      rest = rest.subspan(result.used);
+    std::string unused;
+    for (const std::string_view piece : split_messages(input)) {
+      unused += piece;
+      auto result = reader.read(unused);
+      while (result.outcome == Outcome::kMessage || result.outcome == Outcome::kFragment) {
+        invariant(result.used > 0 && result.used <= unused.size(), "a frame lies within the input");
+        invariant(std::string(result.payload).size() <= kLimit, "a message keeps to the limit");
+        result = reader.read(unused.erase(0, result.used));
+      }
+      if (result.outcome == Outcome::kMalformed || result.outcome == Outcome::kTooLarge) break;
+      invariant(unused.size() < kLongestHeader + kLimit, "little input waits for more");
     }
   }
+}
+
+// The fuzzer's inputs are short, so "~*" repeats what precedes it in its piece, often enough for a
+// few bytes to pass any limit.
+std::string stretched(std::string_view piece) {
+  constexpr std::size_t kStretchedBytes = 12'000;
+  std::string bytes;
+  for (std::size_t mark = 0; (mark = piece.find("~*")) != piece.npos;) {
+    const std::string_view part = piece.substr(0, mark);
+    const std::size_t end = bytes.size() + kStretchedBytes;
+    while (!part.empty() && bytes.size() < end) bytes += part;
+    piece.remove_prefix(mark + 2);
+  }
+  return bytes.append(piece);
 }
 
 // As a socket would, in pieces, keeping what the parser has not used yet.
@@ -58,11 +77,22 @@ template <typename Parser>
 bool parse_in_pieces(Parser& parser, std::string_view input) {
   std::string unused;
   for (const std::string_view piece : split_messages(input)) {
-    if (parser.state() != net::ParseState::kIncomplete) break;
-    unused.append(piece);
-    unused.erase(0, parser.put(unused));
+    unused += stretched(piece);
+    for (std::size_t used = 1; used > 0 && !unused.empty(); unused.erase(0, used)) {
+      used = parser.put(unused);
+      if (parser.state() != net::ParseState::kIncomplete) {
+        return parser.state() == net::ParseState::kDone;
+      }
+    }
+    invariant(unused.size() <= net::kMaxHttpHeaderBytes, "little input waits for more");
   }
-  return parser.state() == net::ParseState::kDone;
+  return false;
+}
+
+void check_limit(const net::HttpFields& headers) {
+  std::size_t bytes = 0;
+  for (const auto& [name, value] : headers) bytes += name.size() + value.size();
+  invariant(bytes <= net::kMaxHttpHeaderBytes, "headers keep to their limit");
 }
 
 void http(std::string_view input) {
@@ -70,11 +100,15 @@ void http(std::string_view input) {
     if (const auto request = parser.take_request()) {
       invariant(request->path.starts_with('/') && (request->path + '/').find("/../") == input.npos,
                 "a path cannot climb");
+      check_limit(request->headers);
+      invariant(request->body.size() <= net::kMaxHttpRequestBodyBytes, "a body keeps to its limit");
       request->bearer_token();
       net::split_tokens(request->header("sec-websocket-protocol"));
     }
   }
-  if (net::ResponseParser parser; parse_in_pieces(parser, input)) parser.take_response();
+  if (net::ResponseParser parser; parse_in_pieces(parser, input)) {
+    check_limit(parser.take_response().headers);
+  }
   net::parse_address(input);
   net::parse_http_url(input);
 }

@@ -15,37 +15,53 @@ namespace {
 namespace http = boost::beast::http;
 namespace urls = boost::urls;
 
+constexpr std::string_view kLastChunk = "0\r\n\r\n";
+
+// Beast's limit on a head covers only what one call leaves unparsed. It has none for a trailer or
+// for the lines between chunks, and throws on a long field. So it never sees more than may come.
 template <bool kIsRequest>
 struct LimitedParser : http::parser<kIsRequest, http::string_body> {
+  static constexpr std::size_t kMaxBodyBytes =
+      kIsRequest ? kMaxHttpRequestBodyBytes : kMaxHttpResponseBodyBytes;
+
   LimitedParser() {
     this->header_limit(kMaxHttpHeaderBytes);
-    this->body_limit(kIsRequest ? kMaxHttpRequestBodyBytes : kMaxHttpResponseBodyBytes);
+    this->body_limit(kMaxBodyBytes);
   }
 
   std::size_t feed(std::span<const char> bytes, ParseState& state) {
+    const bool in_head = !this->is_header_done();
+    // With less, Beast can fail an assertion. At least the last chunk is still to come.
+    if (!in_head && this->chunked() && bytes.size() < kLastChunk.size()) return 0;
+    const std::size_t allowed = kMaxHttpHeaderBytes - (in_head ? used_bytes : 0);
     boost::beast::error_code error;
-    const std::size_t used = this->put(boost::asio::buffer(bytes.data(), bytes.size()), error);
-    // Beast has no limit for the lines between the chunks of a body.
-    const bool endless_line =
-        error == http::error::need_more && bytes.size() - used > kMaxHttpHeaderBytes;
-    if (error == http::error::header_limit || error == http::error::body_limit || endless_line) {
+    const std::size_t used =
+        this->put(boost::asio::buffer(bytes.data(), std::min(bytes.size(), allowed)), error);
+    used_bytes += used;
+    const bool overlong = error == http::error::need_more && bytes.size() >= allowed;
+    const std::size_t framing_bytes = used_bytes - this->get().body().size();
+    if (error == http::error::header_limit || error == http::error::body_limit || overlong ||
+        framing_bytes > kMaxHttpHeaderBytes + kMaxBodyBytes) {
       state = ParseState::kTooLarge;
     } else if (error && error != http::error::need_more) {
       state = ParseState::kMalformed;
     } else if (this->is_done()) {
       state = ParseState::kDone;
     }
+    if (in_head && this->is_header_done()) keep_headers();
     return used;
   }
 
-  HttpFields lower_case_headers() const {
-    HttpFields headers;
+  // Before Beast adds a trailer's fields to them.
+  void keep_headers() {
     for (const auto& field : this->get()) {
       std::string& value = headers[boost::to_lower_copy(std::string(field.name_string()))];
       value.append(value.empty() ? "" : ", ").append(field.value());
     }
-    return headers;
   }
+
+  std::size_t used_bytes = 0;
+  HttpFields headers;
 };
 
 std::pair<std::string_view, std::string_view> split_once(std::string_view text, char separator) {
@@ -104,7 +120,7 @@ std::optional<HttpRequest> RequestParser::take_request() {
   if (!path || !is_safe_path(*path)) return std::nullopt;
   HttpRequest request{.method = message.method_string(),
                       .path = std::move(*path),
-                      .headers = beast_->lower_case_headers(),
+                      .headers = std::move(beast_->headers),
                       .body = std::move(message.body())};
   auto fields = parse_query(query);
   if (!fields) return std::nullopt;
@@ -133,7 +149,7 @@ HttpResponse ResponseParser::take_response() {
   return {.status = static_cast<int>(message.result_int()),
           .content_type = message[http::field::content_type],
           .body = std::move(message.body()),
-          .headers = beast_->lower_case_headers()};
+          .headers = std::move(beast_->headers)};
 }
 
 std::string format_request(std::string_view method, std::string_view target,
