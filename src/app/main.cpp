@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <cstdio>
 #include <iostream>
 
 #include "app/cli/command.h"
@@ -44,7 +45,12 @@ int main(int argc, char** argv) {
     // Standard output carries results alone.
     spdlog::set_default_logger(spdlog::stderr_color_mt("convoy"));
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %^%l%$ %v");
-    return run(argc, argv);
+    const int code = run(argc, argv);
+    // std::cout writes through stdout, which remembers any write that failed.
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw std::runtime_error("the output could not be written in full");
+    }
+    return code;
   } catch (const std::exception& error) {
     std::cerr << "convoy: " << error.what() << '\n';
     return kUsageOrFailure;

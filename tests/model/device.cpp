@@ -12,6 +12,7 @@ void Device::start(const Address& edge, bool reloaded, bool continues) {
   if (reloaded) context_.device = {};
   ++sitting_;
   viewing_ = 0;
+  acknowledged_ = {};
   saver_.emplace(context_);
   press();
   dial(edge,
@@ -48,6 +49,13 @@ void Device::save(Frame position) {
   host_.post({}, [](Time) {});
 }
 
+void Device::hold_foreign_ticket(std::uint64_t epoch) {
+  if (admitted())
+    saver_.value().on_saved(
+        host_.now(),
+        {.sequence = acknowledged_.sequence, .position = acknowledged_.position, .epoch = epoch});
+}
+
 void Device::note_playing() {
   if (playing_ && admitted()) ledger_.on_playing(viewing_);
 }
@@ -66,6 +74,7 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   if (from.sitting != sitting_) return;
   player::Saver& saver = saver_.value();
   if (saved != nullptr) saver.on_saved(now, *saved);
+  if (saved != nullptr && saved->sequence >= acknowledged_.sequence) acknowledged_ = *saved;
   if (ticket != nullptr) saver.on_ticket(now, *ticket);
   if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver.on_unsaved(now, *unsaved);

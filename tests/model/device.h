@@ -23,6 +23,8 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   void press();
   void pause();
   void save(Frame position);
+  // As if it had been given for another student, by a lost store, or before the record expired.
+  void hold_foreign_ticket(std::uint64_t epoch);
 
   Host& host() { return host_; }
   bool admitted() const { return viewing_ != 0; }
@@ -56,6 +58,7 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   bool link_ready_ = false;
   std::uint64_t sitting_ = 0;
   std::uint64_t viewing_ = 0;
+  wire::Saved acknowledged_;
   bool playing_ = false;
   std::uint64_t times_superseded_ = 0;
 };

@@ -30,6 +30,9 @@ void Ledger::on_saved(std::uint64_t viewing, const wire::Saved& saved) {
   const Sent* sent = find(viewing, saved.sequence, saved.position);
   if (sent == nullptr) return;
   const PositionVersion version{saved.epoch, viewing, saved.sequence};
+  if (!tickets_.contains({saved.epoch, viewing})) {
+    complain(fmt::format("{} is acknowledged, though nobody took that ticket", describe(version)));
+  }
   acknowledged_.emplace(version, sent->first_sent);
   if (version > highest_ && highest_.viewing != 0 && viewing != highest_.viewing) ++takeovers_;
   highest_ = std::max(highest_, version);
@@ -37,11 +40,12 @@ void Ledger::on_saved(std::uint64_t viewing, const wire::Saved& saved) {
 
 void Ledger::on_ticket(std::uint64_t viewing, const wire::Ticket& ticket) {
   if (!ticket.position) return;
-  offered_[viewing] = std::max(offered_[viewing], written_as_.at(*ticket.position));
+  offered_[viewing] = std::max(offered_[viewing], written_as_[*ticket.position]);
 }
 
 void Ledger::on_write(const PositionRecord& record) {
-  if (!record.place()) return;
+  tickets_.insert(record.ticket);
+  if (!record.place() || !tickets_.contains({record.version.epoch, record.version.viewing})) return;
   const Sent* sent = find(record.version.viewing, record.version.sequence, record.position);
   if (sent == nullptr) return;
   writes_.push_back({record.version, sent->last_played, offered_[record.version.viewing]});
@@ -51,6 +55,9 @@ void Ledger::on_write(const PositionRecord& record) {
 void Ledger::on_read(const PositionVersion& floor, const std::optional<PositionRecord>& record) {
   const PositionVersion found = record ? record->version : PositionVersion{};
   if (found < floor) complain(fmt::format("a read missed {}", describe(floor)));
+  if (record && !tickets_.contains(record->owner()) && record->place()) {
+    complain(fmt::format("{} is stored, though nobody took that ticket", describe(found)));
+  }
 }
 
 std::vector<std::string> Ledger::judge() {

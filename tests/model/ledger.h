@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,8 +12,9 @@ namespace convoy::testing {
 
 // All that one student's devices sent and heard, and all that edges wrote for them. It judges the
 // rule of docs/positions.md over every pair of a write and an acknowledgement, so a wrong write
-// counts even if it was lost or hidden. A viewing must also have been offered the place that it
-// displaces. Times are counts of events.
+// counts even if it was lost or hidden. A save under a ticket that no edge took for this record
+// must never be read. A viewing must also have been offered the place that it displaces. Times are
+// counts of events.
 class Ledger {
  public:
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }
@@ -47,6 +49,7 @@ class Ledger {
   std::uint64_t clock_ = 0;
   std::map<std::uint64_t, std::uint64_t> last_played_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Sent> sent_;
+  std::set<Ticket> tickets_;
   std::vector<Write> writes_;
   std::map<Frame, PositionVersion> written_as_;       // The highest. No two saves name one frame.
   std::map<std::uint64_t, PositionVersion> offered_;  // The highest save that a viewing was shown.

@@ -71,7 +71,8 @@ struct Totals {
 
 class Race {
  public:
-  explicit Race(std::uint32_t seed) : seed_(seed), world_(seed), random_(seed) {
+  Race(std::uint32_t seed, bool foreign_tickets)
+      : seed_(seed), foreign_tickets_(foreign_tickets), world_(seed), random_(seed) {
     for (const Address& address : kReplicas) {
       replicas_.emplace_back(world_, address, std::vector(1, kReplicas));
     }
@@ -90,6 +91,7 @@ class Race {
     const std::uint64_t steps_to_a_fault = any_of({4, 8, 1000});
     for (int step = 0; step < kSteps; ++step) {
       chance(steps_to_a_fault) ? strike(pace) : act(pick(devices_));
+      if (foreign_tickets_ && chance(10)) pick(devices_).hold_foreign_ticket(1000 * (step + 1));
       world_.run_for(random_between(random_, 0s, pace));
     }
     if (devices_.size() == 1 && !reloaded_ && devices_[0].times_superseded() > 0) {
@@ -215,6 +217,7 @@ class Race {
   }
 
   std::uint32_t seed_;
+  bool foreign_tickets_;
   World world_;
   Random random_;
   Ledger ledger_;
@@ -231,12 +234,13 @@ std::uint32_t setting(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
-TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) {
+void run_races(bool foreign_tickets) {
   spdlog::set_level(spdlog::level::off);
   const std::uint32_t first = setting("CONVOY_MODEL_FIRST_SEED", 0);
   const std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", 1000);
   Totals totals;
-  for (std::uint32_t seed = first; seed < first + seeds; ++seed) Race(seed).run(totals);
+  for (std::uint32_t seed = first; seed < first + seeds; ++seed)
+    Race(seed, foreign_tickets).run(totals);
   fmt::print("{} seeds: {} failed, {} saves acknowledged, {} takeovers, {} told superseded\n",
              seeds, totals.problems.size(), totals.acknowledgements, totals.takeovers,
              totals.superseded);
@@ -244,6 +248,10 @@ TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) {
   // A rule that always gave way would lose nothing either.
   EXPECT_GE(totals.takeovers, seeds / 2);
 }
+
+TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races(false); }
+
+TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races(true); }
 
 }  // namespace
 }  // namespace convoy::testing

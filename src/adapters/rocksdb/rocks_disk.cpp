@@ -238,6 +238,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     Value newest = before;
     auto end = first;
     for (; end != items.end() && end->entry.key == key; ++end) {
+      end->entry.value = forgetting_.accepted(key, newest, end->entry.value);
       newest = merged(newest, forgetting_.kept(key, end->entry.value));
     }
     if (newest != before) {

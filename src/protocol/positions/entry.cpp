@@ -22,6 +22,7 @@ constexpr unsigned char kFormat2 = 2;
 constexpr std::size_t kFormat1Bytes = 29;
 constexpr std::size_t kOriginAt = kFormat1Bytes;
 constexpr auto kLive = static_cast<unsigned char>(PositionRecord::Origin::kLive);
+constexpr auto kProposed = static_cast<unsigned char>(PositionRecord::Origin::kProposed);
 
 const unsigned char* data_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -114,7 +115,7 @@ std::optional<Value> parse_value(std::string_view bytes) {
   }
   if (bytes.size() != kValueBytes) return std::nullopt;
   const Value value = value_at(bytes);
-  const bool valid = (value[0] == kFormat2 && value[kOriginAt] <= kLive) || value == kAbsent;
+  const bool valid = (value[0] == kFormat2 && value[kOriginAt] <= kProposed) || value == kAbsent;
   return valid ? std::optional(value) : std::nullopt;
 }
 
@@ -124,8 +125,11 @@ Value merged(const Value& one, const Value& other) {
   return first && second ? encode_value(convoy::merged(*first, *second)) : std::max(one, other);
 }
 
+bool is_proposal(const Value& value) { return value[kOriginAt] == kProposed; }
+
 bool honours(const Value& answer, const Value& sent) {
-  return decode_value(sent).value_or(PositionRecord()).day != 0 || includes(answer, sent);
+  return is_proposal(sent) || decode_value(sent).value_or(PositionRecord()).day != 0 ||
+         includes(answer, sent);
 }
 
 Value value_at(std::string_view values, std::size_t index) {

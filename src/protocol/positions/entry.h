@@ -43,8 +43,9 @@ std::optional<PositionRecord> decode_value(const Value& value);
 std::optional<Value> parse_value(std::string_view bytes);
 Value merged(const Value& one, const Value& other);
 inline bool includes(const Value& whole, const Value& part) { return merged(whole, part) == whole; }
-// Whether a replica may answer a write of `sent` with `answer`. Only a write that names its day,
-// which a player's never does, can be too old to keep.
+bool is_proposal(const Value& value);
+// Whether a replica may answer a write of `sent` with `answer`. It may turn down a proposal, and
+// one that names its day can be too old to keep.
 bool honours(const Value& answer, const Value& sent);
 inline std::string_view bytes_of(const Value& value) {
   return {reinterpret_cast<const char*>(value.data()), value.size()};

@@ -22,10 +22,7 @@ bool is_erasure(std::string_view key) { return lecture_of(key) == kErasures; }
 
 PositionRecord erasure_above(const std::vector<PositionRecord>& records) {
   std::uint64_t epoch = 0;
-  // A restored save's epoch counts too, for when this erasure is itself restored.
-  for (const PositionRecord& record : records) {
-    epoch = std::max({epoch, record.version.epoch, record.ticket.epoch});
-  }
+  for (const PositionRecord& record : records) epoch = std::max(epoch, record.highest_epoch());
   PositionRecord erasure = tombstone_above(ticket_alone({epoch + kEpochMargin}));
   erasure.ticket = erasure.owner();
   return erasure;
@@ -64,6 +61,13 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
   }
   record->day = day;
   return encode_value(*record);
+}
+
+Value Forgetting::accepted(std::string_view key, const Value& held, const Value& sent) const {
+  if (!is_proposal(sent)) return sent;
+  const std::optional<PositionRecord> save = convoy::accepted(
+      decode_value(shown(key, held)), decode_value(sent).value_or(PositionRecord()));
+  return save ? encode_value(*save) : kAbsent;
 }
 
 Value Forgetting::shown(std::string_view key, const Value& value) const {

@@ -9,8 +9,8 @@
 
 namespace convoy {
 
-// One register per student and lecture, into which each write is `merged`. Every call gets its
-// callback exactly once, later, on the caller's thread.
+// One register per student and lecture, into which what is `accepted` of each write is `merged`.
+// Every call gets its callback exactly once, later, on the caller's thread.
 class PositionStore {
  public:
   // Without a quorum, a write's callback comes within this time.
@@ -18,7 +18,8 @@ class PositionStore {
 
   struct Result {
     bool quorum = false;
-    // With a quorum: all that its replicas held, merged, and now durable. That includes the write.
+    // With a quorum: all that its replicas held, merged, and now durable. That includes the write,
+    // unless it is a proposal that they all turned down.
     std::optional<PositionRecord> record;
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
@@ -35,6 +36,9 @@ class PositionStore {
                               Callback done) {
     write(now, key, record, std::move(done));
   }
+  // New tickets begin here if they can, so that a restore can order two records that share no
+  // history. No save's safety rests on it.
+  virtual std::uint64_t epoch_by_the_clock() const { return 0; }
 };
 
 }  // namespace convoy

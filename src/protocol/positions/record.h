@@ -40,7 +40,8 @@ inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 // Three parts, of which a replica keeps the highest of each: a save, a ticket and a day.
 struct PositionRecord {
   // Ranks saves before their versions do. A backup's tickets mean nothing to the present store.
-  enum class Origin : std::uint8_t { kNone, kRestored, kLive };
+  // A proposed save is never stored as such: see `accepted`.
+  enum class Origin : std::uint8_t { kNone, kRestored, kLive, kProposed };
 
   PositionVersion version;
   Frame position = 0;
@@ -60,10 +61,22 @@ struct PositionRecord {
     return origin == Origin::kLive ? Ticket{version.epoch, version.viewing} : Ticket{};
   }
   Ticket highest_ticket() const { return std::max(ticket, owner()); }
+  // A restored save's counts too, so that what follows it still does in the next backup.
+  std::uint64_t highest_epoch() const { return std::max(ticket.epoch, version.epoch); }
 };
 
 inline PositionRecord ticket_alone(const Ticket& ticket) {
   return {.origin = PositionRecord::Origin::kNone, .ticket = ticket};
+}
+
+// What a replica that holds `held` merges for `sent`. A proposed save counts only under the
+// record's highest ticket, so one that was given for another student, lecture or store, or before
+// the record expired, is worth nothing.
+inline std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
+                                              PositionRecord sent) {
+  if (sent.origin != PositionRecord::Origin::kProposed) return sent;
+  sent.origin = PositionRecord::Origin::kLive;
+  return held && held->highest_ticket() == sent.owner() ? std::optional(sent) : std::nullopt;
 }
 
 // Outranks `highest`, and every save under a ticket that it knows of. No viewing has the id 0.

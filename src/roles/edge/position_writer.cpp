@@ -10,7 +10,8 @@ namespace {
 // Only a rival's ticket makes an attempt fail, and each of the rival's saves takes a bounded few.
 constexpr int kMostTickets = 16;
 
-// No edge gave out an epoch so high, and those above it would not fit a message.
+// A player keeps its highest epoch, so a new ticket must be above even a void one. One that is made
+// up must still leave room for the tickets that follow.
 std::uint64_t if_plausible(std::uint64_t epoch) {
   return epoch <= wire::kLargestInteger / 2 ? epoch : 0;
 }
@@ -43,24 +44,26 @@ void PositionWriter::begin_next(Time now) {
   if (!busy_) return;
   tickets_tried_ = 0;
   latest_ = std::max(latest_, {in_hand_->sequence, in_hand_->position});
-  epoch_ = std::max(epoch_, if_plausible(in_hand_->epoch));
+  epoch_ = std::max(epoch_, in_hand_->epoch);
   if (epoch_ != 0) return write(now);
-  if (!outranked() || in_hand_->claim) return seek_ticket(now);
-  // It will be told the rival's position, which has moved since the last answer.
+  if (!has_rival()) return seek_ticket(now);
+  // It will be told the rival's position, which may have moved or gone since the last answer.
   submit(now, ticket_alone({}), [this](Time then) { seek_ticket(then); });
 }
 
 void PositionWriter::write(Time now) {
   const PositionRecord record{{epoch_, viewing_, latest_.first}, latest_.second};
-  submit(now, record, [this, record](Time then) { judge_write(then, record); });
+  PositionRecord proposal = record;
+  proposal.origin = PositionRecord::Origin::kProposed;
+  submit(now, proposal, [this, record](Time then) { judge_write(then, record); });
 }
 
 // With a higher ticket about, a rival's save may be half written, and would surface later. The
 // answer rules that out for `written` alone: a later save in it may have been on only one replica
 // when they were asked.
 void PositionWriter::judge_write(Time now, const PositionRecord& written) {
-  invariant(stored_.owner() >= written.owner(), "the answer to a write includes it");
-  if (stored_.highest_ticket() == written.owner()) {
+  if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
+      stored_.version >= written.version) {
     const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
     return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
   }
@@ -69,17 +72,18 @@ void PositionWriter::judge_write(Time now, const PositionRecord& written) {
 }
 
 void PositionWriter::seek_ticket(Time now) {
-  if ((outranked() || epoch_ == 0) && in_hand_->claim) {
-    if (offer_ > epoch_ && offer_ == highest_epoch_) return offer_ticket(now);
+  if ((has_rival() || epoch_ == 0) && in_hand_->claim) {
+    if (offer_ > epoch_ && stored_.highest_ticket() == Ticket{offer_, viewing_})
+      return offer_ticket(now);
     return take_ticket(now, &PositionWriter::offer_ticket);
   }
-  if (outranked()) return judge_renewal(now);
+  if (has_rival()) return judge_renewal(now);
   take_ticket(now, &PositionWriter::judge_renewal);
 }
 
 // The answer that granted the ticket showed every save that a lower one can have acknowledged.
 void PositionWriter::judge_renewal(Time now) {
-  if (!outranked()) {
+  if (!has_rival()) {
     epoch_ = stored_.ticket.epoch;
     return write(now);
   }
@@ -89,7 +93,7 @@ void PositionWriter::judge_renewal(Time now) {
 
 // With no rival's save to displace, it is as good as a renewal.
 void PositionWriter::keep_offer(Time now) {
-  (outranked() ? offer_ : epoch_) = stored_.ticket.epoch;
+  (has_rival() ? offer_ : epoch_) = stored_.ticket.epoch;
   begin_next(now);
 }
 
@@ -97,16 +101,19 @@ void PositionWriter::keep_offer(Time now) {
 void PositionWriter::offer_ticket(Time now) {
   offer_ = highest_epoch_;
   finish(now,
-         wire::Ticket{in_hand_->sequence, offer_, outranked() ? stored_.place() : std::nullopt});
+         wire::Ticket{in_hand_->sequence, offer_, has_rival() ? stored_.place() : std::nullopt});
 }
 
 // The first try may be too low. It then costs what a read would, and its answer tells the next.
 void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
-  const Ticket ticket{std::max(highest_epoch_, epoch_) + 1, viewing_};
+  const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
+  const Ticket ticket{std::max(above, store_.epoch_by_the_clock()), viewing_};
   submit(now, ticket_alone(ticket), [=, this](Time then) {
     invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
-    if (stored_.highest_ticket() != ticket) return take_ticket(then, granted);
+    const bool highest = stored_.highest_ticket() == ticket &&
+                         (stored_.version.epoch < ticket.epoch || stored_.owner() == ticket);
+    if (!highest) return take_ticket(then, granted);
     std::invoke(granted, *this, then);
   });
 }
@@ -118,17 +125,21 @@ void PositionWriter::submit(Time now, const PositionRecord& record,
                   [self = shared_from_this(), next = std::move(next)](
                       Time then, const PositionStore::Result& result) {
                     if (!result.quorum) return self->fail(then);
-                    self->note(result.record.value());
+                    self->note(result.record.value_or(ticket_alone({})));
                     next(then);
                   });
 }
 
 void PositionWriter::note(const PositionRecord& record) {
   stored_ = record;
-  highest_epoch_ = record.highest_ticket().epoch;
-  if (record.owner().viewing != viewing_) return;
-  epoch_ = std::max(epoch_, record.version.epoch);
+  highest_epoch_ = record.highest_epoch();
+  if (record.version.viewing != viewing_) return;
+  epoch_ = std::max(epoch_, record.owner().epoch);
   latest_ = std::max(latest_, {record.version.sequence, record.position});
+}
+
+bool PositionWriter::has_rival() const {
+  return (stored_.place() || stored_.owner() != Ticket{}) && stored_.version.viewing != viewing_;
 }
 
 // A save that has waited for the start's ticket has waited for a quorum long enough.

@@ -40,7 +40,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void fail(Time now);
   void finish(Time now, const wire::EdgeMessage& answer);
 
-  bool outranked() const { return stored_.owner() > Ticket{epoch_, viewing_}; }
+  // Whether another viewing's save is stored, or an erasure.
+  bool has_rival() const;
 
   PositionStore& store_;
   PositionKey key_;
@@ -49,7 +50,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   PositionRecord stored_ = ticket_alone({});  // As the latest answer had it.
   std::uint64_t highest_epoch_ = 0;
-  std::uint64_t epoch_ = 0;  // Of the ticket to write under, or 0.
+  std::uint64_t epoch_ = 0;  // Of the ticket to propose under, or 0. The replicas judge it.
   std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.
   // The viewing's latest save that this edge knows of. Under a new ticket, an earlier one would
   // hide it.

@@ -19,8 +19,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 if (!result.quorum)
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
                 const Frame saved = result.place().value_or(0);
-                if (result.record)
-                  asker->request->highest_epoch = result.record->highest_ticket().epoch;
+                if (result.record) asker->request->highest_epoch = result.record->highest_epoch();
                 asker->request->play.frame = saved < asker->request->lecture.frames ? saved : 0;
                 listener_.serve(then, *asker);
               });

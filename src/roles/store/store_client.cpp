@@ -253,6 +253,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     Operation& operation = batch.operations[i];
     if (!operation.done) continue;
     bool unanimous = true;
+    const bool proposed = is_proposal(operation.value);
     if (!operation.writing_back) {
       operation.value = value_at(quorum.front()->values, i);
       for (const Vote* vote : quorum) {
@@ -265,7 +266,8 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
       finish(now, operation, true);
     } else {
       ++stats_.write_backs;
-      operation.writing_back = true;
+      // A replica that turned a proposal down has yet to say what it holds beside that save.
+      operation.writing_back = !proposed;
       next_send_ = {};
       queued_.push_back(std::move(operation));
     }

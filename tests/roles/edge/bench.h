@@ -42,7 +42,7 @@ class FakeStore : public PositionStore {
  private:
   const std::optional<PositionRecord>& apply(const PositionKey& key,
                                              const std::optional<PositionRecord>& record) {
-    merge_into(records[key], record);
+    if (record) merge_into(records[key], accepted(records[key], *record));
     return records[key];
   }
   void answer(const PositionKey& key, std::optional<PositionRecord> record, Duration deadline,

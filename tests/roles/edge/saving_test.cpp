@@ -251,20 +251,6 @@ TEST_F(Saving, ATicketDisplacesNoLaterPlaceThanTheOneThatItNamed) {
   EXPECT_EQ(continues_at(), 6000U);
 }
 
-TEST_F(Saving, ASaveThatIsAnsweredWithATicketMayHaveBeenStoredForAMoment) {
-  Client& first = watch_and_save(100);
-  Client& second = watch(900);
-  save(second, 900, 0, /*claim=*/true);
-  first.send(wire::Save{++first.sequence, 200, {}, first.told<wire::Saved>().at(0).epoch, true});
-  while (store.records.at({"ana", 7})->place() != 200U) world.run_for(100us);
-  // The second's save under its ticket overtakes the first's renewal.
-  const PositionVersion version{second.told<wire::Ticket>().at(0).epoch, id_of(second), 2};
-  merge_into(store.records[{"ana", 7}], PositionRecord{version, 900});
-  world.run_for(100ms);
-  EXPECT_EQ(first.told<wire::Ticket>().at(0).position, 900U);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
 TEST_F(Saving, ANewConnectionDoesNotTakeThePositionBack) {
   const Client& first = watch_and_save(100);
   watch_and_save(900);
@@ -333,6 +319,90 @@ TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
   save(broken, 5, wire::kLargestInteger);
   const Client& next = watch_and_save(100);
   EXPECT_EQ(next.told<wire::Saved>().at(0).position, 100U);
+}
+
+// As after the retention period, or the loss of every disk.
+TEST_F(Saving, ATicketOfALostRecordDisplacesNothing) {
+  for (const bool reconnects : {false, true}) {
+    watch_and_save(100);
+    Client& laptop = watch_and_save(500);
+    store.records.clear();
+    watch_and_save(40'000);
+    Client& woken = reconnects ? reconnect(laptop) : laptop;
+    save(woken, 525);
+    expect_superseded_by(woken, 40'000);
+    claim(woken, 550);
+    ASSERT_FALSE(woken.told<wire::Ticket>().empty());
+    EXPECT_EQ(woken.told<wire::Ticket>().back().position, 40'000U);
+    EXPECT_EQ(continues_at(), 550U);
+  }
+}
+
+TEST_F(Saving, ALoneDeviceSavesOnWhenItsRecordIsLost) {
+  watch_and_save(100);
+  Client& laptop = watch_and_save(500);
+  store.records.clear();
+  save(laptop, 525);
+  EXPECT_EQ(continues_at(), 525U);
+}
+
+TEST_F(Saving, ATicketOfOneStudentDisplacesNothingOfAnothers) {
+  const PositionRecord bobs{{1, 77, 1}, 30'000};
+  store.records[{"bob", 7}] = bobs;
+  watch_and_save(100);
+  const Client& ana = watch_and_save(50);
+  Client& as_bob = connect(seek(ana, 0), "bob");
+  world.run_for(100ms);
+  save(as_bob, 50, ana.told<wire::Saved>().back().epoch);
+  expect_superseded_by(as_bob, 30'000);
+  EXPECT_EQ(store.records.at({"bob", 7})->version, bobs.version);
+}
+
+TEST_F(Saving, ARestoredPlaceIsOfferedLikeAnyOtherAndOutrankedByItsEpochToo) {
+  Client& laptop = watch_and_save(500);
+  store.records[{"ana", 7}] = {{90, 77, 1}, 40'000, PositionRecord::Origin::kRestored};
+  save(laptop, 525);
+  expect_superseded_by(laptop, 40'000);
+  const Client& next = watch_and_save(100);
+  EXPECT_EQ(next.told<wire::Ticket>().at(0).position, 40'000U);
+  EXPECT_GT(next.told<wire::Saved>().at(0).epoch, 90U);
+}
+
+TEST_F(Saving, NoEpochThatAPlayerMakesUpLocksTheStudentOut) {
+  for (const std::uint64_t epoch : {wire::kLargestInteger / 2, wire::kLargestInteger - 1}) {
+    save(watch(0), 5, epoch);
+    Client& next = watch(0);
+    save(next, 100, 0, /*claim=*/true);
+    for (const wire::Ticket& ticket : next.told<wire::Ticket>())
+      save(next, 100, ticket.epoch, true);
+    EXPECT_EQ(next.told<wire::Saved>().size(), 1U);
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, AnOfferNeverShowsAPlaceThatHasBeenErasedSinceTheStart) {
+  watch_and_save(900);
+  Client& client = watch(100);
+  auto& stored = store.records[{"ana", 7}];
+  merge_into(stored, tombstone_above(stored.value()));
+  save(client, 100, 0, /*claim=*/true);
+  EXPECT_EQ(client.told<wire::Ticket>().at(0).position, std::nullopt);
+}
+
+TEST_F(Saving, ASaveUnderATicketThatAnotherHasPassedIsNotStored) {
+  Client& first = watch_and_save(100);
+  Client& second = watch(900);
+  save(second, 900, 0, /*claim=*/true);
+  first.send(wire::Save{++first.sequence, 200, {}, first.told<wire::Saved>().at(0).epoch, true});
+  const int before = store.operations[{"ana", 7}];
+  while (store.operations[{"ana", 7}] < before + 2) world.run_for(100us);
+  EXPECT_EQ(store.records.at({"ana", 7})->place(), 100U);
+  // The second's save under its ticket overtakes the first's renewal.
+  const PositionVersion version{second.told<wire::Ticket>().at(0).epoch, id_of(second), 2};
+  merge_into(store.records[{"ana", 7}], PositionRecord{version, 900});
+  world.run_for(100ms);
+  EXPECT_EQ(first.told<wire::Ticket>().at(0).position, 900U);
+  EXPECT_EQ(continues_at(), 900U);
 }
 
 TEST_F(Saving, AStartCostsATicketAndEachSaveOneWrite) {
