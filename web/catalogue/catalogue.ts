@@ -21,6 +21,11 @@ function describeStream(diagnostics: Diagnostics | undefined): string {
   return `Stream ${name}, ${shared ? "shared with other viewers" : "yours alone"}${ahead}`;
 }
 
+function showTitle(lecture: Lecture, shelf: Shelf): void {
+  document.title = part("#title").textContent = lecture.title;
+  shelf.update(lecture);
+}
+
 /** Shows the lecture that the address names, if any. */
 function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   const id = new URLSearchParams(location.search).get("lecture");
@@ -33,11 +38,9 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   player.setAttribute("lecture", id);
   player.setAttribute("token", token);
   player.toggleAttribute("nolink", !offersLinks);
-  player.addEventListener("ready", (event) => {
-    const lecture = (event as CustomEvent<Lecture>).detail;
-    document.title = part("#title").textContent = lecture.title;
-    shelf.update(lecture);
-  });
+  player.addEventListener("ready", (event) =>
+    showTitle((event as CustomEvent<Lecture>).detail, shelf),
+  );
   part("#stage").append(player);
   player.focus({ preventScroll: true });
   return player;
@@ -46,7 +49,9 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
 async function run(token: string): Promise<void> {
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api);
-  const shelf = new Shelf(api);
+  // With a token that has run out, a link that has just been opened waits for the next launch.
+  let linkIsNew = new URLSearchParams(location.search).has("lecture");
+  const shelf = new Shelf(api, () => linkIsNew && keepLink());
   const search = part<HTMLInputElement>("#search");
   let searchTimer = 0;
   search.oninput = () => {
@@ -54,14 +59,31 @@ async function run(token: string): Promise<void> {
     searchTimer = window.setTimeout(() => void shelf.search(search.value), SEARCH_DELAY_MS);
   };
   part("#more").onclick = () => void shelf.showMore();
-  void shelf.refresh();
   void shelf.showSamples();
 
   let player = showLecture(token, shelf);
-  const refresh = (): void => void (document.hidden || shelf.refresh());
-  document.onvisibilitychange = refresh;
-  // Not under an open lecture, where a whole class may be waiting for its release.
-  setInterval(() => player ?? refresh(), REFRESH_MS);
+  const refreshShelf = async (): Promise<void> => {
+    await shelf.refresh();
+    linkIsNew = false;
+    if (!player) await shelf.learnEdges();
+  };
+  void refreshShelf();
+  const refresh = (): void => void (document.hidden || refreshShelf());
+  const refreshTitle = async (): Promise<void> => {
+    const shown = player;
+    if (document.hidden || !shown?.session) return;
+    const path = `lectures/${shown.session.lecture.id}`;
+    const lecture = await api.json<Lecture>(path).catch(() => undefined);
+    if (lecture && shown === player) showTitle(lecture, shelf);
+  };
+  document.onvisibilitychange = () => {
+    refresh();
+    void refreshTitle();
+  };
+  setInterval(() => {
+    // Not otherwise under an open lecture, where a whole class may be waiting for its release.
+    if (!player || shelf.outOfReach) refresh();
+  }, REFRESH_MS);
   window.onpopstate = () => {
     player = showLecture(token, shelf);
     refresh();

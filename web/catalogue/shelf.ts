@@ -1,4 +1,4 @@
-import type { Api, Lecture } from "../player/api.js";
+import { type Api, HttpError, type Lecture, type Start } from "../player/api.js";
 import { messageForFinalError } from "../player/ui/messages.js";
 import { formatTime } from "../player/ui/time.js";
 
@@ -24,13 +24,18 @@ function factsOf({ synthetic, course, release, picture, sound, captions }: Liste
 
 /** The lectures that the student may watch, a page at a time. */
 export class Shelf {
+  /** No edge answered the latest query. */
+  outOfReach = false;
   private latestQuery = 0;
   private title = "";
   private pages = 1;
   /** Each with the description that it was made from. */
   private cards = new Map<number, { made: string; element: Element }>();
 
-  constructor(private readonly api: Api) {}
+  constructor(
+    private readonly api: Api,
+    private readonly onSignedOut: () => void,
+  ) {}
 
   search(title: string): Promise<void> {
     this.title = title;
@@ -49,6 +54,7 @@ export class Shelf {
     try {
       const { lectures, more } = await this.fetchPages();
       if (query !== this.latestQuery) return;
+      this.outOfReach = false;
       const list = part("#lectures");
       const listed = new Set(lectures.map(({ id }) => id));
       for (const [id, { element }] of this.cards) {
@@ -65,9 +71,19 @@ export class Shelf {
       part("#message").textContent = lectures.length === 0 ? nothing : "";
     } catch (error) {
       if (query !== this.latestQuery) return;
-      part("#message").textContent =
-        messageForFinalError(error) ?? "Can’t reach the video service. Trying again soon…";
+      const final = messageForFinalError(error);
+      this.outOfReach = final === undefined;
+      part("#message").textContent = final ?? "Can’t reach the video service. Trying again soon…";
+      if (error instanceof HttpError && error.status === 401) this.onSignedOut();
     }
+  }
+
+  /** So that a card opens even if the edge that served the page has failed by then. */
+  async learnEdges(): Promise<void> {
+    const [id] = this.cards.keys();
+    if (id === undefined || this.api.knowsEdges) return;
+    const start = await this.api.json<Start>(`lectures/${id}/start`).catch(() => undefined);
+    if (start) this.api.learnEdges(start.route.bands.flatMap(({ edges }) => edges));
   }
 
   /** Takes a description that is newer than the list's. */

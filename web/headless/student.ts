@@ -7,6 +7,7 @@ import type { FrameBuffer } from "../player/core/frame-buffer.js";
 import { DEFAULT_LIMITS } from "../player/core/frame-buffer.js";
 import { NORMAL_SPEED } from "../player/core/protocol.js";
 import { Painter } from "../player/media/painter.js";
+import { PageSockets } from "../player/page-sockets.js";
 import { Session } from "../player/session.js";
 
 const REFRESH_MS = 1000 / 60;
@@ -41,6 +42,7 @@ class NodeApi extends Api {
 export class Student {
   session?: Session;
   private readonly departures = new Departures();
+  private readonly sockets = new PageSockets();
   private display?: NodeJS.Timeout;
 
   constructor(private readonly options: StudentOptions) {}
@@ -53,6 +55,8 @@ export class Student {
       speed: NORMAL_SPEED,
       limits: DEFAULT_LIMITS,
       departures: this.departures,
+      sockets: this.sockets,
+      unattended: true,
       onTick() {},
       onTrouble() {},
     });

@@ -1,3 +1,4 @@
+import { expiryOf, studentOf } from "./claims.js";
 import type { Rendition } from "./core/ladder.js";
 import type { Route } from "./core/protocol.js";
 
@@ -57,26 +58,27 @@ export function delay(milliseconds: number): Promise<undefined> {
   return new Promise((resolve) => setTimeout(() => resolve(undefined), milliseconds));
 }
 
-/** A token's expiry on the wall clock. Only a hint: the edge is the judge. */
-function expiryOf(token: string): number {
-  try {
-    const claims = token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? "";
-    return (JSON.parse(atob(claims)) as { exp: number }).exp * 1000;
-  } catch {
-    return Infinity;
-  }
+/** A proxy answers for an edge that it no longer has. Only an edge lets any origin read it. */
+function isFromAnEdge({ ok, type, headers }: Response): boolean {
+  return ok || type === "cors" || headers.has("Access-Control-Allow-Origin");
 }
 
-/** The HTTP side of the edges, and the token that it and the sockets need. */
+/** The edges that the page last heard of, by server. The catalogue's script shares the player's. */
+function pageEdges(): Map<string, string[]> {
+  const page = window as unknown as { [key: symbol]: Map<string, string[]> | undefined };
+  return (page[Symbol.for("convoy.edges")] ??= new Map<string, string[]>());
+}
+
+/** The HTTP side of the edges, and the token that it and the sockets need. It serves one student. */
 export class Api {
-  /** A few of these are asked too when the server does not answer. */
-  otherEdges: string[] = [];
   /** Why the token was last refused, in words for the student. */
   refusal = "";
   /** The server's host, and its path prefix if it is behind a proxy. Edges are named alike. */
   private readonly home: string;
   /** The one that answered last. */
   private host: string;
+  private ownToken = "";
+  private named?: string;
   private renewal = Promise.resolve();
   private renewedAt = -Infinity;
 
@@ -85,6 +87,47 @@ export class Api {
     readonly credentials: Credentials,
   ) {
     this.host = this.home = server.host + server.pathname.replace(/\/(index\.html)?$/, "");
+  }
+
+  /** The page's token, or the last before the page went on to another student. */
+  get token(): string {
+    this.keepToken();
+    return this.ownToken;
+  }
+
+  /** Whom the first token with a name was for. */
+  get student(): string | undefined {
+    return (this.named ??= studentOf(this.credentials.token));
+  }
+
+  get studentChanged(): boolean {
+    const { student } = this;
+    return (studentOf(this.credentials.token) ?? student) !== student;
+  }
+
+  get knowsEdges(): boolean {
+    return pageEdges().has(this.home);
+  }
+
+  /** Call when the page has set one. */
+  keepToken(): void {
+    if (!this.studentChanged) this.ownToken = this.credentials.token;
+  }
+
+  /** A few of these are asked too when the server does not answer. */
+  learnEdges(edges: string[]): void {
+    pageEdges().set(this.home, [...new Set(edges)]);
+  }
+
+  /** Whether the edge is there, and would take the token. */
+  async reaches(edge: string, lecture: number): Promise<boolean> {
+    try {
+      const response = await this.fetchFrom(edge, `lectures/${lecture}`, "no-store");
+      await response.text();
+      return isFromAnEdge(response) && response.status !== 401;
+    } catch {
+      return false;
+    }
   }
 
   async json<Answer>(path: string): Promise<Answer> {
@@ -99,12 +142,12 @@ export class Api {
     const scheme = this.server.protocol === "https:" ? "wss" : "ws";
     const query = first === undefined ? "" : `?first=${encodeURIComponent(first)}`;
     const url = `${scheme}://${edge}/v1/watch${query}`;
-    return this.connect(url, ["convoy.v1", `token.${this.credentials.token}`]);
+    return this.connect(url, ["convoy.v1", `token.${this.token}`]);
   }
 
   /** So that a failover never has to wait for a new token. */
   renewTokenIfExpiring(): void {
-    if (expiryOf(this.credentials.token) - Date.now() < RENEW_BEFORE_MS) void this.renewToken();
+    if (expiryOf(this.token) - Date.now() < RENEW_BEFORE_MS) void this.renewToken();
   }
 
   protected connect(url: string, protocols: string[]): WebSocket {
@@ -112,11 +155,15 @@ export class Api {
   }
 
   private renewToken(): Promise<void> {
-    const { credentials } = this;
+    const { credentials, token: old } = this;
+    if (this.studentChanged) return Promise.resolve();
     if (credentials.refreshToken && performance.now() > this.renewedAt + RENEW_AT_MOST_EVERY_MS) {
       this.renewedAt = performance.now();
       this.renewal = credentials.refreshToken().then(
-        (token) => void (credentials.token = token),
+        (token) => {
+          // The page may have set one itself meanwhile, perhaps for the next student.
+          if (credentials.token === old) credentials.token = token;
+        },
         (error) => {
           this.renewedAt -= RENEW_AT_MOST_EVERY_MS - RENEW_AFTER_FAILURE_MS;
           console.error(error);
@@ -141,7 +188,7 @@ export class Api {
   }
 
   private async askAnyEdge(path: string): Promise<Response> {
-    const { otherEdges } = this;
+    const otherEdges = pageEdges().get(this.home) ?? [];
     const from = Math.floor(Math.random() * otherEdges.length);
     const others = [...otherEdges, ...otherEdges].slice(from, from + MOST_OTHER_EDGES);
     const attempts: Promise<Response>[] = [];
@@ -157,12 +204,18 @@ export class Api {
   }
 
   private async ask(host: string, path: string): Promise<Response> {
-    const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
-      headers: { Authorization: `Bearer ${this.credentials.token}` },
-      signal: AbortSignal.timeout(TIMEOUT_MS),
-    });
-    if (response.status >= 500) throw new HttpError(response.status);
+    const response = await this.fetchFrom(host, path);
+    const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
+    if (!answered) throw new HttpError(503);
     this.host = host;
     return response;
+  }
+
+  private fetchFrom(host: string, path: string, cache?: RequestCache): Promise<Response> {
+    return fetch(`${this.server.protocol}//${host}/v1/${path}`, {
+      headers: { Authorization: `Bearer ${this.token}` },
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+      cache,
+    });
   }
 }

@@ -4,14 +4,16 @@ import { Api, type Credentials, delay, HttpError } from "./api.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
-import { FRAMES_PER_SECOND, renditionOf, SPEEDS } from "./core/protocol.js";
+import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
+import { PageSockets } from "./page-sockets.js";
 import { Release } from "./release.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
 import { Device } from "./ui/device.js";
+import { gestureBegan } from "./ui/gesture.js";
 import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { parseTime } from "./ui/time.js";
@@ -20,9 +22,12 @@ const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
 const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
+// Edges learn of a change to a lecture within seconds of each other.
+const LOOKS_AT_A_MISSING_LECTURE = 10;
 
 // Shared by all elements, as a page may replace one with another for the same lecture.
 const departures = new Departures();
+const sockets = new PageSockets();
 
 export interface Diagnostics {
   edge?: string;
@@ -42,7 +47,7 @@ export interface Diagnostics {
 }
 
 export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOwner {
-  static readonly observedAttributes = ["lecture", "server", "start"];
+  static readonly observedAttributes = ["lecture", "server", "start", "token"];
 
   /** A page may set this before the element is defined, so it has no initial value here. */
   declare refreshToken?: () => Promise<string>;
@@ -56,6 +61,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private readonly device = new Device(this.controls);
   private readonly startMoment = new StartMoment();
   private presentation?: Presentation;
+  private api?: Api;
+  /** The load has ended in a refusal, which another token may not meet. */
+  private loadRefused = false;
   /** Ends when the lecture changes or the element leaves the page. */
   private lifetime?: AbortController;
   /** Play is wanted, and waits for the lecture or for the sound. */
@@ -126,16 +134,18 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   play(): void {
     const { session } = this;
     this.playWhenReady = !session;
+    if (this.loadRefused) this.reload();
     if (!session) return this.release?.onPlayPressed();
+    const began = gestureBegan();
     const sound = this.presentation?.sound;
     sound?.wake();
-    if (!sound?.mayBeBlocked) return session.play();
+    if (!sound?.mayBeBlocked) return session.play(began);
     // A lecture that ran on in silence would be saved as watched.
     this.playWhenReady = true;
     void sound.starts().then((started) => {
       if (this.session !== session || !this.playWhenReady) return;
       this.playWhenReady = false;
-      if (started) session.play();
+      if (started) session.play(began);
       else this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
     });
   }
@@ -147,10 +157,29 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   onPreferences({ muted, volume, language }: Preferences): void {
     this.presentation?.sound?.setVolume(muted ? 0 : volume);
-    this.presentation?.setLanguage(language);
+    if (this.session) this.presentation?.setLanguage(this.session.lecture, language);
   }
 
   connectedCallback(): void {
+    this.takeOverEarlyProperties();
+    this.reload();
+  }
+
+  /** A script that ran before this one has made them the element's own, which hides the setters. */
+  private takeOverEarlyProperties(): void {
+    for (const name of ["token", "currentTime", "playbackRate"] as const) {
+      if (!Object.hasOwn(this, name)) continue;
+      const value = this[name];
+      Reflect.deleteProperty(this, name);
+      try {
+        Reflect.set(this, name, value);
+      } catch (error) {
+        reportError(error);
+      }
+    }
+  }
+
+  private reload(): void {
     this.unload();
     const { signal } = (this.lifetime = new AbortController());
     document.addEventListener("visibilitychange", () => this.onVisibilityChange(), { signal });
@@ -169,23 +198,44 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   attributeChangedCallback(name: string, _old: string | null, value: string | null): void {
-    if (name !== "start") return this.lifetime && this.connectedCallback();
+    if (name === "token") return this.onToken();
+    if (name !== "start") return this.lifetime && this.reload();
     this.startMoment.set(parseTime(value), null);
     // It belongs to the lecture that is named when the page's script has finished.
     queueMicrotask(() => this.startFrame());
   }
 
+  /** A viewing is one student's, so the next student's lecture is loaded anew. */
+  private onToken(): void {
+    const { api } = this;
+    if (!api) return;
+    if (api.studentChanged) this.playWhenReady = false;
+    if (api.studentChanged || this.loadRefused) this.reload();
+    else api.keepToken();
+  }
+
   private onVisibilityChange(): void {
     // A phone may discard a hidden page without another word.
-    if (document.hidden) this.session?.savePlace();
-    else this.session?.checkPlace();
+    if (document.hidden) return this.session?.savePlace();
+    this.session?.checkPlace();
+    this.describeAnew();
+  }
+
+  private describeAnew(): void {
+    this.session?.describeAnew().then(
+      () => this.onPreferences(this.controls.preferences),
+      // The player says what is wrong when it next needs frames.
+      () => undefined,
+    );
   }
 
   private unload(): void {
     this.lifetime?.abort();
     this.session?.close();
     this.presentation?.close();
-    this.session = this.presentation = this.release = undefined;
+    this.session = this.presentation = this.release = this.api = undefined;
+    this.loadRefused = false;
+    this.announced = "pause";
     this.device.follow(undefined);
     this.controls.notice.hide();
     this.controls.render();
@@ -193,12 +243,14 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private async load(signal: AbortSignal): Promise<void> {
     const lecture = this.getAttribute("lecture");
-    if (lecture === null) return;
+    if (lecture === null || signal.aborted) return;
     if (!/^\d{1,9}$/.test(lecture)) return this.controls.notice.show(MESSAGES.notFound);
     const api = new Api(new URL(this.getAttribute("server") ?? "./", import.meta.url), this);
+    this.api = api;
     this.tokenNotice = () => api.refusal || MESSAGES.expired;
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!signal.aborted) {
+      const { token } = api;
       try {
         // Until then, looking costs the store nothing.
         if (this.release?.due === false) await api.json(`lectures/${lecture}`);
@@ -220,7 +272,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         this.controls.render();
         // The page's `refreshToken` may do better next time.
         const renewable = error instanceof HttpError && error.status === 401 && this.refreshToken;
-        if (final && !renewable) return;
+        this.loadRefused = final !== undefined && !renewable && token === api.token;
+        if (this.loadRefused) return;
         await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }
@@ -245,6 +298,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       speed: this.controls.preferences.speed,
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
       departures,
+      sockets,
       onTick: () => this.onTick(),
       onTrouble: (trouble) => this.onTrouble(trouble),
     };
@@ -268,6 +322,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       onTick: () => session.tick(),
       onSilenced: () => session.pause(),
       onFailure: (part) => this.session === session && notice.show(MESSAGES[part]),
+      onOutdated: () => this.describeAnew(),
       onMended: (part) => notice.isShowing(MESSAGES[part]) && notice.hide(),
     });
     this.onPreferences(this.controls.preferences);
@@ -292,6 +347,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
     if (state === this.announced) return;
     this.announced = state;
+    if (state === "play") this.startMoment.spend(this.getAttribute("lecture")!);
     // A listener may call the player, which is in the middle of a tick.
     queueMicrotask(() => this.dispatchEvent(new Event(state)));
   }
@@ -321,7 +377,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private offerNewRecording(): void {
     const run = (): void => {
       this.playWhenReady = true;
-      this.connectedCallback();
+      this.reload();
     };
     this.controls.notice.show(MESSAGES.replaced, { action: { label: "Play it", run } });
   }
@@ -340,15 +396,28 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     else this.controls.notice.show(this.tokenNotice(), { until: "playing" });
   }
 
+  /** An edge refuses a lecture whose release has been put off as it does one that is gone. */
+  private async lookForRelease(): Promise<void> {
+    const { session } = this;
+    for (let look = 0; look < LOOKS_AT_A_MISSING_LECTURE; look++) {
+      const error = await session?.describeAnew().catch((failure: unknown) => failure);
+      if (this.session !== session || !session?.paused) return;
+      if (error instanceof HttpError && error.opensIn !== undefined) return this.reload();
+      if (messageForFinalError(error) !== undefined) return;
+      await delay(LOAD_RETRY_MS);
+    }
+  }
+
   private onRefused(reason: string, retrying: boolean): void {
     const { notice } = this.controls;
     const viewing = this.session?.viewing;
     if (reason === "replaced") return this.offerNewRecording();
+    if (reason === "not_found") void this.lookForRelease();
     const text = messageForRefusal(reason, retrying);
     if (!retrying) {
       // If it was a change of speed, the menu must go back. The viewing is in mid-step now.
       queueMicrotask(() => viewing && this.controls.setSpeed(viewing.speed));
-      return notice.show(text, { until: viewing?.stopped ? "playing" : "read" });
+      return notice.show(text, { until: isFinal(reason) ? "playing" : "read" });
     }
     // Trouble that the buffer hides is not worth a word.
     if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(this.tokenNotice())) return;

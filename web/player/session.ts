@@ -5,11 +5,13 @@ import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
 import { type Offer, OtherPlace } from "./core/other-place.js";
 import { RateLimit } from "./core/pacing.js";
-import type { PlayerMessage } from "./core/protocol.js";
+import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
+import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
-import { WarmSocket } from "./warm-socket.js";
+import { Dialler } from "./dialler.js";
+import type { PageSockets } from "./page-sockets.js";
 
 const TICK_MS = 25;
 const TOKEN_CHECK_MS = 5000;
@@ -23,32 +25,41 @@ export interface SessionOptions {
   speed: number;
   limits: BufferLimits;
   departures: Departures;
+  sockets: PageSockets;
+  /** It replays a trace, so nobody is there to ask before another place is saved over. */
+  unattended?: boolean;
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
 
-/** One lecture on a page: it gives the viewing real sockets and timers, and keeps routes fresh. */
+/**
+ * One student's lecture in one element: it gives the viewing real sockets and timers, and keeps
+ * routes fresh.
+ */
 export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
+  /** The student has chosen a place, so it is worth a picture before the first play too. */
+  sought = false;
+  private readonly dialler: Dialler;
+  /** Names this student's place in this lecture. */
+  private readonly record: string;
+  private device?: Device;
   private readonly routes: Routes;
   private readonly ladder: Ladder;
   private readonly stills: Stills;
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
-  /** The student has chosen a place, so it is worth a picture before the first play too. */
-  private sought = false;
   private readonly timers: number[];
   /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
   private savedPosition: number;
   private readonly otherPlace: OtherPlace;
   /** What `otherPlace` has been told of the viewing. */
-  private seen: { id?: number; acknowledged?: number; elsewhere?: number } = {};
+  private seen: { id?: number; saved?: number; elsewhere?: number } = {};
   /** The viewing has met a saved place that the student must choose about. */
   private mustAsk = false;
   private readonly routeFetches = new RateLimit(3, 4000);
-  private warm?: WarmSocket;
   private closed = false;
   private fetchingRoute = false;
 
@@ -63,7 +74,7 @@ export class Session implements Environment {
 
   private constructor(
     private readonly api: Api,
-    readonly lecture: Lecture,
+    public lecture: Lecture,
     start: Start,
     exchangeTime: number,
     private readonly options: SessionOptions,
@@ -71,19 +82,22 @@ export class Session implements Environment {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
     this.ladder = new Ladder(lecture.renditions ?? [], lecture.key_interval, this.routes.path);
+    this.dialler = new Dialler(api, options.sockets, lecture.id, () => this.tick());
+    this.record = JSON.stringify([api.server, api.student, lecture.id]);
     // The warm connection is kept for the play.
     const apart: Environment = {
       now: () => this.now(),
       random: () => this.random(),
-      dial: (edge, first, events) =>
-        this.adopt(api.openSocket(edge, JSON.stringify(first)), events),
+      dial: (edge, first, events) => this.dialler.dial(edge, first, events),
     };
-    this.stills = new Stills(apart, this.routes, this.ladder, lecture);
-    api.otherEdges = this.routes.all();
-    const behindProxy = api.otherEdges.some((edge) => edge.includes("/"));
+    this.stills = new Stills(apart, this.routes, this.ladder, lecture, (reason) =>
+      this.refuseUnplayed(reason),
+    );
+    api.learnEdges(this.routes.all());
+    const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
     this.savedPosition = this.continuation(start.position ?? 0);
-    const unsaved = options.departures.unsavedPosition(lecture.id);
+    const unsaved = options.departures.unsavedPosition(this.record);
     this.otherPlace = new OtherPlace(lecture.frames);
     this.otherPlace.note(unsaved ?? this.savedPosition, "earlier");
     if (options.frame !== undefined) this.startAt(options.frame);
@@ -123,18 +137,23 @@ export class Session implements Environment {
   /** For a page that is ready, and waits for the student. */
   warmUp(): void {
     const [edge] = this.routes.choose(this.position, this.speed);
-    if (edge && !this.viewing && !this.closed) this.warm ??= new WarmSocket(this.api, edge);
+    if (edge && !this.viewing && !this.closed) this.options.sockets.warmUp(this, this.api, edge);
+  }
+
+  /** Call at each refresh of a screen that the student can see, with what it says. */
+  onDrawn(says: "place" | "takeover"): void {
+    this.otherPlace.onDrawn(this.now(), says);
   }
 
   acceptOffer(): void {
     const { offer } = this;
-    this.declineOffer();
+    this.otherPlace.accept();
     if (offer) this.seek(offer.frame);
   }
 
-  declineOffer(): void {
-    this.otherPlace.onChoice();
-    this.otherPlace.settle();
+  /** Here and below, `began` is when the student began to click or press. */
+  declineOffer(began = this.now()): void {
+    this.otherPlace.decline(began);
   }
 
   /** For a student who comes back to this page, and may have watched somewhere else meanwhile. */
@@ -142,8 +161,16 @@ export class Session implements Environment {
     if (this.paused) this.explainStall();
   }
 
-  play(): void {
-    if (this.offer) this.otherPlace.onChoice();
+  /** Takes an edited title or captions. Throws if the lecture is not to be had. */
+  async describeAnew(): Promise<void> {
+    const lecture = await this.api.json<Lecture>(`lectures/${this.lecture.id}`);
+    if (lecture.recording === this.lecture.recording) this.lecture = lecture;
+    else this.refuseUnplayed("replaced");
+  }
+
+  play(began = this.now()): void {
+    if (this.offer) this.otherPlace.choose(began);
+    this.options.sockets.onUsed(this);
     if (this.position >= this.lecture.frames) this.seek(0);
     if (!this.viewing || this.viewing.stopped) this.beginViewing();
     else this.act((viewing) => viewing.resume());
@@ -161,6 +188,7 @@ export class Session implements Environment {
   seek(frame: number): void {
     this.startAt(frame);
     this.sought = true;
+    this.options.sockets.onUsed(this);
     this.act((viewing) => viewing.seek(Math.round(frame)));
   }
 
@@ -171,7 +199,7 @@ export class Session implements Environment {
   }
 
   savePlace(): void {
-    this.act((viewing) => viewing.savePlace());
+    this.act((viewing) => viewing.resting || viewing.savePlace());
   }
 
   /** Only HTTP tells of a removed lecture, a refused token, or edges that the route lacks. */
@@ -180,9 +208,8 @@ export class Session implements Environment {
   }
 
   /** Takes the saved position back from another tab or device. */
-  saveHere(): void {
-    this.otherPlace.settle();
-    this.otherPlace.insist();
+  saveHere(began = this.now()): void {
+    this.otherPlace.insist(began);
     this.beginViewing();
   }
 
@@ -194,6 +221,7 @@ export class Session implements Environment {
     if (frame === undefined) this.otherPlace.settle();
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     this.retire();
+    this.device ??= options.departures.takeDevice(this.record, options.frame === undefined);
     this.viewing = new Viewing(this, this.routes, {
       lecture,
       frame,
@@ -202,18 +230,24 @@ export class Session implements Environment {
       limits,
       ladder: this.ladder,
       still: () => this.still?.buffer,
-      device: options.departures.device,
-      mayReplace: (stored) => !(this.mustAsk = !this.otherPlace.mayReplace(stored, this.position)),
+      device: this.device,
+      mayReplace: (stored) => this.mayReplace(stored),
       onTrouble,
     });
     this.tick();
   }
 
+  private mayReplace(stored: number): boolean {
+    this.mustAsk = !this.options.unattended && !this.otherPlace.mayReplace(stored, this.position);
+    return !this.mustAsk;
+  }
+
   /** The connection stays until the last save is answered. */
   close(): void {
     this.closed = true;
-    this.warm?.close();
+    this.options.sockets.onClosed(this);
     this.retire();
+    if (this.device) this.options.departures.releaseDevice(this.device);
     this.tick();
   }
 
@@ -221,8 +255,9 @@ export class Session implements Environment {
   tick(): void {
     if (this.mustAsk) this.viewing?.pause();
     this.mustAsk = false;
+    const { departures, sockets } = this.options;
+    if (this.viewing) this.viewing.mayStayConnected = sockets.mayStayConnected(this);
     this.viewing?.tick();
-    const { departures } = this.options;
     departures.tick(this.viewing);
     if (this.viewing) this.watchPlace(this.viewing);
     this.sharpen();
@@ -239,36 +274,8 @@ export class Session implements Environment {
   }
 
   dial(edge: string, first: PlayerMessage, events: SocketEvents): Socket {
-    const warm = this.warm?.take(edge);
-    this.warm = undefined;
-    warm?.send(JSON.stringify(first));
-    return this.adopt(warm ?? this.api.openSocket(edge, JSON.stringify(first)), events);
-  }
-
-  private adopt(socket: WebSocket, events: SocketEvents): Socket {
-    socket.binaryType = "arraybuffer";
-    // The WebSocket of the headless player cannot remove listeners by a signal.
-    let listening = true;
-    const listen = (
-      type: string,
-      handle: (event: MessageEvent<string | ArrayBuffer>) => void,
-    ): void => {
-      socket.addEventListener(type, (event) => {
-        if (!listening) return;
-        handle(event as MessageEvent<string | ArrayBuffer>);
-        this.tick();
-      });
-    };
-    listen("open", () => events.opened());
-    listen("message", (event) => events.received(event.data));
-    listen("close", () => events.closed());
-    return {
-      send: (text) => socket.send(text),
-      close: () => {
-        listening = false;
-        socket.close();
-      },
-    };
+    const warm = this.options.sockets.takeWarm(edge, this.api.token);
+    return this.dialler.dial(edge, first, events, warm);
   }
 
   private act(action: (viewing: Viewing) => void): void {
@@ -289,7 +296,7 @@ export class Session implements Environment {
 
   /** Where a first viewing starts. Absent leaves that to the store. */
   private chosenFrame(): number | undefined {
-    const unsaved = this.options.departures.unsavedPosition(this.lecture.id);
+    const unsaved = this.options.departures.unsavedPosition(this.record);
     return this.options.frame ?? (unsaved && this.continuation(unsaved));
   }
 
@@ -300,12 +307,12 @@ export class Session implements Environment {
 
   private watchPlace({ id, saver, place, position, paused }: Viewing): void {
     const { otherPlace, seen } = this;
-    const { acknowledged } = saver;
+    const saved = saver.acknowledgedSequence;
     // While it plays on, the student is told only that the place is saved somewhere else.
     const elsewhere = paused ? saver.elsewhere : undefined;
-    this.seen = { id, acknowledged, elsewhere };
+    this.seen = { id, saved, elsewhere };
     if (id && !seen.id && this.options.frame === undefined) otherPlace.settle(position);
-    if (acknowledged !== undefined && acknowledged !== seen.acknowledged) otherPlace.onSaved();
+    if (saved > (seen.saved ?? 0)) otherPlace.onSaved();
     if (paused) otherPlace.onPaused();
     if (elsewhere !== undefined && elsewhere !== seen.elsewhere)
       otherPlace.note(elsewhere, "elsewhere");
@@ -328,8 +335,13 @@ export class Session implements Environment {
   }
 
   private retire(): void {
-    if (this.viewing) this.options.departures.add(this.viewing);
+    if (this.viewing) this.options.departures.add(this.record, this.viewing);
     this.viewing = undefined;
+  }
+
+  /** A viewing hears of it when it next needs frames, and may show what it has until then. */
+  private refuseUnplayed(reason: RefusalReason): void {
+    if (!this.viewing) this.onTrouble({ kind: "refused", reason, retrying: false });
   }
 
   private onTrouble(trouble: Trouble): void {
@@ -342,15 +354,19 @@ export class Session implements Environment {
     this.fetchingRoute = true;
     try {
       const path = `lectures/${this.lecture.id}/start?speed=${this.options.speed}`;
-      this.api.otherEdges = this.routes.all();
+      this.api.learnEdges(this.routes.all());
       const own = this.paused ? this.ownPlace() : undefined;
+      const { saved } = this.seen;
       const { route, position } = await this.api.json<Start>(path);
       this.routes.learn(route);
-      if (own !== undefined && position !== null) this.onStored(position, own);
+      const outdated = (this.seen.saved ?? 0) !== (saved ?? 0);
+      if (own !== undefined && position !== null && !outdated) this.onStored(position, own);
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;
       if (status === 401) this.options.onTrouble({ kind: "expired" });
-      if (status === 404) this.act((viewing) => viewing.onRefused("not_found", 0));
+      if (status !== 404) return;
+      this.refuseUnplayed("not_found");
+      this.act((viewing) => viewing.onRefused("not_found", 0));
     } finally {
       this.fetchingRoute = false;
     }

@@ -15,6 +15,11 @@ export class StartMoment {
     this.wish = { frame, lecture };
   }
 
+  /** Once the lecture has played, it goes on from the student's place if it is loaded again. */
+  spend(lecture: string): void {
+    if (this.frameFor(lecture) !== undefined) this.set(undefined, lecture);
+  }
+
   frameFor(lecture: string): number | undefined {
     const time = new URLSearchParams(location.search).get("t");
     if (link?.time !== time) link = { time, lecture };

@@ -6,6 +6,7 @@ import type { Environment, Socket, SocketEvents } from "../player/core/environme
 import { DEFAULT_LIMITS } from "../player/core/frame-buffer.js";
 import { type EdgeMessage, type PlayerMessage, renditionOf } from "../player/core/protocol.js";
 import { Routes } from "../player/core/routes.js";
+import { SILENCE_MS } from "../player/core/timing.js";
 import { Viewing } from "../player/core/viewing.js";
 import { Painter } from "../player/media/painter.js";
 import { routeTo } from "./support/network.js";
@@ -43,11 +44,13 @@ class Rig implements Environment {
   readonly viewing: Viewing;
   readonly shown: { frame: number; at: number; rendition: number }[] = [];
   switches = 0;
-  mayDoubtUntil = 0;
+  /** How many more times the link may fall silent for as long as a dead edge does. */
+  doubtsAllowed = 0;
   /** Switches that came straight after the player's holds. */
   braked = 0;
   private lastHeard?: PlayerMessage;
   private time = 0;
+  private heardAt = 0;
   private linkFreeAt = 0;
   private events?: SocketEvents;
   private stream?: { next: number; dueAt: number; rendition: number };
@@ -94,7 +97,9 @@ class Rig implements Environment {
   }
 
   dial(_edge: string, first: PlayerMessage, events: SocketEvents): Socket {
-    assert(!this.events || this.time < this.mayDoubtUntil, "a slow link was taken for a dead edge");
+    const mayDoubt = (): boolean =>
+      this.time >= this.heardAt + SILENCE_MS && this.doubtsAllowed-- > 0;
+    assert(!this.events || mayDoubt(), "a slow link was taken for a dead edge");
     // A rival shares the link, so the present edge speaks first.
     if (this.events) return { send() {}, close() {} };
     this.events = events;
@@ -114,6 +119,7 @@ class Rig implements Environment {
         stream.dueAt += 40;
       }
       while (this.down[0] && this.down[0].at <= this.time) {
+        this.heardAt = this.time;
         this.events!.received(this.down.shift()!.data);
       }
       this.viewing.tick();
@@ -215,7 +221,7 @@ test("a link that slows down gets a smaller rendition with no skip, and the old 
   assert.equal(rig.rendition, STANDARD);
   rig.kbit_s = 800;
   // The next key frame is 916 ms of silence, on a link that has never been late.
-  rig.mayDoubtUntil = rig.now() + 3000;
+  rig.doubtsAllowed = 1;
   rig.run(60);
   assert.equal(rig.rendition, MIDDLE);
   assert(rig.frozen() < 2500, `frozen for ${rig.frozen()} ms`);

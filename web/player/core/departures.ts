@@ -1,34 +1,58 @@
 import type { Device } from "./saver.js";
 import type { Viewing } from "./viewing.js";
 
-/** A page's stopped viewings, which wait for the answer to their last save. */
+/**
+ * A page's stopped viewings, which wait for the answer to their last save. A `record` names one
+ * student's place in one lecture.
+ */
 export class Departures {
-  /** They and the viewings to come are all this one device. */
-  readonly device: Device = { lastSequence: 0 };
-  private viewings: Viewing[] = [];
+  private waiting: { record: string; viewing: Viewing }[] = [];
+  private readonly inUse = new WeakSet<Device>();
 
   get settled(): boolean {
-    return this.viewings.length === 0;
+    return this.waiting.length === 0;
   }
 
-  add(viewing: Viewing): void {
+  add(record: string, viewing: Viewing): void {
     viewing.stop();
-    this.viewings.push(viewing);
+    this.waiting.push({ record, viewing });
   }
 
   /** Where the student left off, if the store may not know it yet. */
-  unsavedPosition(lecture: number): number | undefined {
-    const shown = this.viewings.filter((each) => each.lecture === lecture && each.place.shownAny);
-    return shown.at(-1)?.saver.unsettled;
+  unsavedPosition(record: string): number | undefined {
+    return this.latest(record)?.saver.unsettled;
+  }
+
+  /**
+   * The store guards a place only against other devices, so each player is a device of its own. One
+   * that `continues` from an unsaved position goes on as the device that left it.
+   */
+  takeDevice(record: string, continues: boolean): Device {
+    const left = continues ? this.latest(record)?.device : undefined;
+    const device = left && !this.inUse.has(left) ? left : { lastSequence: 0 };
+    this.inUse.add(device);
+    return device;
+  }
+
+  releaseDevice(device: Device): void {
+    this.inUse.delete(device);
   }
 
   tick(present: Viewing | undefined): void {
-    this.viewings = this.viewings.filter((viewing) => {
+    this.waiting = this.waiting.filter(({ viewing }) => {
       // A later save of the old viewing would take the position from the new one.
-      if (present?.place.shownAny && present.lecture === viewing.lecture) viewing.abandon();
+      if (present?.place.shownAny && present.device === viewing.device) viewing.abandon();
       const { finished } = viewing;
       viewing.tick();
       return !finished;
     });
+  }
+
+  private latest(record: string): Viewing | undefined {
+    const shown = this.waiting.filter(
+      (each) => each.record === record && each.viewing.place.shownAny,
+    );
+    const viewing = shown.at(-1)?.viewing;
+    return viewing?.saver.unsettled === undefined ? undefined : viewing;
   }
 }

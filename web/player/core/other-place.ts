@@ -2,6 +2,10 @@ import { FRAMES_PER_SECOND } from "./protocol.js";
 
 // A place this near to where the student is has nothing to offer.
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
+/** A student needs this long to take in an offer. */
+export const READING_MS = 800;
+// Of a longer gap between two drawings, the page was hidden or busy for the rest.
+const LONGEST_DRAWING_MS = 250;
 
 /** A saved place that playing from here would overwrite. */
 export interface Offer {
@@ -14,39 +18,85 @@ function isNear(one: number, other: number | undefined): boolean {
   return other !== undefined && Math.abs(one - other) <= SAME_PLACE_FRAMES;
 }
 
-/** Sees to it that the student hears of a saved place before this page saves over it. */
+/** How long some words have been in the student's sight. */
+class Reading {
+  private drawnAt?: number;
+  private shownFor = 0;
+  private readAt = Infinity;
+
+  onDrawn(now: number): void {
+    this.shownFor += Math.min(now - (this.drawnAt ?? now), LONGEST_DRAWING_MS);
+    this.drawnAt = now;
+    if (this.shownFor >= READING_MS) this.readAt = Math.min(this.readAt, now);
+  }
+
+  doneBy(time: number): boolean {
+    return this.readAt <= time;
+  }
+}
+
+/**
+ * Decides whether this page may save over a place. That takes a choice which began after the place
+ * had been on the screen long enough to read. So each choice comes with the time at which it `began`.
+ */
 export class OtherPlace {
-  private noted?: Offer;
+  private noted?: Offer & { reading: Reading };
   /** The student has begun from this place or turned it down, and is not asked about it again. */
   private settled?: number;
   /** The place that was on offer when they chose, which alone may be saved over. */
   private consent?: number;
+  /** Of the word that another device is saving, with the button that takes the position back. */
+  private takeover = new Reading();
   /** They have asked to save here, whatever is stored. */
   private insisting = false;
 
   constructor(private readonly lectureFrames: number) {}
 
   offerAt(position: number): Offer | undefined {
-    return this.noted && !isNear(this.noted.frame, position) ? this.noted : undefined;
+    const { noted } = this;
+    if (!noted || isNear(noted.frame, position)) return undefined;
+    return { frame: noted.frame, kind: noted.kind };
   }
 
   /** The start and the end of a lecture are no places to go back to. */
   note(frame: number, kind: Offer["kind"]): void {
     const worthIt = frame > 0 && frame < this.lectureFrames && frame !== this.settled;
-    this.noted = worthIt ? { frame, kind } : undefined;
+    const reading = this.noted?.frame === frame ? this.noted.reading : new Reading();
+    this.noted = worthIt ? { frame, kind, reading } : undefined;
   }
 
+  /** Call at each refresh of a screen that the student can see, with what it says. */
+  onDrawn(now: number, says: "place" | "takeover"): void {
+    (says === "place" ? this.noted?.reading : this.takeover)?.onDrawn(now);
+  }
+
+  /** The student is at this place, so it is theirs to leave. */
   settle(frame = this.noted?.frame): void {
     this.settled = frame ?? this.settled;
     this.noted = undefined;
   }
 
-  onChoice(): void {
-    this.consent = this.noted?.frame ?? this.consent;
+  /** The student plays from where they are. False if they cannot have known of the other place. */
+  choose(began: number): boolean {
+    if (!this.noted?.reading.doneBy(began)) return false;
+    this.consent = this.noted.frame;
+    return true;
   }
 
-  insist(): void {
-    this.insisting = true;
+  /** They go to the place on offer, which loses nothing. */
+  accept(): void {
+    this.consent = this.noted?.frame ?? this.consent;
+    this.settle();
+  }
+
+  decline(began: number): void {
+    if (this.choose(began)) this.settle();
+  }
+
+  insist(began: number): void {
+    this.insisting = this.takeover.doneBy(began);
+    this.takeover = new Reading();
+    if (this.insisting) this.settle();
   }
 
   /** The student may now go on somewhere else. */
@@ -56,8 +106,9 @@ export class OtherPlace {
 
   /** This page owns the position, so any that it meets from now on is news. */
   onSaved(): void {
-    this.consent = undefined;
+    this.consent = this.settled = undefined;
     this.insisting = false;
+    this.takeover = new Reading();
   }
 
   /** For a student at `position`. If not, `stored` is on offer. */

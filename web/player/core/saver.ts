@@ -3,7 +3,7 @@ import { Backoff, RateLimit } from "./pacing.js";
 import type { Message, Save } from "./protocol.js";
 import { QUORUM_RETRY_MS, RECOVERY_MS, SAVE_GAP_MS, SAVE_INTERVAL_MS } from "./timing.js";
 
-/** What makes all of one page's viewings a single writer to the store, and so never rivals. */
+/** What makes one player's viewings a single writer to the store, and so never rivals. */
 export interface Device {
   /** The first viewing's, as an edge gave it. */
   id?: number;
@@ -21,6 +21,7 @@ export interface SaverOptions {
 export class Saver {
   epoch = 0;
   acknowledged?: number;
+  acknowledgedSequence = 0;
   unsettled?: number;
   /** Another device owns the position, so nothing is saved until the next `press`. */
   superseded = false;
@@ -37,7 +38,6 @@ export class Saver {
   private waitingSince = Infinity;
   private sendAt = 0;
   private awaited = 0;
-  private acknowledgedSequence = 0;
   /** The last sequence sent before the latest press, until a later save is acknowledged. */
   private pressedAfter?: number;
 

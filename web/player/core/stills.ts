@@ -3,7 +3,13 @@ import { DEFAULT_LIMITS, FrameBuffer } from "./frame-buffer.js";
 import type { Ladder } from "./ladder.js";
 import { Link, type LinkEvents } from "./link.js";
 import { Backoff, RateLimit } from "./pacing.js";
-import { type EdgeMessage, type Frames, isFinal, NORMAL_SPEED } from "./protocol.js";
+import {
+  type EdgeMessage,
+  type Frames,
+  isFinal,
+  NORMAL_SPEED,
+  type RefusalReason,
+} from "./protocol.js";
 import type { Routes } from "./routes.js";
 import { GIVE_UP_MS, START_MS } from "./timing.js";
 
@@ -38,6 +44,7 @@ export class Stills implements LinkEvents {
     private readonly routes: Routes,
     private readonly ladder: Ladder,
     private readonly lecture: { id: number; key_interval: number; recording?: number },
+    private readonly onFinalRefusal: (reason: RefusalReason) => void,
   ) {
     this.backoff = new Backoff(environment);
   }
@@ -74,6 +81,7 @@ export class Stills implements LinkEvents {
       this.onFrames(fetch, message);
     } else if (message.type === "refused" && isFinal(message.reason)) {
       this.fail(Infinity);
+      this.onFinalRefusal(message.reason);
     } else if (message.type === "refused" && message.reason === "edge_full") {
       this.fail(message.everywhere ? message.retry_ms : 0);
     } else if (message.type === "refused" || message.type === "detached") {

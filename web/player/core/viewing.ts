@@ -16,7 +16,7 @@ import {
 } from "./protocol.js";
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
-import { Saver, type SaverOptions } from "./saver.js";
+import { type Device, Saver, type SaverOptions } from "./saver.js";
 import {
   afterAction,
   afterProgress,
@@ -86,6 +86,8 @@ export class Viewing implements FeedListener {
   /** 0 until it is admitted. */
   id = 0;
   paused = false;
+  /** False hangs up while it is paused and has nothing to save. */
+  mayStayConnected = true;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   private jump?: Jump;
@@ -181,6 +183,15 @@ export class Viewing implements FeedListener {
     return this.options.lecture.id;
   }
 
+  get device(): Device {
+    return this.options.device;
+  }
+
+  get resting(): boolean {
+    const idle = this.paused && !this.jump && this.saver.unsettled === undefined;
+    return idle && !this.mayStayConnected;
+  }
+
   get placeTrouble(): PlaceTrouble | undefined {
     return this.place.trouble(this.position);
   }
@@ -260,6 +271,10 @@ export class Viewing implements FeedListener {
 
   tick(): void {
     if (this.finished) return this.feed.close();
+    if (this.resting) {
+      this.halt();
+      return this.feed.close();
+    }
     const now = this.environment.now();
     if (this.place.gated) this.tryGate();
     this.advanceScreen();

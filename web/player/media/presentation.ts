@@ -1,4 +1,4 @@
-import { type Api, captionLanguage, delay, type Lecture } from "../api.js";
+import { type Api, captionLanguage, delay, HttpError, type Lecture } from "../api.js";
 import { Backoff } from "../core/pacing.js";
 import type { Session } from "../session.js";
 import { Captions } from "./captions.js";
@@ -15,7 +15,9 @@ export interface Stage {
   onPainted: (frame: number) => void;
   onTick: () => void;
   onFailure: (part: "picture" | "sound" | "captions") => void;
-  onMended: (part: "captions") => void;
+  onMended: (part: "picture" | "captions") => void;
+  /** The lecture lacks captions that its description named. */
+  onOutdated: () => void;
   onSilenced: () => void;
 }
 
@@ -48,7 +50,7 @@ export class Presentation {
 
   constructor(
     private readonly api: Api,
-    private readonly lecture: Lecture,
+    private lecture: Lecture,
     private readonly stage: Stage,
   ) {
     const { canvas, onFailure } = stage;
@@ -59,7 +61,9 @@ export class Presentation {
     if (picture) {
       const codecOf = (rendition: number): string =>
         (lecture.renditions?.find(({ id }) => id === rendition) ?? picture).codec;
-      source = new VideoSource(context, codecOf, () => onFailure("picture"));
+      source = new VideoSource(context, codecOf, (works) =>
+        (works ? stage.onMended : onFailure)("picture"),
+      );
       this.showPoster(api, id, context).catch(console.error);
     }
     this.captions = new Captions(stage.captionBox);
@@ -75,28 +79,37 @@ export class Presentation {
   }
 
   /** Call at each refresh of the display. */
-  refresh({ viewing, still, position, lecture }: Session): void {
+  refresh({ viewing, still, position, lecture, sought }: Session): void {
     if (still) this.painter.showStill(still, viewing?.place);
     else if (viewing) this.painter.refresh(viewing);
     const now = performance.now();
-    const behind = position - (this.painted ?? position);
+    // The poster stands for the lecture until the student chooses a moment.
+    const behind = position - (this.painted ?? (sought ? Infinity : position));
     const current = behind >= 0 && behind <= TRAILING_FRAMES;
     if (current) this.upToDateAt = now;
     this.outdated =
       !current && (position >= lecture.frames || now > this.upToDateAt + OLD_PICTURE_MS);
   }
 
-  setLanguage(wanted: string | undefined): void {
-    const language = captionLanguage(this.lecture, wanted);
-    if (language === undefined || language === this.language) return;
+  setLanguage(lecture: Lecture, wanted: string | undefined): void {
+    this.lecture = lecture;
+    const language = captionLanguage(lecture, wanted);
+    if (language === this.language) return;
     this.language = language;
-    void this.loadCaptions(language);
+    this.showCaptions([], "");
+    if (language === undefined) this.stage.onMended("captions");
+    else void this.loadCaptions(language);
   }
 
   close(): void {
     this.closed = true;
     this.painter.close();
     this.sound?.close();
+  }
+
+  private showCaptions(cues: VTTCue[], language: string): void {
+    this.captions.use(cues, language);
+    if (this.painted !== undefined) this.captions.show(this.painted);
   }
 
   private async loadCaptions(language: string): Promise<void> {
@@ -107,11 +120,12 @@ export class Presentation {
       try {
         const cues = await Captions.parse(await this.api.blob(path));
         if (!wanted()) return;
-        this.captions.use(cues, language);
-        if (this.painted !== undefined) this.captions.show(this.painted);
+        this.showCaptions(cues, language);
         return this.stage.onMended("captions");
-      } catch {
-        if (wanted()) this.stage.onFailure("captions");
+      } catch (error) {
+        if (!wanted()) return;
+        if (error instanceof HttpError && error.status === 404) this.stage.onOutdated();
+        else this.stage.onFailure("captions");
         await delay(backoff.afterFailure(CAPTIONS_RETRY_MS) - performance.now());
       }
     }

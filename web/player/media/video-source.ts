@@ -15,12 +15,14 @@ export class VideoSource implements PictureSource {
   private wanted = 0;
   private unfed = 0;
   private errors = 0;
+  /** The key frame from which the decoder last began. */
+  private begunAt?: number;
   private lastFed?: Uint8Array;
 
   constructor(
     private readonly context: CanvasRenderingContext2D,
     private readonly codecOf: (rendition: number) => string,
-    private readonly onFailure: () => void,
+    private readonly onChange: (works: boolean) => void,
   ) {}
 
   prepare(buffer: FrameBuffer, frame: number): void {
@@ -32,9 +34,10 @@ export class VideoSource implements PictureSource {
       // Pictures that are ready cover the time that the new decoder needs.
       if (lostTrack) this.discard(Infinity);
       this.closeDecoder();
-      if (!buffer.at(key) || this.errors >= MOST_ERRORS_IN_A_ROW) return;
+      // What keeps failing is left alone, and each other key frame gets one try.
+      if (!buffer.at(key) || (this.errors >= MOST_ERRORS_IN_A_ROW && key === this.begunAt)) return;
       this.decoder = this.makeDecoder();
-      this.unfed = key;
+      this.unfed = this.begunAt = key;
     }
     this.wanted = frame;
     this.discard(frame);
@@ -66,6 +69,7 @@ export class VideoSource implements PictureSource {
     }
     this.context.drawImage(picture, 0, 0, canvas.width, canvas.height);
     this.wanted = frame + 1;
+    if (this.errors >= MOST_ERRORS_IN_A_ROW) this.onChange(true);
     this.errors = 0;
     return true;
   }
@@ -90,7 +94,7 @@ export class VideoSource implements PictureSource {
         this.discard(this.wanted);
       },
       error: () => {
-        if (++this.errors === MOST_ERRORS_IN_A_ROW) this.onFailure();
+        if (++this.errors === MOST_ERRORS_IN_A_ROW) this.onChange(false);
       },
     });
   }

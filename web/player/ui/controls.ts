@@ -2,6 +2,7 @@ import { captionLanguage, type Lecture } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
 import type { Release } from "../release.js";
 import type { Session } from "../session.js";
+import { gestureBegan } from "./gesture.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
 import { Notice } from "./notice.js";
@@ -12,6 +13,8 @@ import { loadPreferences, type Preferences, storePreferences } from "./preferenc
 import { formatTime, linkToFrame } from "./time.js";
 
 const IDLE_AFTER_MS = 3000;
+// A small window may never hold much more of the player than this.
+const IN_VIEW_SHARE = 0.25;
 
 export interface ControlsOwner {
   readonly session?: Session;
@@ -54,6 +57,7 @@ export class Controls implements Commands {
   private usingPointer = false;
   private scrubbing = false;
   private activeAt = 0;
+  private inView = false;
 
   constructor(
     private readonly root: ShadowRoot,
@@ -77,6 +81,10 @@ export class Controls implements Commands {
     this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;
     this.listen();
+    new IntersectionObserver(
+      (entries) => (this.inView = entries.at(-1)!.intersectionRatio >= IN_VIEW_SHARE),
+      { threshold: IN_VIEW_SHARE },
+    ).observe(this.frame);
   }
 
   part<Part extends HTMLElement>(id: string): Part {
@@ -112,7 +120,7 @@ export class Controls implements Commands {
     setAttribute(this.part("cc"), "aria-pressed", String(captions));
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
-    this.placeNotice.render(session);
+    this.placeNotice.render(session, this.inView && !document.hidden);
     if (session) return this.renderLecture(session);
     setText(this.part("invitation"), "Play");
     setText(this.part("continue"), "");
@@ -178,7 +186,7 @@ export class Controls implements Commands {
       start: () => {
         this.frame.focus();
         // Both places were on offer, and this is the student's choice.
-        this.owner.session?.declineOffer();
+        this.owner.session?.declineOffer(gestureBegan());
         this.togglePlay();
       },
       continue: () => {

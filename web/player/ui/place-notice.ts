@@ -1,6 +1,7 @@
 import type { Offer } from "../core/other-place.js";
 import type { PlaceTrouble } from "../core/place.js";
 import type { Session } from "../session.js";
+import { gestureBegan } from "./gesture.js";
 import { MESSAGES } from "./messages.js";
 import { Notice, type NoticeOptions } from "./notice.js";
 import { formatTime } from "./time.js";
@@ -13,7 +14,7 @@ function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"
         run: () => session.seek(trouble.from),
       };
     case "superseded":
-      return { label: "Save it here", run: () => session.saveHere() };
+      return { label: "Save it here", run: () => session.saveHere(gestureBegan()) };
     case "unsaved":
       return undefined;
   }
@@ -32,10 +33,13 @@ export class PlaceNotice {
     this.notice = new Notice(box);
   }
 
-  render(session: Session | undefined): void {
+  /** `inSight` means that the student can see it. */
+  render(session: Session | undefined, inSight: boolean): void {
     const trouble = session?.viewing?.placeTrouble;
     // Before the first play, the offer is a button beside the one that starts.
     const offer = session?.viewing && trouble?.kind !== "rewound" ? session.offer : undefined;
+    if (inSight && trouble?.kind !== "rewound") session?.onDrawn("place");
+    if (inSight && !offer && trouble?.kind === "superseded") session?.onDrawn("takeover");
     const saying = JSON.stringify(offer ?? trouble ?? "");
     if (saying === this.said) return;
     this.said = saying;
@@ -59,7 +63,11 @@ export class PlaceNotice {
     };
     this.notice.show(MESSAGES[kind](time), {
       action: { label: `Continue from ${time}`, run },
-      onDismissed: () => session.declineOffer(),
+      onDismissed: () => {
+        // An offer that came too late to be read stays.
+        this.said = "";
+        session.declineOffer(gestureBegan());
+      },
     });
   }
 }

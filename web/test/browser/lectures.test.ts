@@ -134,6 +134,70 @@ test("a removed lecture says so, and is no fault of the cluster's", async (t) =>
   assert.deepEqual(await faults(), known);
 });
 
+for (const [change, words] of [
+  ["remove", "isn’t available"],
+  ["replace", "has a new recording"],
+] as const) {
+  test(`a page that has not played tells of a \`${change}\` at the first scrub`, async (t) => {
+    const file = record(`${change}.mp4`, "color=red:s=160x90:d=30");
+    const id = await cluster.convoy("ingest", file);
+    const viewer = await open(t, id, /recording/);
+    await viewer.until(() => player.duration > 0);
+    const other = change === "replace" ? [record("other.mp4", "color=blue:s=96x96:d=40")] : [];
+    await cluster.convoy("lectures", change, id, ...other);
+    // Until its edge has heard of the change, each scrub brings a picture.
+    const said = viewer.page.getByRole("status").getByText(words);
+    for (let second = 0; await said.isHidden(); second++) {
+      assert(second < 29, "nothing was said");
+      await viewer.page.evaluate((time) => (player.currentTime = time), second);
+      await viewer.page.waitForTimeout(1000);
+    }
+  });
+}
+
+test("a release that is put off under an open page is waited for", async (t) => {
+  const id = await cluster.convoy("ingest", record("late.mp4", "color=red:s=160x90:d=120"));
+  const viewer = await open(t, id, /recording/);
+  await viewer.until(() => player.duration > 0);
+  await cluster.convoy("lectures", "edit", id, "--release", "2099-01-01T12:00Z");
+  await open(t, id, /opens/);
+  await viewer.page.locator("#start").click();
+  await viewer.page.getByRole("status").getByText("This lecture opens on").waitFor();
+});
+
+test("captions that were removed under an open page leave its menu", async (t) => {
+  const id = await cluster.convoy("ingest", record("three.mp4", "color=red:s=160x90:d=120"));
+  for (const language of ["en", "de", "fr"]) {
+    await writeFile(cluster.path("cues.srt"), `1\n00:00:00,000 --> 00:02:00,000\nIn ${language}\n`);
+    const options = ["--captions", cluster.path("cues.srt"), "--language", language];
+    await cluster.convoy("lectures", "edit", id, ...options);
+  }
+  const viewer = await open(t, id, /"fr"/);
+  await viewer.play();
+  await cluster.convoy("lectures", "edit", id, "--remove-captions", "de");
+  await open(t, id, /^(?!.*"de")/);
+  await viewer.page.locator("#language").selectOption("de", { force: true });
+  await viewer.page.locator("#language [value=de]").waitFor({ state: "detached" });
+  await viewer.page.getByText("In en").waitFor();
+  assert(await viewer.page.getByText("Trying again").isHidden());
+});
+
+test("an open lecture's heading follows an edit when the student returns to the tab", async (t) => {
+  const file = record("titled.mp4", "color=red:s=160x90:d=5");
+  const id = await cluster.convoy("ingest", file, "--title", "Before");
+  await cluster.awaitLecture(id);
+  const token = await cluster.convoy("token", "returning");
+  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=${id}#token=${token}`);
+  t.after(() => viewer.close());
+  await viewer.page.getByRole("heading", { name: "Before" }).waitFor();
+  await cluster.convoy("lectures", "edit", id, "--title", "After");
+  await open(t, id, /After/);
+  await viewer.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await viewer.page.getByRole("heading", { name: "After" }).waitFor();
+  await viewer.page.getByRole("region", { name: "Player: After" }).waitFor();
+  assert.equal(await viewer.page.title(), "After");
+});
+
 test("a page that came early offers Play at the release, whatever its own clock says", async (t) => {
   const id = await cluster.convoy(
     "ingest",

@@ -49,6 +49,7 @@ async function storedSeconds(token: string, id: number): Promise<number | null> 
 async function leaveOffAt(viewer: Viewer, seconds: number): Promise<number> {
   await viewer.until(() => player.duration > 0);
   await viewer.page.evaluate((time) => (player.currentTime = time), seconds);
+  await viewer.read();
   await viewer.play();
   return viewer.pauseAndSave();
 }
@@ -65,6 +66,7 @@ for (const choice of ["the other", "this"]) {
     await first.until(() => player.paused);
     assert.equal(await storedSeconds(token, 3), there);
     if (choice === "this") {
+      await first.read();
       await first.page.evaluate(() => player.play());
     } else {
       await first.page.getByRole("button", { name: /^Continue from 2:2/ }).click();
@@ -75,6 +77,46 @@ for (const choice of ["the other", "this"]) {
     assert(choice === "this" ? saved > here && saved < 100 : saved > there);
   });
 }
+
+for (const gesture of ["a slow click that brings the focus", "a double click"]) {
+  test(`${gesture} is no consent to the offer that it raises`, async (t) => {
+    const token = await newToken();
+    const first = await embed(t, `lecture="3" token="${token}"`);
+    await leaveOffAt(first, 41);
+    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+    const { page } = first;
+    await page.locator("#picture").hover({ position: { x: 20, y: 100 } });
+    if (gesture === "a double click") {
+      await page.mouse.down();
+      await page.mouse.up();
+    }
+    await page.mouse.down();
+    await page.evaluate(() => dispatchEvent(new Event("focus")));
+    await page.getByText(/You reached 2:2\d/).waitFor();
+    await first.read();
+    await page.mouse.up();
+    await first.read();
+    await first.until(() => player.paused);
+    assert.equal(await storedSeconds(token, 3), there);
+  });
+}
+
+test("a new token of another student loads their place, and leaves both as they were", async (t) => {
+  const [ada, bob] = [await newToken(), await newToken()];
+  const bobs = await leaveOffAt(await embed(t, `lecture="3" token="${bob}"`), 1200);
+  const viewer = await embed(t, `lecture="3" token="${ada}"`);
+  const adas = await leaveOffAt(viewer, 60);
+  await viewer.page.evaluate((token) => (player.token = token), bob);
+  await viewer.page.getByText(/Play from 20:0/).waitFor();
+  assert.deepEqual([await storedSeconds(ada, 3), await storedSeconds(bob, 3)], [adas, bobs]);
+});
+
+test("a link's moment is used once", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`, { query: "?t=83" });
+  await leaveOffAt(viewer, 600);
+  await viewer.page.evaluate(() => document.body.append(player));
+  await viewer.page.getByText(/Play from 10:0/).waitFor();
+});
 
 test("a link's moment and the saved place are both offered", async (t) => {
   const token = await newToken();
@@ -116,6 +158,8 @@ test("a moment to start at belongs to one lecture", async (t) => {
 
   async function leaveAtStart(student: string): Promise<void> {
     const viewer = await embed(t, `lecture="4" token="${student}" start="0"`);
+    await viewer.until(() => player.duration > 0);
+    await viewer.read();
     await viewer.play();
     await viewer.page.evaluate(() => {
       player.pause();

@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type Browser, chromium, firefox, type Page } from "playwright-core";
+import { READING_MS } from "../../player/core/other-place.js";
 import type { ConvoyPlayer, Diagnostics } from "../../player/player.js";
 import { BARS } from "./cluster.js";
 
@@ -160,6 +161,17 @@ export class Viewer {
   async play(): Promise<void> {
     await this.page.locator("#start").click();
     await this.watch(1);
+  }
+
+  /** Looks at the screen for long enough to have read an offer, however slowly it is drawn. */
+  async read(): Promise<void> {
+    await this.page.evaluate(async (wanted) => {
+      for (let seen = 0; seen < wanted;) {
+        const from = performance.now();
+        await new Promise(requestAnimationFrame);
+        seen += Math.min(performance.now() - from, 100);
+      }
+    }, 1.5 * READING_MS);
   }
 
   /** Returns the saved place, in seconds. */

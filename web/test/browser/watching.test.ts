@@ -132,8 +132,14 @@ test("a second device continues where the first paused, and the first is told", 
 
   await laptop.page.evaluate(() => dispatchEvent(new Event("focus")));
   await laptop.page.getByText(/You reached 1:\d\d/).waitFor();
-  await laptop.page.getByRole("button", { name: "Play", exact: true }).click();
+  // The laptop asks again if the phone has saved while the offer was being read.
+  do {
+    await laptop.read();
+    await laptop.page.getByRole("button", { name: "Play", exact: true }).click();
+    await laptop.until((left) => player.paused || player.diagnostics!.saved! * 25 > left, position);
+  } while (await laptop.page.evaluate(() => player.paused));
   await phone.page.getByText("another tab or device").waitFor();
+  await phone.read();
   await phone.page.getByRole("button", { name: "Save it here" }).click();
   await laptop.page.getByText("another tab or device").waitFor();
 });

@@ -17,6 +17,7 @@ export const ONE_WAY_MS = 10;
 const OPENING_MS = 20;
 const ANSWER_WITHIN_MS = 300;
 
+type Ticket = { viewing: number; epoch: number };
 type PlayMessage = Extract<PlayerMessage, { type: "play" }>;
 type Sent<Message> = Message & { edge: string; at: number };
 
@@ -77,6 +78,7 @@ export class Connection implements Socket {
   /** Frames from `frame` on wait for a save. It is the one numbered `sequence`, once it has come. */
   private recovery?: { frame: number; since: number; sequence?: number };
   private acknowledged = 0;
+  private viewing = 0;
   private before = LECTURE.frames;
   private leadIn = false;
   private speed = 100;
@@ -202,7 +204,7 @@ export class Connection implements Socket {
   private save({ sequence, position, epoch, claim }: Save, isPlace: boolean): void {
     if (this.recovery && isPlace) this.recovery.sequence = sequence;
     this.network.later(() => {
-      const { rival, stored } = this.network;
+      const [rival, { stored }] = [this.network.rivalOf(this.viewing), this.network];
       const outranked = rival !== undefined && epoch < rival;
       const reason = this.edge.saveFailure ?? (outranked && !claim ? "superseded" : undefined);
       if (reason) {
@@ -210,7 +212,7 @@ export class Connection implements Socket {
       } else if (outranked) {
         return this.say({ type: "ticket", sequence, epoch: rival + 1, position: stored });
       } else {
-        this.network.store(sequence, position);
+        this.network.store(sequence, position, { viewing: this.viewing, epoch });
         this.acknowledged = position;
         this.say({ type: "saved", sequence, position, epoch: 3 });
       }
@@ -232,6 +234,7 @@ export class Connection implements Socket {
     const due_in_ms = play.due_in_ms && play.due_in_ms + this.edge.lateness;
     const viewing =
       play.reason === "start" ? (play.device ?? this.network.beginViewing()) : play.viewing!;
+    this.viewing = viewing;
     this.say({
       type: "admitted",
       request,
@@ -272,6 +275,9 @@ export class Network implements Environment {
   private storedSequence = 0;
   /** The epoch under which another device has saved `stored`. */
   rival?: number;
+  /** Once this is set, the store tells the page's own viewings apart too. */
+  owner?: Ticket;
+  onDisplaced?: (place: number, by: number) => void;
   private lastViewing = 41;
   private connections: Connection[] = [];
   private readonly pending: { at: number; run: () => unknown }[] = [];
@@ -300,7 +306,7 @@ export class Network implements Environment {
   }
 
   edge(name: string): Edge {
-    return [this.a, this.b, this.c].find((edge) => edge.name === name)!;
+    return [this.a, this.b, this.c].find((edge) => edge.name === name.split("/").at(-1))!;
   }
 
   dial(name: string, first: PlayerMessage, events: SocketEvents): Connection {
@@ -321,8 +327,15 @@ export class Network implements Environment {
     return ++this.lastViewing;
   }
 
-  store(sequence: number, position: number): void {
-    if (sequence < this.storedSequence) return;
+  rivalOf(viewing: number): number | undefined {
+    const { owner } = this;
+    return owner && owner.viewing !== viewing ? owner.epoch + 10 : this.rival;
+  }
+
+  store(sequence: number, position: number, { viewing, epoch }: Ticket): void {
+    if (this.owner && this.owner.viewing !== viewing) this.onDisplaced?.(this.stored!, viewing);
+    else if (sequence < this.storedSequence) return;
+    if (this.owner) this.owner = { viewing, epoch: Math.max(epoch, this.owner.epoch) };
     this.storedSequence = sequence;
     this.stored = position;
   }

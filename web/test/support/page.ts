@@ -6,22 +6,48 @@ import { Api, type Credentials } from "../../player/api.js";
 import { Departures } from "../../player/core/departures.js";
 import { DEFAULT_LIMITS } from "../../player/core/frame-buffer.js";
 import type { PlayerMessage } from "../../player/core/protocol.js";
+import { PageSockets } from "../../player/page-sockets.js";
 import { Session, type SessionOptions } from "../../player/session.js";
-import { type Connection, LECTURE, Network, routeTo, STEP_MS } from "./network.js";
+import { type Connection, Edge, LECTURE, Network, routeTo, STEP_MS } from "./network.js";
+
+export function tokenOf(student: string, serial = 1): string {
+  return `header.${btoa(JSON.stringify({ sub: student, jti: serial }))}.signature`;
+}
+
+/** Chromium's rule: handshakes wait longer the more have failed in the last two to four minutes. */
+class Throttle {
+  pending = 0;
+  readonly ends: { at: number; opened: boolean }[] = [];
+
+  delay(now: number, random: number): number {
+    const recent = this.ends.filter(({ at }) => at >= (Math.floor(now / 120_000) - 1) * 120_000);
+    const opened = recent.filter((end) => end.opened).length;
+    const steps = this.pending + Math.floor((recent.length - opened) / (opened + 1));
+    return Math.floor((1000 + 4000 * random) * 2 ** (Math.min(steps, 16) - 16));
+  }
+}
 
 /** The page was served by edge "a". */
 export class Page extends Network {
   readonly credentials: Credentials = { token: "first" };
-  /** The one that edges accept. */
+  /** The one that edges accept, beside those of `tokenOf`. */
   validToken = "first";
+  /** The student can see the players. */
+  inSight = true;
+  lecture = { ...LECTURE, title: "First" };
+  /** Hosts for which a proxy says 404. */
+  readonly retired = new Set<string>();
+  readonly throttle = new Throttle();
+  readonly dialled: { edge: string; token: string }[] = [];
   route = routeTo("a", "b");
   readonly fetched: { edge: string; at: number }[] = [];
   readonly troubles: Parameters<SessionOptions["onTrouble"]>[0][] = [];
   private departures = new Departures();
+  private sockets = new PageSockets();
   private readonly intervals = new Map<number, () => void>();
 
-  constructor(context: TestContext) {
-    super();
+  constructor(context: TestContext, seed?: number) {
+    super(seed);
     const { mock } = context;
     mock.method(performance, "now", () => this.now());
     mock.method(Math, "random", () => this.random());
@@ -47,18 +73,29 @@ export class Page extends Network {
     });
   }
 
-  async open(frame?: number): Promise<Session> {
-    const session = Session.open(new Api(new URL("http://a/"), this.credentials), {
+  accepts(token: string): boolean {
+    return token === this.validToken || atob(token.split(".")[1] ?? "").includes("jti");
+  }
+
+  async open(frame?: number, credentials = this.credentials): Promise<Session> {
+    let session: Session | undefined;
+    const opening = Session.open(new Api(new URL("http://a/"), credentials), {
       lecture: LECTURE.id,
       frame,
       speed: 100,
       limits: DEFAULT_LIMITS,
       departures: this.departures,
-      onTick() {},
+      sockets: this.sockets,
+      onTick: () => {
+        if (!this.inSight) return;
+        session?.onDrawn("place");
+        if (!session?.offer && session?.viewing?.saver.superseded) session.onDrawn("takeover");
+      },
       onTrouble: (trouble) => this.troubles.push(trouble),
-    });
-    await this.run(50);
-    return session;
+    }).then((opened) => (session = opened));
+    do await this.run(50);
+    while (!session && this.now() < this.fetched.at(-1)!.at + 1000);
+    return opening;
   }
 
   /** Nothing is told, and only the device's storage is left. */
@@ -66,6 +103,7 @@ export class Page extends Network {
     for (const connection of this.openConnections) connection.close();
     this.intervals.clear();
     this.departures = new Departures();
+    this.sockets = new PageSockets();
   }
 
   /** Opens the lecture and plays it for 8 s. */
@@ -96,15 +134,18 @@ export class Page extends Network {
   }
 
   private fetch(url: string, { headers, signal }: RequestInit): Promise<Response> {
-    const { host, pathname } = new URL(url);
+    const [host, path] = partsOf(url);
     this.fetched.push({ edge: host, at: this.now() });
-    const { state, saveFailure } = this.edge(host);
-    const valid = new Headers(headers).get("Authorization") === `Bearer ${this.validToken}`;
+    const retired = this.retired.has(host);
+    const { state, saveFailure } = retired ? new Edge(host) : this.edge(host);
+    const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
     const position = saveFailure === "no_quorum" ? null : (this.stored ?? null);
-    const body = pathname.endsWith("/start") ? { route: this.route, position } : LECTURE;
+    const body = path.includes("/start") ? { route: this.route, position } : this.lecture;
+    const status = retired ? 404 : valid ? 200 : 401;
     const response = {
-      ok: valid,
-      status: valid ? 200 : 401,
+      ok: status === 200,
+      status,
+      headers: new Headers(retired ? {} : { "Access-Control-Allow-Origin": "*" }),
       json: () => Promise.resolve(body),
       text: () => Promise.resolve(""),
     };
@@ -117,30 +158,70 @@ export class Page extends Network {
   }
 }
 
-/** As in a browser, a handshake that is refused looks like any other close. */
+function partsOf(url: string): [edge: string, path: string] {
+  return url.replace(/^\w+:\/\//, "").split("/v1/") as [string, string];
+}
+
+/** As in a browser, a handshake that is refused or cancelled looks like any other close. */
 function socketsOf(page: Page): unknown {
   return class extends EventTarget {
-    private readonly connection: Connection;
+    readonly OPEN = 1;
+    readyState = 0;
+    private connection?: Connection;
 
     constructor(url: string, protocols: string[]) {
       super();
-      const { host, searchParams } = new URL(url);
-      const first = JSON.parse(searchParams.get("first")!) as PlayerMessage;
-      const valid = protocols.includes(`token.${page.validToken}`);
-      this.connection = page.dial(host, valid ? first : { type: "beat" }, {
-        opened() {},
-        received: (data) => this.dispatchEvent(new MessageEvent("message", { data })),
-        closed: () => this.dispatchEvent(new Event("close")),
-      });
-      if (!valid && page.edge(host).state === "well") page.later(() => this.connection.hangUp());
+      const [edge] = partsOf(url);
+      const beat = { type: "beat" } as const;
+      const first = JSON.parse(new URL(url).searchParams.get("first") ?? "null") as PlayerMessage;
+      const token = protocols[1]!.replace("token.", "");
+      page.dialled.push({ edge, token });
+      const shake = (): void => {
+        if (this.readyState !== 0) return;
+        const valid = page.accepts(token);
+        const connection = page.dial(edge, (valid && first) || beat, {
+          opened: () => this.onOpen(),
+          received: (data) => {
+            this.onOpen();
+            this.dispatchEvent(new MessageEvent("message", { data }));
+          },
+          closed: () => this.onClose(),
+        });
+        this.connection = connection;
+        if (!valid && page.edge(edge).state === "well") page.later(() => connection.hangUp());
+      };
+      const wait = page.throttle.delay(page.now(), page.random());
+      page.throttle.pending++;
+      if (wait > 0) page.later(shake, wait);
+      else shake();
     }
 
     send(text: string): void {
-      this.connection.send(text);
+      this.connection!.send(text);
     }
 
     close(): void {
-      this.connection.close();
+      this.connection?.close();
+      this.onClose();
+    }
+
+    private onOpen(): void {
+      if (this.readyState !== 0) return;
+      this.endHandshake(true);
+      this.readyState = this.OPEN;
+      this.dispatchEvent(new Event("open"));
+    }
+
+    private onClose(): void {
+      if (this.readyState === 3) return;
+      if (this.readyState === 0) this.endHandshake(false);
+      this.readyState = 3;
+      page.later(() => this.dispatchEvent(new Event("close")), 0);
+    }
+
+    private endHandshake(opened: boolean): void {
+      page.throttle.pending--;
+      page.throttle.ends.push({ at: page.now(), opened });
     }
   };
 }

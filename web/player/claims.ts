@@ -1,0 +1,28 @@
+// What a token says of itself. Only hints: the edge is the judge.
+
+interface Claims {
+  iss?: string;
+  sub?: string;
+  exp?: number;
+}
+
+function claimsOf(token: string): Claims {
+  try {
+    const text = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? "");
+    // A student's number may have more digits than a JavaScript number keeps.
+    return { ...(JSON.parse(text.replace(/("sub"\s*:\s*)(-?\d+)/, '$1"$2"')) as Claims) };
+  } catch {
+    return {};
+  }
+}
+
+/** On the wall clock. */
+export function expiryOf(token: string): number {
+  return 1000 * (claimsOf(token).exp ?? Infinity);
+}
+
+/** Undefined for a token that names nobody, which no edge accepts. */
+export function studentOf(token: string): string | undefined {
+  const { iss, sub } = claimsOf(token);
+  return sub === undefined ? undefined : JSON.stringify([iss, sub]);
+}

@@ -1,0 +1,109 @@
+// What a course page's scripts may count on, and the catalogue page when its sign-in or edge is gone.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import { Cluster } from "./cluster.js";
+import { launchBrowser, Viewer } from "./viewer.js";
+
+let cluster: Cluster;
+let browser: Browser;
+let lecture: number;
+let students = 0;
+
+before(async () => {
+  cluster = await Cluster.start();
+  browser = await launchBrowser();
+  lecture = await cluster.ingest("Networks", 60, "-an");
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+function newToken(): Promise<string> {
+  return cluster.convoy("token", `student-${++students}`);
+}
+
+async function embed(context: TestContext, attributes: string, script?: string): Promise<Viewer> {
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes, { script });
+  context.after(() => viewer.close());
+  return viewer;
+}
+
+async function openCatalogue(context: TestContext, rest: string): Promise<Viewer> {
+  const viewer = await Viewer.open(browser, `${cluster.origin}/${rest}`);
+  context.after(() => viewer.close());
+  return viewer;
+}
+
+test("properties that are set before the player's script has run take effect", async (t) => {
+  // A page is interactive before its modules run.
+  const script = `document.addEventListener("readystatechange", () => {
+    if (document.readyState !== "interactive" || !player) return;
+    Object.assign(player, { token: "${await newToken()}", currentTime: 83, playbackRate: 1.5 });
+  })`;
+  const viewer = await embed(t, `lecture="3"`, script);
+  await viewer.play();
+  assert.equal((await viewer.runStarts(false))[0], 83 * 25);
+  await viewer.until(() => player.currentTime > 84 && player.session!.speed === 150);
+});
+
+test("a load that was refused is made again with a new token", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="stale"`);
+  await viewer.page.locator(".notice.shown").waitFor();
+  await viewer.page.evaluate((token) => (player.token = token), await newToken());
+  await viewer.play();
+});
+
+test("the next lecture has a `play` event of its own", async (t) => {
+  const script = `window.plays = 0; addEventListener("play", () => plays++, true)`;
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`, script);
+  await viewer.play();
+  await viewer.page.evaluate(() => player.setAttribute("lecture", "4"));
+  await viewer.play();
+  assert.equal(await viewer.page.evaluate("plays"), 2);
+});
+
+test("the picture comes back after a decoder has failed several times", async (t) => {
+  const script = `window.failures = 3;
+    window.VideoDecoder = class extends VideoDecoder {
+      constructor(init) {
+        super(init);
+        if (failures-- > 0) queueMicrotask(() => (this.close(), init.error()));
+      }
+    }`;
+  const viewer = await embed(t, `lecture="${lecture}" token="${await newToken()}"`, script);
+  await viewer.play();
+  await viewer.page.getByText("can’t play").waitFor({ state: "detached" });
+});
+
+test("a link that meets a sign-in that has run out is kept for the next", async (t) => {
+  const viewer = await openCatalogue(t, `?lecture=${lecture}&t=30#token=stale`);
+  await viewer.until(() => document.cookie.includes("convoy-link"));
+  await viewer.page.goto(`${cluster.origin}/#token=${await newToken()}`);
+  await viewer.page.getByText("Play from 0:30").waitFor();
+});
+
+test("the catalogue keeps trying under an open lecture", async (t) => {
+  const viewer = await openCatalogue(t, `?lecture=3#token=${await newToken()}`);
+  const { page } = viewer;
+  await page.locator("#lectures").getByText("Networks").waitFor();
+  await page.evaluate(`window.realFetch = fetch; fetch = () => Promise.reject(new TypeError()); 0`);
+  await page.locator("#search").fill("net");
+  await page.getByText("Trying again soon").waitFor();
+  await page.evaluate(`fetch = realFetch; 0`);
+  await page.getByText("Trying again soon").waitFor({ state: "detached" });
+});
+
+// Last, as the cluster does not get its edge back.
+test("a card opens after the edge that served the catalogue has died", async (t) => {
+  const viewer = await openCatalogue(t, `#token=${await newToken()}`);
+  await viewer.until(() =>
+    performance.getEntriesByType("resource").some(({ name }) => name.endsWith("/start")),
+  );
+  await cluster.kill(await cluster.nameOf(new URL(cluster.origin).host));
+  await viewer.page.locator("#lectures").getByText("Networks").click();
+  await viewer.watch(10);
+});

@@ -1,0 +1,106 @@
+// What a browser, a proxy and an edge allow a page.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Session } from "../player/session.js";
+import { routeTo } from "./support/network.js";
+import { Page } from "./support/page.js";
+
+async function timeUntilItPlays(page: Page, session: Session): Promise<number> {
+  const [from, { end }] = [page.now(), session.viewing!.buffer];
+  while (session.position <= end + 3 && page.now() < from + 60_000) await page.run(25);
+  return page.now() - from;
+}
+
+for (const state of ["dead", "frozen"] as const) {
+  test(`behind a proxy, it goes on after a long outage in which edges seemed ${state}`, async (t) => {
+    const page = new Page(t);
+    page.route = routeTo("site/edges/c", "site/edges/a", "site/edges/b");
+    const session = await page.watch(1000);
+    page.c.state = "dead";
+    await page.run(4000);
+    page.a.state = page.b.state = state;
+    await page.run(60_000);
+    page.a.state = page.b.state = "well";
+    const wait = await timeUntilItPlays(page, session);
+    assert(wait < 8000, `${wait} ms`);
+  });
+
+  test(`a failover is as quick after an outage in which edges seemed ${state}`, async (t) => {
+    const page = new Page(t);
+    const session = await page.watch(1000);
+    page.a.state = page.b.state = state;
+    await page.run(110_000);
+    page.a.state = page.b.state = "well";
+    await timeUntilItPlays(page, session);
+    await page.run(3000);
+    page.edge(session.viewing!.feed.edge!).state = "dead";
+    const wait = await timeUntilItPlays(page, session);
+    assert(wait < 1000, `${wait} ms`);
+  });
+}
+
+test("it connects though another script's failures have made every handshake wait", async (t) => {
+  const page = new Page(t);
+  page.route = routeTo("site/edges/a", "site/edges/b", "site/edges/c");
+  const session = await page.watch(1000);
+  page.throttle.ends.push(
+    ...Array.from({ length: 200 }, () => ({ at: page.now(), opened: false })),
+  );
+  page.a.state = page.c.state = "dead";
+  const wait = await timeUntilItPlays(page, session);
+  assert(wait < 20_000, `${wait} ms`);
+  await page.run(15_000);
+  assert.equal(page.openConnections.length, 1);
+});
+
+test("a proxy's 404 for an edge that it no longer has ends no lecture", async (t) => {
+  const page = new Page(t);
+  page.route = routeTo("b", "c");
+  const session = await page.watch(1000);
+  page.a.state = "dead";
+  await Promise.all([session.setSpeed(125), page.run(1000)]);
+  page.a.state = "well";
+  page.retired.add(page.fetched.at(-1)!.edge);
+  await Promise.all([session.setSpeed(150), page.run(2000)]);
+  assert.deepEqual([session.paused, page.troubles], [false, []]);
+});
+
+test("the next lecture opens though the edge that served the page is gone", async (t) => {
+  const page = new Page(t);
+  (await page.watch(1000)).close();
+  page.a.state = "dead";
+  assert((await page.watch()).viewing!.playhead.moving);
+});
+
+test("a page of many players keeps few connections, and each can play again", async (t) => {
+  const page = new Page(t);
+  const sessions = [];
+  for (let count = 0; count < 20; count++) sessions.push(await page.open(1000));
+  for (const session of sessions) session.warmUp();
+  await page.run(100);
+  assert.equal(page.openConnections.length, 1);
+  for (const session of [...sessions, sessions[0]!]) {
+    session.play();
+    await page.run(500);
+    assert(session.viewing!.playhead.moving);
+    session.pause();
+    await page.run(100);
+    assert.equal(page.stored, session.position);
+  }
+  for (const session of sessions) session.savePlace();
+  await page.run(100);
+  assert.equal(page.openConnections.length, 2);
+});
+
+test("an edge that freezes just after it has admitted does not make the start late", async (t) => {
+  const page = new Page(t);
+  const session = await page.open(1000);
+  const pressed = page.now();
+  session.play();
+  await page.run(15);
+  page.a.state = "frozen";
+  while (!session.viewing!.place.shownAny) await page.run(5);
+  assert.equal(page.heard.filter(({ type }) => type === "admitted").length, 2);
+  assert(page.now() - pressed <= 500, `${page.now() - pressed} ms`);
+});
