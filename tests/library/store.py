@@ -117,7 +117,8 @@ class Meddler(http.server.ThreadingHTTPServer):
     """A way to the store that asks `fault(request)` what to do with each request.
 
     It passes the request on if that gives None. A status is answered in the store's place, "drop"
-    closes the connection, and "lose" does so once the store has done the request.
+    closes the connection, and "lose" does so once the store has done the request. A pair is a status
+    and a body.
     """
 
     request_queue_size = 128
@@ -135,18 +136,24 @@ class Meddling(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
+    def pass_on(self):
+        store = http.client.HTTPConnection("127.0.0.1", self.server.store_port)
+        store.request(self.command, self.path, self.body, {k: v for k, v in self.headers.items() if k != "Expect"})
+        response = store.getresponse()
+        answer = response.status, response.getheader("ETag", ""), response.read()
+        store.close()
+        return answer
+
     def meddle(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.line = f"{self.command} {self.path.removeprefix('/lectures/')}"
         self.server.seen.append(self.line)
         fault = self.server.fault(self)
         status, tag, answer = fault, "", b""
+        if isinstance(fault, tuple):
+            status, answer = fault
         if fault in (None, "lose"):
-            store = http.client.HTTPConnection("127.0.0.1", self.server.store_port)
-            store.request(self.command, self.path, self.body, {k: v for k, v in self.headers.items() if k != "Expect"})
-            response = store.getresponse()
-            status, tag, answer = response.status, response.getheader("ETag", ""), response.read()
-            store.close()
+            status, tag, answer = self.pass_on()
         if fault in ("drop", "lose"):
             self.close_connection = True
             return

@@ -1,6 +1,7 @@
 """Lectures in a real S3 server, from ingest to viewers. Usage: test_bucket.py CONVOY WEED"""
 
 import concurrent.futures
+import copy
 import json
 import re
 import shutil
@@ -18,6 +19,8 @@ from store import Cluster, Distance, Meddler, Store, wait_until
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
+COURSES = FORMAT_1.with_name("format-2-courses")
+NO_SUCH_KEY = 404, b"<Error><Code>NoSuchKey</Code></Error>"
 
 
 def first(pattern, *faults):
@@ -199,6 +202,124 @@ class BucketTest(unittest.TestCase):
         self.cluster.run("lectures", "copy", old, via=way)
         self.store.request("GET", "lectures/lectures/100000/frames", "-o", self.folder / "stored")
         self.assertTrue((self.folder / "stored").read_bytes() == content)
+
+    def test_an_upload_that_the_store_did_not_keep_is_not_published(self):
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        (old / "lectures/100000/frames").write_bytes(bytes(17 << 20))
+        self.cluster.run("lectures", "copy", old, via=self.meddler(first("POST .*uploadId", (200, b"<?xml ?>  "))))
+        self.assertIn("lectures/100000/frames", self.store.keys("lectures/"))
+
+        def cut_short(request):
+            if re.match("PUT .*frames", request.line):
+                self.store.request("PUT", request.path[1:], "--data", "x")
+                return 200
+
+        file, before = self.recording("a", 1), self.store.keys("lectures/")
+        result = self.cluster.run("lectures", "replace", 100000, file, via=self.meddler(cut_short), check=False)
+        self.assertIn("has not kept", result.stderr)
+        self.assertEqual(self.store.keys("lectures/"), before)
+
+    def test_a_read_that_lags_behind_a_write_deletes_nothing(self):
+        def lagging(answer):
+            def fault(request):
+                written = any(line.startswith("PUT descriptions") for line in request.server.seen)
+                return answer if written and request.line.startswith("GET descriptions") else None
+
+            return self.meddler(fault)
+
+        cluster, file = self.cluster, self.recording("a", 1)
+        cluster.run("ingest", file, via=lagging(NO_SUCH_KEY))
+        cluster.run("lectures", "export", 100000, self.folder / "first.mp4")
+        old = self.store.request("GET", "lectures/descriptions/100000").stdout.encode()
+        cluster.run("lectures", "replace", 100000, file, via=lagging((200, old)))
+        cluster.run("lectures", "export", 100000, self.folder / "second.mp4")
+        self.assertEqual(self.files_of(100000), 2)
+
+    def test_a_write_that_a_gateway_gave_up_on_is_not_called_a_failure(self):
+        held = []
+
+        def hold(request):
+            if request.line.startswith("PUT descriptions"):
+                held.append(copy.copy(request))
+                return 504 if len(held) == 1 else 403
+
+        result = self.cluster.run("ingest", self.recording("a", 1), via=self.meddler(hold), check=False)
+        self.assertIn("may or may not", result.stderr)
+        held[0].pass_on()
+        self.cluster.run("lectures", "export", 100000, self.folder / "a.mp4")
+
+    def test_every_command_outlasts_a_short_outage(self):
+        cluster, file = self.cluster, self.recording("a", 1)
+        cluster.run("ingest", file)
+        (self.folder / "list.csv").write_text("file\na.wav")
+        for pattern, *words in (
+            ("", "lectures"),
+            ("", "lectures", "edit", 100000, "--title", "B"),
+            ("", "ingest", "--list", self.folder / "list.csv"),
+            ("frames", "lectures", "export", 100000, self.folder / "a.mp4"),
+            ("", "lectures", "remove", 100000),
+        ):
+            with self.subTest(words):
+                cluster.run(*words, via=self.meddler(first(pattern, *[503] * 4)))
+
+    def test_a_copy_names_each_lecture_whose_id_is_anothers(self):
+        cluster = self.cluster
+        cluster.run("lectures", "remove", cluster.json("ingest", COURSES / "kept.wav")["id"])
+        result = cluster.run("lectures", "copy", FORMAT_2, check=False)
+        self.assertEqual((result.returncode, self.ids()), (2, [100001]))
+        self.assertIn("not copied: 100000.", result.stderr)
+        self.assertIn("not copied: 100000, 100001.", cluster.run("lectures", "copy", COURSES, check=False).stderr)
+
+    def test_a_second_copy_tells_what_it_does_not_carry_over(self):
+        cluster, old = self.cluster, shutil.copytree(COURSES, self.folder / "old")
+        cluster.run("lectures", "copy", old)
+        self.assertEqual(cluster.run("lectures", "copy", old).stderr, "")
+        cluster.run("lectures", "edit", 100000, "--release", "2999-01-01T00:00Z", "--media", old)
+        cluster.run("lectures", "remove", 100001, "--media", old)
+        self.assertRegex(cluster.run("lectures", "copy", old).stderr, "(?s)100001 was removed.*100000 differs")
+
+    def test_an_object_that_the_store_cannot_give_costs_one_lecture_at_most(self):
+        self.cluster.run("lectures", "copy", COURSES)
+        broken = ["GET descriptions/100001", "GET changed"]
+        way = self.meddler(lambda request: "drop" if request.line in broken else None)
+        self.cluster = cluster = Cluster(CONVOY, self.folder / "damaged", way, stream_servers=1)
+        self.addCleanup(cluster.stop)
+        cluster.start()
+        self.assertEqual(self.titles_at_the_edge(), ["Optics 1"])
+        cluster.run("lectures", "edit", 100000, "--title", "Edited")
+        wait_until("the edge knows", lambda: self.titles_at_the_edge() == ["Edited"], seconds=20)
+        broken.pop()
+        cluster.run("lectures", "remove", 100001, via=way)
+        self.assertEqual(self.ids(), [100000])
+
+    def test_buckets_of_older_releases_open_whole(self):
+        for name, folder in (("bucket-0.3.0", FORMAT_2), ("bucket-0.3.0-format-1", FORMAT_1), ("bucket-courses", COURSES)):
+            with self.subTest(name):
+                self.store.empty()
+                # The lectures' files are the folder's, as that release's `lectures copy` stored them.
+                bucket = shutil.copytree(FORMAT_1.with_name(name), self.folder / name)
+                shutil.copytree(folder / "lectures", bucket / "lectures", ignore=shutil.ignore_patterns("lecture.json"))
+                self.store.upload(bucket)
+                copied = shutil.copytree(folder, self.folder / folder.name)
+                way = self.meddler()
+                self.assertEqual(self.cluster.json("lectures", via=way), self.cluster.json("lectures", "--media", copied))
+                self.assertEqual("GET descriptions/100000" not in way.seen, (bucket / "summary").exists())
+                for lecture in self.ids():
+                    self.cluster.run("lectures", "export", lecture, self.folder / f"{name}-{lecture}.mp4")
+                self.assertEqual(self.cluster.run("lectures", "copy", folder).stdout, "")
+                self.cluster.run("lectures", "edit", 100000, "--title", "Edited")
+
+    def test_an_option_of_the_listing_is_refused_by_other_commands(self):
+        self.cluster.run("lectures", "copy", COURSES)
+        before = self.cluster.json("lectures")
+        for words, advice in (
+            (["remove", 100000, "--course", "A"], "--remove-course"),
+            (["remove", 100000, "--search", "optics"], "--search is an option of the listing"),
+            (["--course", "A", "edit", 100000, "--title", "B"], "--course is an option of the listing"),
+            (["copy", FORMAT_2, "--course", "A"], "--course is an option of the listing"),
+        ):
+            self.assertIn(advice, self.cluster.run("lectures", *words, check=False).stderr)
+        self.assertEqual(self.cluster.json("lectures"), before)
 
     def test_a_start_and_an_edit_cost_what_changed(self):
         # A bucket as release 0.3.0 left it.

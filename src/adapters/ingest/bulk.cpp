@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "adapters/ingest/captions.h"
+#include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/text.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
@@ -15,17 +17,16 @@
 namespace convoy::media {
 namespace {
 
+namespace fs = std::filesystem;
 using Kind = RowOutcome::Kind;
 
-std::shared_ptr<const Catalogue> lectures_in(const Storage& storage) {
-  auto catalogue = CatalogueScanner(storage).scan();
-  if (catalogue->trouble) throw std::runtime_error(*catalogue->trouble);
-  if (!catalogue->unreadable.empty()) {
-    throw std::runtime_error(fmt::format("lecture {} is unreadable, and might be added twice",
-                                         *catalogue->unreadable.begin()));
-  }
-  return catalogue;
-}
+// What the library has or had of one recording.
+struct Traces {
+  std::vector<Lecture> lectures;  // Also those that have had it replaced.
+  std::optional<LectureId> removed;
+
+  bool empty() const { return lectures.empty() && !removed; }
+};
 
 std::string title_of(const IngestRequest& request) {
   return request.title.value_or(title_for(request.file));
@@ -38,16 +39,58 @@ std::vector<std::string> other_courses(const IngestRequest& request, const Lectu
   return courses;
 }
 
-Warnings differences(const IngestRequest& request, const Lecture& lecture) {
+// The row's courses that none of them is or was in.
+std::vector<std::string> new_courses(const IngestRequest& request,
+                                     const std::vector<Lecture>& lectures) {
+  auto courses = other_courses(request, {});
+  for (const Lecture& lecture : lectures) {
+    std::erase_if(courses, [&](auto& course) {
+      return lecture.in_course(course) || std::ranges::count(lecture.former_courses, course) != 0;
+    });
+  }
+  return courses;
+}
+
+// Sources that are known only by their samples are in no certain order.
+bool surely_holds(const Lecture& lecture, const Fingerprint& file) {
+  return lecture.sources.size() == 1 ? file.is(lecture.sources.front())
+                                     : lecture.sources.back() == file.digest;
+}
+
+std::runtime_error doubt(const std::string& reason, LectureId id) {
+  return std::runtime_error(fmt::format(
+      "{0}; if the row means lecture {1}, `convoy lectures edit {1} --add-course` shares that, and "
+      "otherwise add the file by itself as a lecture of its own",
+      reason, id));
+}
+
+bool has_captions(const Storage& storage, const Lecture& lecture, const CaptionFile& captions) {
+  const auto track =
+      std::ranges::find(lecture.captions, captions.language, &CaptionTrack::language);
+  return track != lecture.captions.end() &&
+         storage.read(lecture.id, track->file) ==
+             to_webvtt(read_captions(captions.file, Storage::Draft(storage).path()));
+}
+
+Warnings differences(const Storage& storage, const IngestRequest& request, const Lecture& lecture) {
   Warnings warnings;
-  const auto differs = [&](const char* what) {
-    warnings.push_back(fmt::format("its {} is not the list's; `convoy lectures edit {}` changes it",
-                                   what, lecture.id));
+  const auto differs = [&](const std::string& what) {
+    warnings.push_back(
+        fmt::format("{} not the list's; `convoy lectures edit {}` changes that", what, lecture.id));
   };
-  if (request.title && request.title != lecture.title) differs("title");
-  if (request.release && request.release != lecture.release) differs("release");
-  if (request.captions.size() > lecture.captions.size()) differs("set of captions");
+  if (request.title && request.title != lecture.title) differs("its title is");
+  if (request.release && request.release != lecture.release) differs("its release is");
+  for (const CaptionFile& captions : request.captions) {
+    const std::string what = "its captions in language " + captions.language;
+    try {
+      if (!has_captions(storage, lecture, captions)) differs(what + " are");
+    } catch (const std::exception& error) {
+      warnings.push_back(
+          fmt::format("{} cannot be compared with the list's: {}", what, error.what()));
+    }
+  }
   for (const std::string& course : other_courses(request, lecture)) {
+    if (std::ranges::count(lecture.former_courses, course) == 0) continue;
     warnings.push_back(fmt::format(
         "it was taken out of the course {0:?}; `convoy lectures edit {1} --add-course {0:?}` "
         "puts it back",
@@ -56,120 +99,206 @@ Warnings differences(const IngestRequest& request, const Lecture& lecture) {
   return warnings;
 }
 
-// A row whose recording is a lecture already.
-RowOutcome join_courses(const Storage& storage, const IngestRequest& request, Lecture lecture) {
-  const auto joining = [&](const Lecture& latest) {
-    auto courses = other_courses(request, latest);
-    std::erase_if(courses,
-                  [&](auto& one) { return std::ranges::count(latest.former_courses, one); });
-    return courses;
-  };
-  const bool shared = !joining(lecture).empty();
-  if (shared) {
-    lecture = storage.change(lecture.id, Storage::Draft(storage), [&](Lecture& latest) {
-      const std::int64_t release = request.release.value_or(0);
-      if (release > std::max<std::int64_t>(latest.release, std::time(nullptr))) {
-        throw std::runtime_error(fmt::format(
-            "it is lecture {}, which has one release for all its courses and would open before {}; "
-            "run the list again then, or add the file by itself as a lecture of its own",
-            latest.id, time_text(release)));
-      }
-      for (const std::string& course : joining(latest)) latest.courses.push_back(course);
-    });
+// Puts the one lecture that holds the row's recording into the courses that lack it.
+Lecture share(const Storage& storage, const IngestRequest& request, const Fingerprint& file,
+              const Traces& traces) {
+  std::vector<LectureId> holders;
+  for (const Lecture& lecture : traces.lectures) {
+    if (surely_holds(lecture, file)) holders.push_back(lecture.id);
   }
-  return {shared ? Kind::kShared : Kind::kPresent, {lecture, differences(request, lecture)}};
+  const auto unsure = [](LectureId id) {
+    return doubt(fmt::format("lecture {} was made from this file or one like it, but may hold "
+                             "another recording now",
+                             id),
+                 id);
+  };
+  if (holders.empty()) throw unsure(traces.lectures.front().id);
+  if (holders.size() > 1) {
+    throw doubt(fmt::format("the lectures {} hold this recording", fmt::join(holders, " and ")),
+                holders.front());
+  }
+  if (traces.removed) {
+    throw doubt(fmt::format("lecture {} held this recording too, and was removed", *traces.removed),
+                holders.front());
+  }
+  const auto courses = new_courses(request, traces.lectures);
+  return storage.change(holders.front(), Storage::Draft(storage), [&](Lecture& latest) {
+    if (!surely_holds(latest, file)) throw unsure(latest.id);
+    const std::int64_t release = request.release.value_or(0);
+    if (release > std::max<std::int64_t>(latest.release, std::time(nullptr))) {
+      throw std::runtime_error(fmt::format(
+          "it is lecture {}, which has one release for all its courses and would open before {}; "
+          "run the list again then, or add the file by itself as a lecture of its own",
+          latest.id, time_text(release)));
+    }
+    for (const std::string& course : new_courses(request, {latest})) {
+      if (std::ranges::count(courses, course) != 0) latest.courses.push_back(course);
+    }
+  });
 }
 
+// A run takes days, so each row is judged by the library and its file as they are in its turn.
 class ListRun {
  public:
   ListRun(const Storage& storage, const std::vector<ListRow>& rows, const ListOptions& options)
-      : storage_(storage), rows_(rows) {
-    std::set<std::string> listed;
+      : storage_(storage), rows_(rows), options_(options), scanner_(storage) {
     for (const ListRow& row : rows) {
-      digests_.push_back(std::async(std::launch::deferred, source_digest, row.request.file));
       try {
-        listed.insert(digests_.back().get());
+        by_samples_[Fingerprint::samples_of(row.request.file)].insert(row.request.file);
       } catch (const std::exception&) {
         continue;  // The row fails in its turn.
       }
     }
-    const auto catalogue = lectures_in(storage);
-    removed_ = storage.removed();
-    for (const auto& [id, lecture] : catalogue->lectures) {
-      std::promise<Lecture> there;
-      there.set_value(*lecture);
-      const std::shared_future<Lecture> outcome = there.get_future();
-      for (const std::string& source : lecture->sources) known_.emplace(source, outcome);
-      const auto is_listed = [&](const std::string& source) { return listed.contains(source); };
-      if (!options.same_titles && std::ranges::none_of(lecture->sources, is_listed)) {
-        unlisted_.emplace(lecture->title, lecture);
-      }
-    }
+    look();
   }
 
   // Nothing when no row is left.
   std::optional<std::pair<const ListRow*, RowOutcome>> do_next() {
     std::unique_lock lock(mutex_);
     if (next_ == rows_.size()) return std::nullopt;
-    const ListRow& row = rows_[next_];
+    const ListRow& row = rows_[next_++];
     try {
-      const std::string digest = digests_[next_++].get();
-      IngestRequest request = row.request;
-      if (known_.contains(digest)) {
-        const std::shared_future<Lecture> earlier = known_.at(digest);
-        lock.unlock();
-        return {{&row, join_courses(storage_, request, earlier.get())}};
-      }
-      if (removed_.contains(digest)) {
-        return {
-            {&row, {Kind::kRemoved, {{.id = removed_.at(digest), .title = title_of(request)}}}}};
-      }
-      refuse_second_take(request);
-      request.id = storage_.claim_id();
-      std::promise<Lecture> outcome;
-      known_.emplace(digest, outcome.get_future());
-      lock.unlock();
-      return {{&row, {Kind::kAdded, add(request, outcome)}}};
+      return {{&row, do_row(row.request, lock)}};
     } catch (const std::exception& error) {
       return {{&row, {.error = error.what()}}};
     }
   }
 
  private:
+  class AddedMeanwhile : public std::exception {};
+
+  // Lets go of the lock while it converts, or waits for another row's conversion.
+  RowOutcome do_row(IngestRequest request, std::unique_lock<std::mutex>& lock) {
+    const Fingerprint file = Fingerprint::of(request.file);
+    const bool repeated = conversions_.contains(file.digest);
+    if (repeated) {
+      const std::shared_future<void> earlier = conversions_.at(file.digest);
+      lock.unlock();
+      earlier.get();
+      lock.lock();
+    }
+    if (const Traces traces = traces_of(file); repeated || !traces.empty()) {
+      return settle(request, file, traces);
+    }
+    if (!options_.same_titles) refuse_second_take(request);
+    request.id = storage_.claim_id();
+    std::promise<void> converted;
+    conversions_.emplace(file.digest, converted.get_future());
+    lock.unlock();
+    try {
+      Ingested result = ingest(storage_, request, {}, [&](const Lecture& lecture) {
+        if (!surely_holds(lecture, file)) throw std::runtime_error("the file changed; try again");
+        const std::scoped_lock again(mutex_);
+        if (!traces_of(file).empty()) throw AddedMeanwhile();
+      });
+      converted.set_value();
+      return {Kind::kAdded, std::move(result)};
+    } catch (const AddedMeanwhile&) {
+      converted.set_value();
+    } catch (const std::exception&) {
+      converted.set_exception(std::current_exception());
+      throw;
+    }
+    lock.lock();
+    return settle(request, file, traces_of(file));
+  }
+
+  // A row whose recording is or was a lecture.
+  RowOutcome settle(const IngestRequest& request, const Fingerprint& file, const Traces& traces) {
+    if (traces.lectures.empty()) {
+      if (!traces.removed) throw std::runtime_error("the library does not show its lecture yet");
+      return {Kind::kRemoved, {{.id = *traces.removed, .title = title_of(request)}}};
+    }
+    if (!new_courses(request, traces.lectures).empty()) {
+      const Lecture lecture = share(storage_, request, file, traces);
+      return {Kind::kShared, {lecture, differences(storage_, request, lecture)}};
+    }
+    const Lecture lecture = std::ranges::min(traces.lectures, {}, [&](const Lecture& one) {
+      return std::tuple(new_courses(request, {one}).size(), !surely_holds(one, file),
+                        other_courses(request, one).size(), one.title != title_of(request));
+    });
+    if (!surely_holds(lecture, file) && is_another_rows(lecture, request, file)) {
+      throw std::runtime_error(fmt::format(
+          "this row and another, with different files, may both mean lecture {}; check it by "
+          "watching, and add the other file by itself",
+          lecture.id));
+    }
+    return {Kind::kPresent, {lecture, differences(storage_, request, lecture)}};
+  }
+
+  bool is_another_rows(const Lecture& lecture, const IngestRequest& request,
+                       const Fingerprint& file) const {
+    const std::string& source = lecture.sources.back();
+    return (file.may_be(source) || lecture.title != title_of(request)) &&
+           is_listed(source, request.file, file.digest);
+  }
+
+  // Whether a row names this source, leaving out one file and its copies.
+  bool is_listed(const std::string& source, const fs::path& other_than = {},
+                 const std::string& its_digest = "") const {
+    auto alike = by_samples_.upper_bound(source);
+    if (alike == by_samples_.begin() || !source.starts_with((--alike)->first)) return false;
+    return std::ranges::any_of(alike->second, [&](const fs::path& path) {
+      if (path == other_than) return false;
+      const Fingerprint file = Fingerprint::of(path);
+      return file.digest != its_digest && file.may_be(source);
+    });
+  }
+
   // Also the file of a lecture whose description lacks its digest, as older releases left some.
   void refuse_second_take(const IngestRequest& request) const {
-    for (auto [at, end] = unlisted_.equal_range(title_of(request)); at != end; ++at) {
-      const auto& lecture = at->second;
+    const std::string title = title_of(request);
+    for (const auto& [id, lecture] : catalogue_->lectures) {
+      if (lecture->title != title || request.release.value_or(0) != lecture->release) continue;
       const bool same_course =
           request.courses ? other_courses(request, *lecture).empty() : lecture->courses.empty();
-      if (!same_course || request.release.value_or(0) != lecture->release) continue;
+      const auto listed = [&](const std::string& source) {
+        return conversions_.contains(source) || is_listed(source);
+      };
+      if (!same_course || std::ranges::any_of(lecture->sources, listed)) continue;
       throw std::runtime_error(fmt::format(
           "lecture {0} has this title, course and release, and may be from another file; `convoy "
           "lectures replace {0} FILE` gives it this one, and --same-titles adds this beside it",
-          lecture->id));
+          id));
     }
   }
 
-  Ingested add(const IngestRequest& request, std::promise<Lecture>& outcome) {
-    try {
-      Ingested result = ingest(storage_, request);
-      outcome.set_value(result.lecture);
-      return result;
-    } catch (const std::exception&) {
-      outcome.set_exception(std::current_exception());
-      throw;
+  Traces traces_of(const Fingerprint& file) {
+    look();
+    Traces traces;
+    const auto matches = [&](const std::string& source) { return file.may_be(source); };
+    for (const auto& [id, lecture] : catalogue_->lectures) {
+      if (std::ranges::any_of(lecture->sources, matches)) traces.lectures.push_back(*lecture);
     }
+    for (const std::string& source : {file.samples, file.digest}) {
+      if (const auto note = removed_.find(source); note != removed_.end()) {
+        traces.removed = note->second;
+      }
+    }
+    return traces;
+  }
+
+  void look() {
+    const auto latest = scanner_.scan();
+    if (latest->trouble) throw std::runtime_error(*latest->trouble);
+    if (!latest->unreadable.empty()) {
+      throw std::runtime_error(fmt::format("lecture {} is unreadable, and might be added twice",
+                                           *latest->unreadable.begin()));
+    }
+    // A lecture's notes are written before it goes.
+    if (latest != catalogue_) removed_ = storage_.removed();
+    catalogue_ = latest;
   }
 
   const Storage& storage_;
   const std::vector<ListRow>& rows_;
-  std::vector<std::shared_future<std::string>> digests_;  // Of each row.
-  Storage::Removed removed_;
-  // The lectures that are no row's, by title.
-  std::multimap<std::string, std::shared_ptr<const Lecture>> unlisted_;
+  const ListOptions options_;
+  std::map<std::string, std::set<fs::path>> by_samples_;  // The rows' files.
   std::mutex mutex_;
-  // What became of each recording, by its digest. It is pending while a thread converts it.
-  std::map<std::string, std::shared_future<Lecture>> known_;
+  CatalogueScanner scanner_;
+  std::shared_ptr<const Catalogue> catalogue_;
+  Storage::Removed removed_;
+  std::map<std::string, std::shared_future<void>> conversions_;  // Of this run, by digest.
   std::size_t next_ = 0;
 };
 

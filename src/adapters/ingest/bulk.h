@@ -20,8 +20,9 @@ struct ListOptions {
 };
 
 // Ingests the rows, with ids in the list's order. A recording that the storage has or had is not
-// added again, but joins its row's course. A row that fails stops no other. `report` is called for
-// each row, by one thread at a time. Throws if the storage cannot be read, or is busy with a list.
+// added again, but joins its row's course if just one lecture can be meant. A row that fails stops
+// no other. `report` is called for each row, by one thread at a time. Throws if the storage cannot
+// be read, or is busy with a list.
 void ingest_list(const Storage& storage, const std::vector<ListRow>& rows,
                  const ListOptions& options,
                  const std::function<void(const ListRow&, const RowOutcome&)>& report);

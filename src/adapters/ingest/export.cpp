@@ -8,6 +8,7 @@
 #include <random>
 
 #include "adapters/ingest/sound.h"
+#include "adapters/ingest/subtitle_script.h"
 #include "adapters/media/frame_file.h"
 #include "base/core/little_endian.h"
 
@@ -16,6 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using little_endian::put;
+
+// In frames. The times that FFmpeg prints are rounded.
+constexpr double kSoundSlack = 5;
 
 // Opus in Ogg (RFC 3533 and 7845), a packet to a page: the simplest form in which FFmpeg reads it.
 class OpusFile {
@@ -118,8 +122,9 @@ void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& o
   }
   if (lecture.recording.sound) add("ogg", folder / "sound.opus");
   for (int number = 0; const CaptionTrack& track : lecture.captions) {
-    write_file(folder / track.file, storage.read(lecture.id, track.file));
-    add("webvtt", folder / track.file);
+    write_file(folder / track.file,
+               to_subtitle_script(parse_captions(storage.read(lecture.id, track.file))));
+    add("ass", folder / track.file);
     // MP4 knows only languages of three letters, so the track's name keeps the whole tag.
     const std::string of_track = fmt::format("-metadata:s:s:{}", number++);
     const std::string language = icu::Locale(track.language.c_str()).getISO3Language();
@@ -133,16 +138,43 @@ void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& o
   ffmpeg(arguments);
 }
 
+void require_new(const fs::path& file) {
+  if (fs::exists(file)) throw std::runtime_error(fmt::format("{:?} exists already", file.string()));
+}
+
+// The operator may remove the lecture next.
+void check_whole(const Lecture& lecture, const fs::path& file) {
+  const Recording& recording = lecture.recording;
+  Frame pictures = 0;
+  double sound_seconds = 0;
+  ffprobe(file, {"-of", "compact=p=0", "-show_entries", "packet=codec_type,duration_time"},
+          [&](std::string_view line) {
+            if (line.starts_with("codec_type=video")) ++pictures;
+            if (line.starts_with("codec_type=audio")) {
+              sound_seconds += number_after(line, "duration_time=").value_or(0);
+            }
+          });
+  if ((!recording.standard().picture_codec.empty() && pictures != recording.frames) ||
+      (recording.sound && sound_seconds * kFramesPerSecond < recording.frames - kSoundSlack)) {
+    throw std::runtime_error("the file that FFmpeg wrote is not whole");
+  }
+}
+
 }  // namespace
 
 void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
-  if (fs::exists(file)) throw std::runtime_error(fmt::format("{:?} exists already", file.string()));
+  require_new(file);
   const Lecture lecture = storage.describe(id);
   const fs::path folder = fmt::format("{}.{:08x}.part", file.string(), std::random_device()());
   fs::create_directory(folder);
   try {
-    write_mp4(storage, lecture, folder / "whole.mp4");
-    fs::rename(folder / "whole.mp4", file);
+    const fs::path whole = folder / "whole.mp4";
+    write_mp4(storage, lecture, whole);
+    File(whole, O_RDONLY).sync();
+    check_whole(lecture, whole);
+    require_new(file);
+    fs::rename(whole, file);
+    File(fs::absolute(file).parent_path(), O_RDONLY).sync();
   } catch (const std::exception& error) {
     fs::remove_all(folder);
     throw std::runtime_error(fmt::format("cannot export lecture {}: {}", id, error.what()));

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/classification.hpp>
+#include <boost/regex.hpp>
 #include <charconv>
 
 #include "base/core/file.h"
@@ -55,6 +56,13 @@ ProgramResult ffprobe(const fs::path& file, Arguments arguments, const OnLine& o
 ProgramResult ffmpeg(Arguments arguments, const OnLine& on_line) {
   arguments.insert(arguments.begin(), {"-v", "level+warning", "-nostats", "-hide_banner", "-y"});
   ProgramResult result = run_program("ffmpeg", arguments, on_line);
+  // FFmpeg 5.1 exits with 0 if only an output's last write fails.
+  static const boost::regex unwritten(
+      R"(^\[error\] (?:Error writing trailer|Error closing file|av_interleaved_write_frame))"
+      R"([^\n]*: ([^:\n]*)$)");
+  if (boost::smatch found; boost::regex_search(result.messages, found, unwritten)) {
+    throw std::runtime_error(fmt::format("FFmpeg cannot write its output: {}", found[1].str()));
+  }
   if (!result.succeeded) {
     throw std::runtime_error(
         fmt::format("it could not be converted (FFmpeg: {})", complaint(result)));

@@ -1,31 +1,20 @@
 #include "adapters/ingest/ingest.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <random>
 #include <utility>
 
 #include "adapters/ingest/captions.h"
+#include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
 
 namespace convoy::media {
 namespace {
 
-namespace fs = std::filesystem;
-
-// Reading whole files, a second run of a university's list would take a day to find nothing to do.
-constexpr std::uint64_t kDigestSamples = 32;
-constexpr std::uint64_t kDigestSampleBytes = 64 << 10;
 // The rest of the work is to store the result.
 constexpr double kConvertingShare = 0.97;
-
-void require_recording(const fs::path& file) {
-  if (!fs::exists(file)) throw std::runtime_error("there is no such file");
-  if (!fs::is_regular_file(file)) throw std::runtime_error("it is not an ordinary file");
-}
 
 std::vector<std::string> checked_courses(std::vector<std::string> courses) {
   for (std::string& course : courses) course = checked_course(course);
@@ -50,28 +39,33 @@ class Changes {
     for (const CaptionFile& captions : request.captions) read(captions);
   }
 
-  void convert(const Progress& progress) {
-    require_recording(request_.file);
+  void convert(Frame usual_key_interval, const Progress& progress) {
+    digest_ = Fingerprint::of(request_.file).digest;
     Source source = survey(request_.file, request_.tracks, draft_.path(), warnings_);
     source.threads = request_.threads;
     check_captions_against(source.frames);
     for (const Track& track : source.subtitles) extract(source, track);
-    recording_ = make_recording(source, request_.key_interval, draft_.path(),
-                                part_of(progress, 0, kConvertingShare), warnings_);
-    digest_ = source_digest(request_.file);
+    recording_ = make_recording(source, request_.key_interval.value_or(usual_key_interval),
+                                draft_.path(), part_of(progress, 0, kConvertingShare), warnings_);
+    // Each pass of FFmpeg's opens the file afresh.
+    if (Fingerprint::of(request_.file).digest != digest_) {
+      throw std::runtime_error("the file changed while it was converted; try again");
+    }
   }
 
   void check_captions_against(Frame frames) {
     for (const auto& [language, cues] : cues_) check_captions(cues, frames, language, warnings_);
   }
 
-  void apply(Lecture& lecture) const {
+  // It may be repeated, for a later description.
+  void apply(Lecture& lecture) {
     if (request_.title) lecture.title = *request_.title;
     apply_courses(lecture);
     if (request_.release) lecture.release = *request_.release;
     if (recording_) {
       lecture.recording = *recording_;
-      add_once(lecture.sources, digest_);
+      std::erase(lecture.sources, digest_);
+      lecture.sources.push_back(digest_);
     }
     for (const std::string& language : request_.removed_languages) {
       if (std::erase_if(lecture.captions, [&](auto& old) { return old.language == language; }) ==
@@ -79,11 +73,16 @@ class Changes {
         throw std::runtime_error(fmt::format("it has no captions in language {}", language));
       }
     }
+    outranked_.clear();
     for (const auto& [language, cues] : cues_) {
+      const auto old = std::ranges::find(lecture.captions, language, &CaptionTrack::language);
+      if (old != lecture.captions.end() && extracted_.contains(language)) {
+        outranked_.insert(language);
+        continue;
+      }
       const CaptionTrack track{language,
                                fmt::format("{:08x}.captions.vtt", std::random_device()())};
       write_file(draft_.path() / track.file, to_webvtt(cues));
-      const auto old = std::ranges::find(lecture.captions, language, &CaptionTrack::language);
       if (old == lecture.captions.end()) {
         lecture.captions.push_back(track);
       } else {
@@ -95,6 +94,8 @@ class Changes {
   bool has_language(const std::string& language) const {
     return std::ranges::any_of(cues_, [&](const auto& each) { return each.first == language; });
   }
+  // Whether the lecture's own captions stayed in place of one of the file's subtitle tracks.
+  bool outranked(const std::string& language) const { return outranked_.contains(language); }
   const Storage::Draft& draft() const { return draft_; }
   Warnings& warnings() { return warnings_; }
 
@@ -134,6 +135,7 @@ class Changes {
       Cues cues = extract_captions(source, track, draft_.path());
       check_captions(cues, source.frames, language, warnings_);
       cues_.emplace_back(language, std::move(cues));
+      extracted_.insert(language);
     } catch (const std::runtime_error& error) {
       warnings_.push_back(
           fmt::format("subtitle track {} is left out: {}", track.number, error.what()));
@@ -143,6 +145,8 @@ class Changes {
   IngestRequest request_;
   Storage::Draft draft_;
   std::vector<std::pair<std::string, Cues>> cues_;  // By language, in the order given.
+  std::set<std::string> extracted_;                 // The languages that no option named.
+  std::set<std::string> outranked_;
   std::optional<Recording> recording_;
   std::string digest_;
   Warnings warnings_;
@@ -150,12 +154,20 @@ class Changes {
 
 }  // namespace
 
-Ingested ingest(const Storage& storage, const IngestRequest& request, const Progress& progress) {
+Ingested ingest(const Storage& storage, const IngestRequest& request, const Progress& progress,
+                const std::function<void(const Lecture&)>& last_check) {
   require_recording(request.file);
   Changes changes(storage, request);
-  changes.convert(progress);
+  changes.convert(kKeyInterval, progress);
   Lecture lecture{.id = request.id, .title = title_for(request.file)};
   changes.apply(lecture);
+  if (!request.title && !is_utf8(request.file.stem().string())) {
+    changes.warnings().push_back(fmt::format(
+        "its name is not UTF-8, so the title {:?} lacks letters; `convoy lectures edit` sets "
+        "another with --title",
+        lecture.title));
+  }
+  if (last_check) last_check(lecture);
   lecture.id = storage.publish(changes.draft(), lecture);
   if (progress) progress(1);
   return {std::move(lecture), std::move(changes.warnings())};
@@ -168,32 +180,28 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   if (request.file.empty()) {
     changes.check_captions_against(old.recording.frames);
   } else {
-    changes.convert(progress);
+    const bool had_picture = !old.recording.standard().picture_codec.empty();
+    changes.convert(had_picture ? old.recording.key_interval : kKeyInterval, progress);
   }
   Lecture lecture =
       storage.change(id, changes.draft(), [&](Lecture& latest) { changes.apply(latest); });
   if (progress && !request.file.empty()) progress(1);
   for (const CaptionTrack& track : lecture.captions) {
-    if (lecture.recording.frames == old.recording.frames || changes.has_language(track.language)) {
-      continue;
+    const bool outranked = changes.outranked(track.language);
+    if (outranked) {
+      changes.warnings().push_back(fmt::format(
+          "its captions in language {0} stay, and the file's are left out; with --remove-captions "
+          "{0} the file's would take their place",
+          track.language));
     }
-    changes.warnings().push_back(fmt::format(
-        "the captions in language {} were made for a recording of another length", track.language));
+    if (lecture.recording.frames != old.recording.frames &&
+        (outranked || !changes.has_language(track.language))) {
+      changes.warnings().push_back(
+          fmt::format("the captions in language {} were made for a recording of another length",
+                      track.language));
+    }
   }
   return {std::move(lecture), std::move(changes.warnings())};
-}
-
-std::string source_digest(const fs::path& file) {
-  require_recording(file);
-  const File bytes(file, O_RDONLY);
-  const std::uint64_t size = fs::file_size(file);
-  std::uint64_t digest = 0;
-  const std::uint64_t length = std::min(kDigestSampleBytes, size);
-  for (std::uint64_t sample = 0; sample < kDigestSamples; ++sample) {
-    const std::string chunk = bytes.read((size - length) * sample / (kDigestSamples - 1), length);
-    digest = XXH3_64bits_withSeed(chunk.data(), chunk.size(), digest);
-  }
-  return fmt::format("{}-{:016x}", size, digest);
 }
 
 }  // namespace convoy::media

@@ -23,7 +23,7 @@ struct IngestRequest {
   std::optional<std::int64_t> release;
   std::vector<CaptionFile> captions;  // Each takes the place of any in its language.
   std::vector<std::string> removed_languages;
-  Frame key_interval = kKeyInterval;
+  std::optional<Frame> key_interval;
   TrackChoice tracks;
   std::size_t threads = 0;  // For each decoder and encoder. 0 suits one recording on all the cores.
   LectureId id = 0;         // For a new lecture: one that was claimed for it, or 0.
@@ -34,15 +34,13 @@ struct Ingested {
   Warnings warnings;  // Whatever may differ from what the file's owner expects.
 };
 
-// Converts a recording and publishes it. On any failure it throws, and has added nothing.
-Ingested ingest(const Storage& storage, const IngestRequest& request,
-                const Progress& progress = {});
+// Converts a recording and publishes it. `last_check` is given the lecture just before that, and
+// may throw. On any failure it throws, and has added nothing unless the error is UnknownOutcome.
+Ingested ingest(const Storage& storage, const IngestRequest& request, const Progress& progress = {},
+                const std::function<void(const Lecture&)>& last_check = {});
 
-// Changes a lecture in one step, under its id. On any failure it throws, and has changed nothing.
+// Changes a lecture in one step, under its id. It fails as `ingest` does.
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,
                const Progress& progress = {});
-
-// Tells recordings apart by their size and by samples of their bytes, whatever their names.
-std::string source_digest(const std::filesystem::path& file);
 
 }  // namespace convoy::media

@@ -1,6 +1,7 @@
 #include "adapters/ingest/lecture_list.h"
 
 #include <fmt/format.h>
+#include <unicode/normalizer2.h>
 
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
@@ -40,6 +41,46 @@ std::string read_list_text(const fs::path& file, const std::string& encoding) {
   } catch (const NotUtf8& error) {
     throw std::runtime_error(
         fmt::format("{}, or state its encoding, such as --encoding windows-1252", error.what()));
+  }
+}
+
+// An accent is one character on most systems, and two on macOS.
+std::optional<fs::path> find_file(const fs::path& folder, const std::string& name) {
+  UErrorCode status = U_ZERO_ERROR;
+  std::vector<std::string> spellings{name};
+  for (const auto* form :
+       {icu::Normalizer2::getNFCInstance(status), icu::Normalizer2::getNFDInstance(status)}) {
+    form->normalize(icu::UnicodeString::fromUTF8(name), status)
+        .toUTF8String(spellings.emplace_back());
+  }
+  for (const std::string& spelling : spellings) {
+    std::error_code no_such_file;
+    if (fs::is_regular_file(folder / spelling, no_such_file)) return folder / spelling;
+  }
+  return std::nullopt;
+}
+
+// Headings may stand above the header, and need not be well-formed. Rows may not.
+void check_headings(const std::string& text, char delimiter, const fs::path& folder) {
+  std::istringstream lines(text);
+  std::size_t number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    bool names_a_file = false;
+    try {
+      std::istringstream nothing;
+      read_csv(line, nothing, delimiter, number, [&](std::size_t /*line*/, auto fields) {
+        for (const auto& field : fields)
+          names_a_file |= find_file(folder, trimmed(field)).has_value();
+        return true;
+      });
+    } catch (const CsvError&) {
+      // As does the first line of a row with a break in a cell.
+      names_a_file = find_file(folder, trimmed(line.substr(0, line.find(delimiter)))).has_value();
+    }
+    if (names_a_file) {
+      throw std::runtime_error(fmt::format(
+          "line {}: it names a file, but stands above the header; put the header first", number));
+    }
   }
 }
 
@@ -103,11 +144,8 @@ class ListBuilder {
   }
 
   fs::path existing(const std::string& name) const {
-    fs::path path = folder_ / name;
-    if (!fs::is_regular_file(path)) {
-      throw std::runtime_error(fmt::format("there is no file {:?}", path.string()));
-    }
-    return path;
+    if (auto path = find_file(folder_, name)) return *std::move(path);
+    throw std::runtime_error(fmt::format("there is no file {:?}", (folder_ / name).string()));
   }
 
   IngestRequest read_row(const std::map<std::string, std::string>& cells) const {
@@ -152,6 +190,7 @@ std::vector<ListRow> read_lecture_list(const fs::path& file, const IngestRequest
     throw std::runtime_error("it has no header with a column named `file`");
   }
   const char delimiter = (found[1].str() + found[2].str() + ",").front();
+  check_headings(std::string(text.begin(), found[0].first), delimiter, file.parent_path());
   ListBuilder builder(file.parent_path(), defaults, form);
   std::istringstream rows(std::string(found[0].first, text.end()));
   read_csv("", rows, delimiter, 1 + std::count(text.begin(), found[0].first, '\n'),

@@ -1,13 +1,18 @@
 #include "adapters/ingest/survey.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <boost/endian/conversion.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "adapters/ingest/canvas.h"
+#include "adapters/ingest/takes.h"
+#include "base/core/file.h"
 
 namespace convoy::media {
 namespace {
@@ -25,7 +30,6 @@ constexpr double kBelowSeam = 0.8;
 // Tags and indexes at the end of a file take less.
 constexpr double kNoticedTailShare = 0.05;
 constexpr double kNoticedTailBytes = 8192;
-constexpr double kAnyGapSeconds = 1e6;
 constexpr double kMaxSeconds = double{kMaxLectureFrames} / kFramesPerSecond;
 
 double end_of(const Spans& spans) { return spans.empty() ? 0 : spans.back().end; }
@@ -65,26 +69,35 @@ Scan scan_packets(Source& source) {
 struct RawPackets {
   double end_byte = 0;
   std::vector<double> restarts;  // How far a track's clock goes back, each time that it does.
+  std::vector<StreamExtent> streams;
 };
 
-RawPackets read_raw_packets(const Source& source) {
+RawPackets read_raw_packets(const fs::path& file) {
   RawPackets raw;
   std::map<double, double> clocks;
+  std::map<double, StreamExtent> extents;
   ffprobe(
-      source.file, {"-of", "compact=p=0", "-show_entries", "packet=stream_index,dts_time,pos,size"},
+      file,
+      {"-of", "compact=p=0", "-show_entries", "packet=codec_type,stream_index,dts_time,pos,size"},
       [&](std::string_view line) {
+        const double stream = number_after(line, "stream_index=").value_or(0);
         if (const auto position = number_after(line, "pos=")) {
           raw.end_byte =
               std::max(raw.end_byte, *position + number_after(line, "size=").value_or(0));
+          const bool picture = line.starts_with("codec_type=video");
+          if (picture || line.starts_with("codec_type=audio")) {
+            const auto byte = static_cast<std::uint64_t>(*position);
+            extents.try_emplace(stream, StreamExtent{picture, byte}).first->second.last_byte = byte;
+          }
         }
         const auto time = number_after(line, "dts_time=");
         if (!time) return;
-        const double stream = number_after(line, "stream_index=").value_or(0);
         double& clock = clocks.try_emplace(stream, *time).first->second;
         if (const double back = std::exchange(clock, *time) - *time; back > kLengthSlackSeconds) {
           raw.restarts.push_back(back);
         }
       });
+  for (const auto& [stream, extent] : extents) raw.streams.push_back(extent);
   return raw;
 }
 
@@ -199,13 +212,38 @@ bool reports_damage(const std::string& messages, const Headers& headers, const R
                      });
 }
 
+// WAV and AIFF begin with the length of all that belongs to them, tags too.
+std::optional<double> stated_bytes(const fs::path& file) {
+  const std::string head = File(file, O_RDONLY).read(0, 8);
+  const auto* length = reinterpret_cast<const unsigned char*>(head.data()) + 4;
+  if (head.starts_with("RIFF")) return 8.0 + boost::endian::load_little_u32(length);
+  if (head.starts_with("FORM")) return 8.0 + boost::endian::load_big_u32(length);
+  return std::nullopt;
+}
+
+// Whether the file's first bytes come again, as they open another take.
+bool begins_again(const fs::path& file, const Headers& headers, std::uint64_t from) {
+  // In others they open every packet or part.
+  static const std::set<std::string> opened_once{"wav", "aiff", "w64", "caf", "flv", "asf", "rm"};
+  if (!opened_once.contains(headers.format)) return false;
+  const File bytes(file, O_RDONLY);
+  const std::uint64_t tail = std::min<std::uint64_t>(fs::file_size(file) - from, 16 << 20);
+  return boost::contains(bytes.read(from, tail), bytes.read(0, 4));
+}
+
 // FFmpeg stops without a word where a header says that the recording ends.
-void warn_of_unread_bytes(const Source& source, double end, Warnings& warnings) {
-  const auto size = static_cast<double>(std::filesystem::file_size(source.file));
-  if (end == 0 || size - end < std::max(kNoticedTailShare * size, kNoticedTailBytes)) return;
+void warn_of_unread_bytes(const Source& source, const Headers& headers, double end,
+                          Warnings& warnings) {
+  const auto size = static_cast<double>(fs::file_size(source.file));
+  if (end == 0 || size - end < kNoticedTailBytes) return;
+  const bool beyond_header = size - stated_bytes(source.file).value_or(size) >= kNoticedTailBytes;
+  if (size - end < kNoticedTailShare * size && !beyond_header &&
+      !begins_again(source.file, headers, static_cast<std::uint64_t>(end))) {
+    return;
+  }
   warnings.push_back(fmt::format(
       "the last {:.0f}% of the file is not read, and may be more of the recording than its {}",
-      100 * (size - end) / size, clock_text(end_of(anything_in(source)))));
+      std::max(100 * (size - end) / size, 1.0), clock_text(end_of(anything_in(source)))));
 }
 
 void warn_of_late_tracks(const Source& source, const Headers& headers, const Scan& scan,
@@ -239,6 +277,14 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
               Warnings& warnings) {
   const Headers headers = read_headers(file);
   if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
+  // Their tables come last, and for still slides may be as large as the rest.
+  const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
+  const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(file);
+  if (headers.format == "mpegts") {
+    if (const auto takes = renumber_takes(file, raw.streams, scratch)) {
+      return survey(*takes, choice, scratch, warnings);
+    }
+  }
   Source source{.file = file,
                 .picture = choose_picture(headers, choice.picture, warnings),
                 .sound = choose_sound(file, headers, choice.sound, warnings),
@@ -254,13 +300,8 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   const Scan scan = scan_packets(source);
   if (scan.overlap > kNoticedGapSeconds ||
       boost::contains(scan.result.messages, "duplicated MOOV")) {
-    throw std::runtime_error(
-        "it is several recordings end to end, each with its own clock; add them one by one, or "
-        "join them with FFmpeg's concat");
+    throw several_takes("its own clock");
   }
-  // Their tables come last, and for still slides may be as large as the rest.
-  const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
-  const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(source);
   source.damaged = reports_damage(scan.result.messages, headers, raw);
   check_length(source, headers, source.damaged, warnings);
   if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
@@ -280,7 +321,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (source.frames == 0) throw std::runtime_error("it is empty");
   warn_of_gaps(source, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
-  warn_of_unread_bytes(source, raw.end_byte, warnings);
+  warn_of_unread_bytes(source, headers, raw.end_byte, warnings);
   if (source.picture) source.picture->shown = choose_canvas(source);
   return source;
 }

@@ -8,6 +8,7 @@
 namespace convoy::media {
 
 inline constexpr Frame kMaxLectureFrames = 24 * 3600 * kFramesPerSecond;
+inline constexpr double kAnyGapSeconds = 1e6;
 
 // A file to be ingested, as one pass over its packets found it.
 struct Source {

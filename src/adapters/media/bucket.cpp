@@ -12,8 +12,8 @@
 namespace convoy::media {
 namespace {
 
-constexpr auto kReadersPatience = 200ms;
-constexpr auto kWritersPatience = 30s;
+constexpr auto kNodesPatience = 200ms;
+constexpr auto kCommandsPatience = 30s;
 constexpr std::size_t kEditsKept = 16;
 
 const std::string kLogKey = "changed";
@@ -21,6 +21,7 @@ const std::string kSummaryKey = "summary";
 // Apart from the lectures' files, so that a listing has one entry for each lecture.
 const std::string kDescriptions = "descriptions/";
 const std::string kClaims = "ids/";
+const std::string kCopyNotes = "copied/";
 const std::string kRemovalNotes = "removed/";
 constexpr std::string_view kRemoved = "removed";
 constexpr std::string_view kCopied = "copied";
@@ -41,29 +42,64 @@ Storage::Stamps by_id(const s3::Client& client, const std::string& prefix) {
   return stamps;
 }
 
-s3::Object description(const s3::Client& client, LectureId id) {
-  auto object = client.get(description_key(id));
-  if (!object) throw NoSuchLecture(id, client.url());
-  return *std::move(object);
-}
-
 std::runtime_error missing(const std::string& key) {
   return std::runtime_error(key + " is missing from the store");
 }
 
-class UnknownOutcome : public std::runtime_error {
-  using std::runtime_error::runtime_error;
+// As a store with checksums reports a bad block.
+class Damaged : public std::runtime_error {
+ public:
+  Damaged(const std::string& message, std::string its_tag)
+      : std::runtime_error(message), tag(std::move(its_tag)) {}
+
+  std::string tag;
 };
+
+// What students and their tokens go by.
+bool described_alike(const Lecture& one, const Lecture& other) {
+  return one.title == other.title && one.courses == other.courses && one.release == other.release &&
+         one.files() == other.files();
+}
 
 }  // namespace
 
-Bucket::Bucket(const s3::Settings& settings, std::filesystem::path local_folder)
+Bucket::Bucket(const s3::Settings& settings, std::filesystem::path local_folder, User user)
     : Storage(std::move(local_folder)),
-      reader_(settings, kReadersPatience),
-      writer_(settings, kWritersPatience) {}
+      hasty_(settings, kNodesPatience),
+      writer_(settings, kCommandsPatience),
+      reader_(user == User::kNode ? hasty_ : writer_) {}
+
+std::optional<s3::Object> Bucket::get(const s3::Client& client, const std::string& key) const {
+  try {
+    return client.get(key);
+  } catch (const s3::Unanswered&) {
+    const auto tags = hasty_.list(key);  // Throws if the whole store is away.
+    try {
+      return hasty_.get(key);  // It may have just come back.
+    } catch (const s3::Unanswered& error) {
+      if (!tags.contains(key)) throw;
+      throw Damaged(fmt::format("the store lists {}, but cannot give it ({})", key, error.what()),
+                    tags.at(key));
+    }
+  }
+}
+
+s3::Object Bucket::description(const s3::Client& client, LectureId id) const {
+  auto object = get(client, description_key(id));
+  if (!object) throw NoSuchLecture(id, name());
+  return *std::move(object);
+}
 
 std::string Bucket::change_mark() const {
-  return reader_.get(kLogKey).value_or(s3::Object{}).bytes;
+  // Asking why takes time, so a node first reports an outage.
+  const bool ask_why = log_failed_.exchange(true) || &reader_ != &hasty_;
+  try {
+    const auto log = ask_why ? get(reader_, kLogKey) : reader_.get(kLogKey);
+    log_failed_ = false;
+    return log ? log->bytes : "";
+  } catch (const Damaged& damage) {
+    return "damaged " + damage.tag;  // Listings stand in for the log.
+  }
 }
 
 std::optional<std::set<LectureId>> Bucket::changed_between(const std::string& earlier,
@@ -96,8 +132,15 @@ void Bucket::summarise() const {
     }
     if (stale.size() < kSummarySlack) return;
     in_parallel(stale.size(), [&](std::size_t at) {
-      const auto object = reader_.get(description_key(stale[at]));
-      latest.at(stale[at]).description = object ? object->bytes : "";
+      std::string& copy = latest.at(stale[at]).description;
+      copy.clear();
+      try {
+        const auto object = get(hasty_, description_key(stale[at]));
+        // One that lags behind the listing would pass for the latest.
+        if (object && object->tag == latest.at(stale[at]).stamp) copy = object->bytes;
+      } catch (const Damaged&) {
+        return;
+      }
     });
     reader_.put(kSummaryKey, pack_summary(latest));
   } catch (const std::exception& error) {
@@ -152,7 +195,12 @@ std::string Bucket::claim_of(LectureId id) const {
 
 ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) const {
   for (;;) {
-    const std::optional<s3::Object> old = writer_.get(kLogKey);
+    std::optional<s3::Object> old;
+    try {
+      old = get(writer_, kLogKey);
+    } catch (const Damaged& damage) {
+      old = s3::Object{.tag = damage.tag};  // A new log makes every node list the bucket.
+    }
     ChangeLog log = ChangeLog::parse(old ? old->bytes : "");
     change(log);
     if (writer_.put_if(kLogKey, log.text(), old ? std::optional(old->tag) : std::nullopt)) {
@@ -167,9 +215,7 @@ void Bucket::announce(LectureId id, const std::function<void()>& write) const {
   try {
     write();
   } catch (const s3::Undecided& error) {
-    throw UnknownOutcome(fmt::format(
-        "{}, so lecture {} may or may not have been written; `convoy lectures` will tell",
-        error.what(), id));
+    throw UnknownOutcome(id, error.what());
   }
   try {
     const ChangeLog written = change_log([&](ChangeLog& log) { log.finish(token, id); });
@@ -179,29 +225,15 @@ void Bucket::announce(LectureId id, const std::function<void()>& write) const {
   }
 }
 
-void Bucket::tidy_after(LectureId id,
-                        const std::function<void(std::set<std::string>&)>& write) const {
-  std::set<std::string> files;
-  std::exception_ptr failure;
+void Bucket::discard(LectureId id, const std::set<std::string>& files,
+                     const std::set<std::string>& kept) const {
   try {
-    write(files);
-  } catch (const UnknownOutcome&) {
-    throw;
-  } catch (const s3::Unavailable&) {
-    throw;  // A write that the store has not answered may yet be done, and need its files.
-  } catch (const std::exception&) {
-    failure = std::current_exception();
-  }
-  try {
-    const auto latest = writer_.get(description_key(id));
-    const auto named = latest ? decode_lecture(id, latest->bytes).files() : std::set<std::string>();
     for (const std::string& file : files) {
-      if (!named.contains(file)) writer_.remove(file_key(id, file));
+      if (!kept.contains(file)) writer_.remove(file_key(id, file));
     }
   } catch (const std::exception& error) {
     spdlog::warn("unused files may be left in {}: {}", file_key(id, ""), error.what());
   }
-  if (failure) std::rethrow_exception(failure);
 }
 
 bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) const {
@@ -219,43 +251,69 @@ bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) 
 LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
   Lecture numbered = lecture;
   if (numbered.id == 0) numbered.id = claim_id();
-  tidy_after(numbered.id, [&](std::set<std::string>& files) {
-    files = numbered.files();
-    create(draft.path(), numbered);  // The id is ours, so any description there began as this one.
-  });
+  // The id is ours, so any description there began as this one.
+  create(draft.path(), numbered);
   return numbered.id;
 }
 
 Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const {
   const std::uint32_t token = random_number();
+  std::set<std::string> files;  // That any description on the way has named.
+  std::set<std::string> uploaded;
+  bool overtaken = false;  // Perhaps only after a write whose answer was lost.
   Lecture lecture;
-  tidy_after(id, [&](std::set<std::string>& files) {
-    for (bool written = false; !written;) {
+  try {
+    for (bool written = false; !written; overtaken = true) {
       const s3::Object old = description(writer_, id);
       lecture = decode_lecture(id, old.bytes);
-      if (std::ranges::count(lecture.edits, token) != 0) return;
+      if (std::ranges::count(lecture.edits, token) != 0) break;
       files.merge(lecture.files());
       edit(lecture);
       lecture.edits.push_back(token);
       if (lecture.edits.size() > kEditsKept) lecture.edits.erase(lecture.edits.begin());
       for (const std::string& file : lecture.files()) {
-        if (files.insert(file).second) writer_.upload(file_key(id, file), draft.path() / file);
+        if (!files.insert(file).second) continue;
+        uploaded.insert(file);
+        writer_.upload(file_key(id, file), draft.path() / file);
       }
       announce(id,
                [&] { written = writer_.put_if(description_key(id), encode(lecture), old.tag); });
     }
-  });
+  } catch (const UnknownOutcome&) {
+    throw;
+  } catch (const s3::Unavailable& error) {
+    if (overtaken) throw UnknownOutcome(id, error.what());
+    throw;
+  } catch (const std::exception&) {
+    if (!overtaken || claim_of(id) == kRemoved) discard(id, uploaded);
+    throw;
+  }
+  discard(id, files, lecture.files());
   return lecture;
 }
 
 void Bucket::remove(LectureId id) const {
   for (const std::string& note : removal_notes(id)) writer_.put(kRemovalNotes + note, "");
   writer_.put(claim_key(id), kRemoved);
-  tidy_after(id, [&](std::set<std::string>& files) {
-    const std::string folder = file_key(id, "");
-    for (const auto& [key, tag] : writer_.list(folder)) files.insert(key.substr(folder.size()));
-    announce(id, [&] { writer_.remove(description_key(id)); });
-  });
+  const std::string folder = file_key(id, "");
+  std::set<std::string> files;
+  for (const auto& [key, tag] : writer_.list(folder)) files.insert(key.substr(folder.size()));
+  announce(id, [&] { writer_.remove(description_key(id)); });
+  discard(id, files);
+}
+
+// Every library begins with the same ids, so a note says whose lecture took each.
+bool Bucket::claim_for_copy(const Lecture& lecture) const {
+  const std::string key = kCopyNotes + std::to_string(lecture.id);
+  const std::string salt = fmt::format("{:08x}", lecture.recording.standard().salt);
+  if (const auto note = writer_.get(key)) return note->bytes == salt;
+  if (!writer_.put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
+  // Older releases left no notes.
+  const auto present = writer_.get(description_key(lecture.id));
+  if (present && !decode_lecture(lecture.id, present->bytes).recording.same_as(lecture.recording)) {
+    return false;
+  }
+  return writer_.put_if(key, salt, std::nullopt);
 }
 
 void Bucket::copy_from(const MediaFolder& folder,
@@ -263,33 +321,50 @@ void Bucket::copy_from(const MediaFolder& folder,
   if (folder.change_mark().empty()) throw std::runtime_error(folder.name() + " has no lectures");
   // The highest first, so that an ingest into this store takes none of the folder's ids.
   writer_.put_if(claim_key(folder.highest_id()), kCopied, std::nullopt);
+  const Stamps present = stamps();
+  std::set<LectureId> outliving;
   for (const auto& [source, id] : folder.removed()) {
     writer_.put(kRemovalNotes + removal_note(id, source), "");
+    if (present.contains(id) && claim_of(id) == kCopied) outliving.insert(id);
   }
-  const Stamps present = stamps();
+  for (const LectureId id : outliving) {
+    spdlog::warn("lecture {} was removed from the folder, but stays in the bucket", id);
+  }
+  std::vector<LectureId> left;
   for (const LectureId id : folder.list()) {
-    writer_.put_if(claim_key(id), kCopied, std::nullopt);
-    const std::string claim = claim_of(id);
-    if (claim == kRemoved) continue;
-    if (claim != kCopied) {
-      throw std::runtime_error(fmt::format("the id {} is another lecture's in {}", id, name()));
-    }
-    if (present.contains(id)) continue;
     const Lecture lecture = folder.describe(id);
-    bool created = false;
-    tidy_after(id, [&](std::set<std::string>& files) {
-      created = create(folder.path_of(id), lecture);
-      // Not before: if this run fails, another may be about to name the same files.
-      files = lecture.files();
-      // A removal may still have come between create's look and its write.
-      if (created && claim_of(id) == kRemoved) {
-        announce(id, [&] { writer_.remove(description_key(id)); });
-        created = false;
+    if (!claim_for_copy(lecture)) {
+      left.push_back(id);
+    } else if (claim_of(id) == kRemoved) {
+      continue;
+    } else if (present.contains(id)) {
+      if (!described_alike(lecture, describe(id))) {
+        spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
       }
-    });
-    if (created) copied(lecture);
+    } else if (copy(folder.path_of(id), lecture)) {
+      copied(lecture);
+    }
   }
   summarise();
+  if (left.empty()) return;
+  throw std::runtime_error(
+      fmt::format("not copied: {}. In {} each of those ids is or was another lecture's, or another "
+                  "recording's. Copy to an empty bucket, or ingest those lectures again",
+                  fmt::join(left, ", "), name()));
+}
+
+bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
+  const LectureId id = lecture.id;
+  const bool created = create(files, lecture);
+  if (claim_of(id) == kRemoved) {
+    // The removal may have come between create's look and its write.
+    if (created) announce(id, [&] { writer_.remove(description_key(id)); });
+    discard(id, lecture.files());
+    return false;
+  }
+  // Every description there began as this one, and a file that one drops is never named again.
+  if (!created) discard(id, lecture.files(), describe(id).files());
+  return created;
 }
 
 }  // namespace convoy::media

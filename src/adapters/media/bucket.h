@@ -10,7 +10,7 @@ namespace convoy::media {
 // description does. A change fails only if that was not written, or says that it cannot tell.
 class Bucket : public Storage {
  public:
-  Bucket(const s3::Settings& settings, std::filesystem::path local_folder);
+  Bucket(const s3::Settings& settings, std::filesystem::path local_folder, User user);
 
   std::string name() const override { return reader_.url(); }
   bool remote() const override { return true; }
@@ -30,26 +30,34 @@ class Bucket : public Storage {
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   void remove(LectureId id) const override;
 
-  // Copies the folder's lectures under their ids, and tells of each. Those that are here already,
-  // or were removed from here, are left. Throws if an id names another lecture here.
+  // Copies the folder's lectures under their ids, and tells of each. Those that were copied before
+  // are left as they are here, or removed. Throws at the end if an id names another lecture here.
   void copy_from(const MediaFolder& folder,
                  const std::function<void(const Lecture&)>& copied) const;
 
  private:
   // False if the id has a description already, or its lecture was removed.
   bool create(const std::filesystem::path& files, const Lecture& lecture) const;
+  // The same, where others may be copying that lecture too.
+  bool copy(const std::filesystem::path& files, const Lecture& lecture) const;
+  // Whether the id is, or was, this lecture's. It takes an id that is free.
+  bool claim_for_copy(const Lecture& lecture) const;
+  // Throws Damaged if the store answers, but cannot give this object.
+  std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
+  s3::Object description(const s3::Client& client, LectureId id) const;
   // Runs `write`, which changes the lecture's description, so that nodes learn of it.
   void announce(LectureId id, const std::function<void()>& write) const;
   ChangeLog change_log(const std::function<void(ChangeLog&)>& change) const;
-  // Runs `write`, which adds to `files` each file that it may leave with no use, and then deletes
-  // those that the lecture's description does not name.
-  void tidy_after(LectureId id,
-                  const std::function<void(std::set<std::string>& files)>& write) const;
+  // Deletes those that `kept` does not name. It takes proof that no description ever will: that a
+  // read lacks something is none, as a store may lag.
+  void discard(LectureId id, const std::set<std::string>& files,
+               const std::set<std::string>& kept = {}) const;
   std::string claim_of(LectureId id) const;
 
-  // A viewer cannot wait for a store to recover, but a finished conversion is worth it.
-  s3::Client reader_;
+  s3::Client hasty_;
   s3::Client writer_;
+  const s3::Client& reader_;  // One of those two.
+  mutable std::atomic<bool> log_failed_ = false;
 };
 
 }  // namespace convoy::media

@@ -8,11 +8,11 @@
 namespace convoy::media {
 namespace {
 
-// A listing finds what changed without moving the mark, such as a file that was put back by hand.
-// It is each minute in a folder, and each hour in a bucket, where it costs 200 bytes a lecture.
-constexpr int kScansPerListing = 120;
+// A listing finds what changed without moving the mark. In a folder that is any description that
+// is copied in, so it is every 2 s. In a bucket it is each hour, and costs 200 bytes a lecture.
+constexpr int kScansPerListing = 4;
 constexpr int kScansPerRemoteListing = 1800;
-constexpr int kScansPerRetry = 10;
+constexpr const char* kEmptied = "it has become empty";
 
 struct Reading {
   LectureId id = 0;
@@ -59,8 +59,8 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
   try {
     const std::string mark = storage_.change_mark();
     // What is left when a file system is unmounted.
-    if (mark.empty() && latest_->listed) throw std::runtime_error("it has become empty");
-    if (mark.empty()) {
+    if (mark.empty() && !mark_.value_or("").empty()) throw std::runtime_error(kEmptied);
+    if (mark.empty() && !storage_.remote()) {
       if (mark_ != mark) spdlog::warn("{} is empty: nothing is ingested yet", storage_.name());
       latest_ = std::make_shared<const Catalogue>();
     } else {
@@ -83,7 +83,7 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
 
 void CatalogueScanner::follow(const std::string& mark) {
   auto changed = mark_ ? storage_.changed_between(*mark_, mark) : std::nullopt;
-  if (!changed || --scans_until_listing_ <= 0) {
+  if (!changed || --scans_until_listing_ <= 0 || !latest_->listed) {
     list();
     // A second change within one tick of a file system's clock leaves the mark as it is.
     scans_until_listing_ = storage_.remote() ? kScansPerRemoteListing
@@ -91,9 +91,7 @@ void CatalogueScanner::follow(const std::string& mark) {
                                              : 1;
     return;
   }
-  if (scans_until_listing_ % kScansPerRetry == 0) {
-    changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
-  }
+  changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
   if (!changed->empty() || latest_->trouble) read(*changed, *latest_);
   for (const LectureId id : *changed) stamps_.erase(id);
 }
@@ -102,6 +100,14 @@ void CatalogueScanner::list() {
   const Storage::Summary summary = latest_->listed ? Storage::Summary() : storage_.summary();
   Storage::Stamps stamps = storage_.stamps();
   Catalogue catalogue{.listed = true};
+  // The lectures may be on a disk of their own, which is not mounted.
+  if (stamps.empty() && !storage_.remote()) {
+    std::set<LectureId> known = latest_->unreadable;
+    for (const auto& [id, lecture] : latest_->lectures) known.insert(id);
+    if (!all_removed(known)) throw std::runtime_error(kEmptied);
+    const std::vector<LectureId> claimed = storage_.claimed();
+    catalogue.listed = latest_->listed || all_removed({claimed.begin(), claimed.end()});
+  }
   std::set<LectureId> changed;
   for (const auto& [id, stamp] : stamps) {
     auto known = from_summary(summary, id, stamp);
@@ -115,11 +121,26 @@ void CatalogueScanner::list() {
   stamps_ = std::move(stamps);
 }
 
+bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
+  for (const auto& [source, id] : storage_.removed()) ids.erase(id);
+  return ids.empty();
+}
+
 void CatalogueScanner::read(const std::set<LectureId>& ids, Catalogue catalogue) {
   std::vector<Reading> readings;
   readings.reserve(ids.size());
   for (const LectureId id : ids) readings.push_back({id});
-  in_parallel(readings.size(), [&](std::size_t at) { read_one(storage_, readings[at]); });
+  try {
+    in_parallel(readings.size(), [&](std::size_t at) { read_one(storage_, readings[at]); });
+  } catch (const s3::Unavailable&) {
+    // These are known to have changed, but not how.
+    Catalogue known = *latest_;
+    for (const LectureId id : ids) {
+      if (known.lectures.erase(id) != 0) known.unreadable.insert(id);
+    }
+    latest_ = std::make_shared<const Catalogue>(std::move(known));
+    throw;
+  }
   reads_ += readings.size();
   for (Reading& reading : readings) {
     catalogue.unreadable.erase(reading.id);
@@ -128,6 +149,7 @@ void CatalogueScanner::read(const std::set<LectureId>& ids, Catalogue catalogue)
     } else if (!reading.problem) {
       catalogue.lectures.erase(reading.id);
     } else {
+      catalogue.lectures.erase(reading.id);
       catalogue.unreadable.insert(reading.id);
       if (latest_->unreadable.contains(reading.id)) continue;
       spdlog::error("cannot read the description of lecture {}: {}", reading.id, *reading.problem);

@@ -10,7 +10,8 @@ namespace convoy::media {
 // What a node knows of the stored lectures at one moment.
 struct Catalogue {
   std::map<LectureId, std::shared_ptr<const Lecture>> lectures;
-  std::set<LectureId> unreadable;  // They are there, but their descriptions are not whole.
+  // They are there, but their latest descriptions could not be read. An older one might open them.
+  std::set<LectureId> unreadable;
   // Why the storage cannot be listed. The lectures are then the last that were seen.
   std::optional<std::string> trouble;
   bool listed = false;  // It has been read at least once, and held a library.
@@ -34,6 +35,7 @@ class CatalogueScanner {
  private:
   void follow(const std::string& mark);
   void list();
+  bool all_removed(std::set<LectureId> ids) const;
   void read(const std::set<LectureId>& ids, Catalogue catalogue);
 
   const Storage& storage_;

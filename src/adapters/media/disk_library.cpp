@@ -14,11 +14,12 @@ class NoFrames : public FrameReader {
 
 }  // namespace
 
-std::shared_ptr<const Storage> open_storage(const Config::Library& settings) {
+std::shared_ptr<const Storage> open_storage(const Config::Library& settings, User user) {
   if (settings.folder.empty()) return nullptr;
   if (settings.bucket.empty()) return std::make_shared<MediaFolder>(settings.folder);
   return std::make_shared<Bucket>(
-      s3::Settings{settings.bucket, settings.bucket_region, settings.bucket_key}, settings.folder);
+      s3::Settings{settings.bucket, settings.bucket_region, settings.bucket_key}, settings.folder,
+      user);
 }
 
 class DiskLibrary::State : public BlockSource {

@@ -12,7 +12,8 @@
 namespace convoy::media {
 
 // The bucket or the folder that the settings name, or null if they name neither.
-std::shared_ptr<const Storage> open_storage(const Config::Library& settings);
+std::shared_ptr<const Storage> open_storage(const Config::Library& settings,
+                                            User user = User::kNode);
 
 // The ingested lectures of a storage, and the synthetic ones. Only the constructor touches a
 // disk on the caller's thread. Any thread may call it; each reader belongs to one.

@@ -54,8 +54,8 @@ struct Lecture {
   std::int64_t release = 0;  // In seconds since 1970. Before then students cannot watch it.
   Recording recording;
   std::vector<CaptionTrack> captions;
-  // So that no list undoes a change: the digest of each file that it has been made from, and the
-  // courses that it was taken out of.
+  // So that no list undoes a change: the digest of each file that it has been made from, the
+  // present one last, and the courses that it was taken out of.
   std::vector<std::string> sources;
   std::vector<std::string> former_courses;
   // Random numbers by which the writers of the latest edits can tell that theirs was stored.

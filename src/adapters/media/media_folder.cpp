@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -23,6 +24,15 @@ std::vector<LectureId> ids_in(const fs::path& folder) {
 }
 
 void sync_to_disk(const fs::path& path) { File(path, O_RDONLY).sync(); }
+
+// After the rename that decides a change. Nodes see it now, but a power cut could undo it.
+void make_durable(LectureId id, const std::vector<fs::path>& folders) {
+  try {
+    for (const fs::path& folder : folders) sync_to_disk(folder);
+  } catch (const std::exception& error) {
+    throw UnknownOutcome(id, error.what());
+  }
+}
 
 // Empty if there is no such file.
 std::string stamp_of(const fs::path& path) {
@@ -63,6 +73,8 @@ Storage::Stamps MediaFolder::stamps() const {
   return stamps;
 }
 
+std::vector<LectureId> MediaFolder::claimed() const { return ids_in(local_folder() / "ids"); }
+
 Storage::Removed MediaFolder::removed() const {
   Removed removed;
   if (!fs::exists(local_folder() / "removed")) return removed;
@@ -95,16 +107,17 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   sync_to_disk(whole);
   const LectureId id = lecture.id == 0 ? claim_id() : lecture.id;
   fs::rename(whole, path_of(id));
-  sync_to_disk(local_folder() / "lectures");
-  sync_to_disk(local_folder());
+  make_durable(id, {local_folder() / "lectures", local_folder()});
   return id;
 }
 
 LectureId MediaFolder::highest_id() const {
   LectureId id = kFirstIngestedLecture - 1;
-  for (const auto& taken : {ids_in(local_folder() / "ids"), list()}) {
+  for (const auto& taken : {claimed(), list()}) {
     if (!taken.empty()) id = std::max(id, taken.back());
   }
+  // Some ways of copying leave out empty folders, which claims are.
+  for (const auto& [source, gone] : removed()) id = std::max(id, gone);
   return id;
 }
 
@@ -136,9 +149,14 @@ Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) 
   write_file(description, encode(lecture));
   sync_to_disk(description);
   fs::rename(description, path_of(id) / kDescriptionFile);
-  sync_to_disk(path_of(id));
+  make_durable(id, {path_of(id)});
   for (const std::string& file : old_files) {
-    if (!files.contains(file)) fs::remove(path_of(id) / file);
+    std::error_code error;
+    if (!files.contains(file)) fs::remove(path_of(id) / file, error);
+    if (error) {
+      spdlog::warn("the unused file {} is left: {}", (path_of(id) / file).string(),
+                   error.message());
+    }
   }
   return lecture;
 }
@@ -155,7 +173,7 @@ void MediaFolder::remove(LectureId id) const {
   sync_to_disk(local_folder());
   fs::create_directories(local_folder() / "ids" / std::to_string(id));
   fs::rename(path_of(id), bin.path() / "removed");
-  sync_to_disk(local_folder() / "lectures");
+  make_durable(id, {local_folder() / "lectures"});
 }
 
 }  // namespace convoy::media

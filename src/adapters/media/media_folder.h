@@ -25,6 +25,7 @@ class MediaFolder : public Storage {
   std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
                                                      const std::string& later) const override;
   Stamps stamps() const override;
+  std::vector<LectureId> claimed() const override;
   Removed removed() const override;
   Lecture describe(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;

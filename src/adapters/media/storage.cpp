@@ -24,6 +24,11 @@ fs::path drafts_lock(const fs::path& root) {
 NoSuchLecture::NoSuchLecture(LectureId id, const std::string& storage)
     : std::runtime_error(fmt::format("there is no lecture {} in {}", id, storage)) {}
 
+UnknownOutcome::UnknownOutcome(LectureId id, std::string_view problem)
+    : std::runtime_error(fmt::format(
+          "{}, so lecture {} may or may not have been written; `convoy lectures` will tell",
+          problem, id)) {}
+
 Storage::Draft::Draft(const Storage& storage)
     : writers_lock_(drafts_lock(storage.local_folder()), O_RDWR | O_CREAT) {
   const fs::path drafts = storage.local_folder() / "drafts";
@@ -53,8 +58,9 @@ std::vector<std::string> Storage::removal_notes(LectureId id) const {
   } catch (const s3::Unavailable&) {
     throw;
   } catch (const std::exception&) {
-    return {};  // A damaged lecture must be removable all the same.
+    notes.clear();  // A damaged lecture must be removable all the same.
   }
+  if (notes.empty()) notes.push_back(removal_note(id, "unknown"));
   return notes;
 }
 
@@ -64,7 +70,9 @@ std::string Storage::removal_note(LectureId id, const std::string& source) {
 
 void Storage::read_removal_note(const std::string& name, Removed& removed) {
   const std::size_t dot = name.find('.');
-  if (const auto id = parse_lecture_id(name.substr(0, dot))) removed[name.substr(dot + 1)] = *id;
+  if (const auto id = parse_lecture_id(name.substr(0, dot))) {
+    removed.emplace(name.substr(dot + 1), *id);
+  }
 }
 
 std::optional<LectureId> parse_lecture_id(std::string_view name) {

@@ -14,6 +14,15 @@ class NoSuchLecture : public std::runtime_error {
   NoSuchLecture(LectureId id, const std::string& storage);
 };
 
+// A failure after which the change may stand all the same.
+class UnknownOutcome : public std::runtime_error {
+ public:
+  UnknownOutcome(LectureId id, std::string_view problem);
+};
+
+// A node's viewers cannot wait for a store to recover, but a command can.
+enum class User : std::uint8_t { kNode, kCommand };
+
 // Where the ingested lectures are kept. Any number of threads and processes may use it at once: a
 // lecture appears, changes and disappears in one step. Every method blocks, and throws on failure.
 class Storage {
@@ -40,7 +49,7 @@ class Storage {
   };
   using Summary = std::map<LectureId, Copy>;
   // By the digests of their sources.
-  using Removed = std::map<std::string, LectureId>;
+  using Removed = std::multimap<std::string, LectureId>;
 
   virtual ~Storage() = default;
 
@@ -55,6 +64,8 @@ class Storage {
   virtual std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
                                                              const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
+  // The ids that were given out, where that shows lectures to be missing from an empty listing.
+  virtual std::vector<LectureId> claimed() const { return {}; }
   // Copies of descriptions, where reading them one by one is slow. Any may be old or missing.
   virtual Summary summary() const { return {}; }
   // Brings the summary up to date, if it is far behind and may be written. Never throws.

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fcntl.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -29,6 +30,8 @@ constexpr std::chrono::milliseconds kFirstBackOff(50);
 // One request may carry 5 GB, and one upload 10,000 parts. A failure costs only its own part.
 constexpr std::uint64_t kPartBytes = 16 << 20;
 constexpr std::size_t kMaxResponseBytes = 16 << 20;
+// Stores allow 5 to 15 minutes.
+constexpr std::time_t kHarmlessSkewSeconds = 60;
 
 std::pair<std::string, std::string> read_key(const std::filesystem::path& file) {
   std::pair<std::string, std::string> key;
@@ -84,20 +87,26 @@ struct Client::Request {
   std::string target;  // libcurl signs a query as it is, so its names must be in order.
   std::string header;
   std::optional<std::string_view> body;
+  const char* result = nullptr;  // The element of XML without which status 200 is no success.
+  bool just_written = false;     // A store that lacks the object is lagging.
 };
 
 struct Client::Response {
   long status = 0;  // 0 if there was no answer.
   Object object;
-  std::string silence;  // Why not.
+  std::string silence;    // Why not.
+  std::time_t date = -1;  // By the store's clock, if it said.
+  bool repeated = false;  // An earlier attempt may have been carried out, or be yet.
 
   // 409 is for a write that raced with another. The answer that completes an upload begins before
-  // its outcome is known, and so may be an error under status 200.
+  // its outcome is known, and so may be an error, or break off, under status 200.
   bool worth_repeating(const Request& request) const {
     return status == 0 || status == 408 || status == 409 || status == 429 ||
            (status >= 500 && status != 501) ||
            (status == 400 && error_code() == "RequestTimeout") ||
-           (status == 200 && request.method == std::string_view("POST") && !error_code().empty());
+           (status == 404 && request.just_written) ||
+           (status == 200 && request.result != nullptr &&
+            parse_xml(object.bytes).count(request.result) == 0);
   }
   std::string problem() const {
     if (status == 0) return "the store does not answer: " + silence;
@@ -150,15 +159,32 @@ Client::~Client() = default;
 
 Client::Response Client::send(const Request& request) const {
   using Clock = std::chrono::steady_clock;
-  Response response = send_once(request);
+  Response response = send_dated(request);
   const Clock::time_point give_up = Clock::now() + patience_;
   for (auto wait = kFirstBackOff; response.worth_repeating(request); wait *= 2) {
-    if (Clock::now() + wait > give_up) throw Unavailable(response.problem());
+    if (Clock::now() + wait > give_up) throw Unanswered(response.problem());
     if (wait > std::chrono::seconds(1)) spdlog::warn("{}; trying again", response.problem());
     std::this_thread::sleep_for(wait);
-    response = send_once(request);
+    response = send_dated(request);
+    response.repeated = true;
   }
   return response;
+}
+
+// A signature holds the time, which must be the store's.
+Client::Response Client::send_dated(const Request& request) const {
+  const std::time_t signed_at = std::time(nullptr) + skew_;
+  Response response = send_once(request);
+  if ((response.status != 400 && response.status != 403) || response.date < 0 ||
+      std::abs(response.date - signed_at) < kHarmlessSkewSeconds) {
+    return response;
+  }
+  const std::time_t skew = response.date - std::time(nullptr);
+  if (std::abs(skew_.exchange(skew) - skew) >= kHarmlessSkewSeconds) {
+    spdlog::warn("the store's clock is {:+} s from this machine's; requests go by the store's",
+                 skew);
+  }
+  return send_once(request);
 }
 
 Client::Response Client::send_once(const Request& request) const {
@@ -172,6 +198,11 @@ Client::Response Client::send_once(const Request& request) const {
   const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
       curl_slist_append(nullptr, "x-amz-content-sha256: UNSIGNED-PAYLOAD"), &curl_slist_free_all);
   if (!request.header.empty()) curl_slist_append(headers.get(), request.header.c_str());
+  if (const std::time_t skew = skew_; std::abs(skew) >= kHarmlessSkewSeconds) {
+    const std::string date =
+        fmt::format("X-Amz-Date: {:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr) + skew));
+    curl_slist_append(headers.get(), date.c_str());
+  }
   Response response;
   set(CURLOPT_URL, (settings_.bucket_url + '/' + request.target).c_str());
   set(CURLOPT_PROXY, "");
@@ -200,10 +231,13 @@ Client::Response Client::send_once(const Request& request) const {
     return {.silence = curl_easy_strerror(result)};
   }
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
-  curl_header* tag = nullptr;
-  if (curl_easy_header(handle.get(), "ETag", 0, CURLH_HEADER, -1, &tag) == CURLHE_OK) {
-    response.object.tag = tag->value;
-  }
+  const auto header = [&](const char* name) {
+    curl_header* found = nullptr;
+    const CURLHcode code = curl_easy_header(handle.get(), name, 0, CURLH_HEADER, -1, &found);
+    return code == CURLHE_OK ? found->value : "";
+  };
+  response.object.tag = header("ETag");
+  response.date = curl_getdate(header("Date"), nullptr);
   handles_->give_back(std::move(handle));
   return response;
 }
@@ -244,8 +278,27 @@ void Client::put(const std::string& key, std::string_view bytes) const {
 }
 
 void Client::upload(const std::string& key, const std::filesystem::path& file) const {
-  if (file_size(file) <= kPartBytes) return put(key, read_file(file));
-  Response begun = send({.method = "POST", .target = key + "?uploads=", .body = ""});
+  const std::uint64_t size = file_size(file);
+  if (size <= kPartBytes) {
+    put(key, read_file(file));
+  } else {
+    upload_large(key, file);
+  }
+  if (size == 0) return;
+  Response end = send({.target = key,
+                       .header = fmt::format("Range: bytes={}-{}", size - 1, size),
+                       .just_written = true});
+  if (end.status == 416 ||
+      end.expect_success().object.bytes != File(file, O_RDONLY).read(size - 1, 1)) {
+    throw std::runtime_error(fmt::format("the store has not kept {} whole", key));
+  }
+}
+
+void Client::upload_large(const std::string& key, const std::filesystem::path& file) const {
+  Response begun = send({.method = "POST",
+                         .target = key + "?uploads=",
+                         .body = "",
+                         .result = "InitiateMultipartUploadResult"});
   const std::string upload =
       "uploadId=" + escaped(parse_xml(begun.expect_success().object.bytes)
                                 .get<std::string>("InitiateMultipartUploadResult.UploadId"));
@@ -273,10 +326,12 @@ void Client::upload_parts(const std::string& key, const std::string& upload,
   }
   std::ostringstream list;
   boost::property_tree::write_xml(list, parts);
-  Response completed = send({.method = "POST", .target = key + '?' + upload, .body = list.str()});
+  Response completed = send({.method = "POST",
+                             .target = key + '?' + upload,
+                             .body = list.str(),
+                             .result = "CompleteMultipartUploadResult"});
   // A store forgets an upload that it has completed, also if that answer was lost.
-  if (completed.status == 404 && get(key, size - 1, 2).value_or("").size() == 1) return;
-  completed.expect_success();
+  if (completed.status != 404 || !completed.repeated) completed.expect_success();
 }
 
 std::optional<Object> Client::get_after_write(const std::string& key) const {
@@ -289,28 +344,31 @@ std::optional<Object> Client::get_after_write(const std::string& key) const {
 
 bool Client::put_if(const std::string& key, std::string_view bytes,
                     const std::optional<std::string>& tag) const {
+  std::optional<std::string> doubt;  // Why an attempt may have been carried out, or be yet.
   // Some releases of Ceph know a tag only without the quotes that HTTP requires.
   for (const std::string& form :
        {tag.value_or(""), boost::erase_all_copy(tag.value_or(""), "\"")}) {
-    std::exception_ptr failure;
+    std::optional<std::string> refusal;
     try {
-      Response response = send({.method = "PUT",
-                                .target = key,
-                                .header = tag ? "If-Match: " + form : "If-None-Match: *",
-                                .body = bytes});
-      if (response.status != 412 && !response.no_such_key()) {
-        response.expect_success();
-        return true;
-      }
-    } catch (const Unavailable&) {
-      failure = std::current_exception();
+      const Response response = send({.method = "PUT",
+                                      .target = key,
+                                      .header = tag ? "If-Match: " + form : "If-None-Match: *",
+                                      .body = bytes});
+      if (response.status / 100 == 2) return true;
+      if (response.repeated) doubt = response.problem();
+      if (response.status != 412 && !response.no_such_key()) refusal = response.problem();
+    } catch (const Unanswered& error) {
+      doubt = refusal = error.what();
     }
-    // An attempt whose answer was lost may have done it.
+    if (refusal && !doubt) throw Unavailable(*refusal);
     const std::optional<Object> present = get_after_write(key);
     if (present && present->bytes == bytes) return true;
-    if (!tag ? present.has_value() : !present || present->tag != *tag) return false;
-    if (failure) std::rethrow_exception(failure);
+    if (present && present->tag != tag) return false;
+    // This read may lag, or the write be waiting behind a gateway.
+    if (doubt && (refusal || !present)) break;
+    if (!present && tag) return false;
   }
+  if (doubt) throw Undecided(*doubt);
   throw std::runtime_error("the store refuses a conditional write whose condition holds");
 }
 
@@ -318,8 +376,8 @@ void Client::remove(const std::string& key) const {
   try {
     Response response = send({.method = "DELETE", .target = key});
     if (!response.no_such_key()) response.expect_success();
-  } catch (const Unavailable&) {
-    if (get_after_write(key)) throw;
+  } catch (const Unanswered& error) {
+    if (get_after_write(key)) throw Undecided(error.what());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -21,7 +22,12 @@ class Unavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The store fell silent after a write, which may have been done.
+// No attempt at a request got an answer that settles it.
+class Unanswered : public Unavailable {
+  using Unavailable::Unavailable;
+};
+
+// A write got no such answer, so it may have been done, or be done yet.
 class Undecided : public Unavailable {
   using Unavailable::Unavailable;
 };
@@ -50,9 +56,10 @@ class Client {
   std::map<std::string, std::string> list(const std::string& prefix) const;
 
   void put(const std::string& key, std::string_view bytes) const;
+  // Returns once the store shows the object, at its full length.
   void upload(const std::string& key, const std::filesystem::path& file) const;
   // Only over an object with that tag, or with no tag only where there is none. False if another
-  // object is there now, or none: if an answer was lost, that may have followed this write.
+  // object is there now, or none: if an answer was lost, the other may have followed this write.
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const;
   void remove(const std::string& key) const;
@@ -63,14 +70,18 @@ class Client {
   class Handles;
 
   Response send(const Request& request) const;
+  Response send_dated(const Request& request) const;
   Response send_once(const Request& request) const;
   std::optional<Object> get_after_write(const std::string& key) const;
+  void upload_large(const std::string& key, const std::filesystem::path& file) const;
   void upload_parts(const std::string& key, const std::string& upload,
                     const std::filesystem::path& file) const;
 
   Settings settings_;
   std::chrono::milliseconds patience_;
   std::unique_ptr<Handles> handles_;
+  // By how much the store's clock was ahead of this one, when it last refused a request's date.
+  mutable std::atomic<std::time_t> skew_ = 0;
 };
 
 }  // namespace convoy::s3

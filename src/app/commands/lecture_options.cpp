@@ -49,7 +49,7 @@ OpenStorage add_storage_options(CLI::App& app) {
     const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
     if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
     if (access == Access::kWrite) act_as_owner_of(library.folder);
-    return open_storage(library);
+    return open_storage(library, User::kCommand);
   };
 }
 
@@ -96,9 +96,10 @@ std::shared_ptr<const TimeForm> add_description_options(
 CLI::Option* add_recording_options(CLI::App& app, const std::shared_ptr<IngestRequest>& request) {
   app.add_option(
          "--key-interval", request->key_interval,
-         "Frames from one key frame to the next: more make the file smaller, and seeks dearer")
-      ->check(CLI::Range(1, 4 * kFramesPerSecond))
-      ->capture_default_str();
+         "Frames from one key frame to the next: more make the file smaller, and seeks dearer. "
+         "In a new lecture, by default " +
+             std::to_string(kKeyInterval))
+      ->check(CLI::Range(1, 4 * kFramesPerSecond));
   app.add_option("--picture-track", request->tracks.picture, "Which to use, counted from 1")
       ->check(CLI::Range(1, 99));
   app.add_option("--sound-track", request->tracks.sound, "Which to use, counted from 1")

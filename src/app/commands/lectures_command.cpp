@@ -63,9 +63,11 @@ Command::Action define_lectures(CLI::App& app) {
   auto request = std::make_shared<IngestRequest>();
   app.fallthrough();
   app.require_subcommand(0, 1);
-  app.add_flag("--json", options->json, "Print descriptions, as the edges give them");
-  app.add_option("--search", options->search, "List those with these words in title or course");
-  app.add_option("--course", options->course, "List those of this course");
+  const auto* json =
+      app.add_flag("--json", options->json, "Print descriptions, as the edges give them");
+  const auto* search =
+      app.add_option("--search", options->search, "List those with these words in title or course");
+  const auto* course = app.add_option("--course", options->course, "List those of this course");
   const auto add = [&](const char* name, const char* summary) {
     CLI::App* command = app.add_subcommand(name, summary);
     command->add_option("id", options->id)->required();
@@ -88,7 +90,19 @@ Command::Action define_lectures(CLI::App& app) {
     command->add_option("--remove-captions", request->removed_languages, "Those in this language")
         ->allow_extra_args(false);
   }
-  return [=, open_storage = add_storage_options(app)] {
+  return [=, &app, open_storage = add_storage_options(app)] {
+    if (*remove && *course) {
+      throw std::runtime_error(
+          "`remove` deletes a lecture from all its courses, and takes no --course; `convoy "
+          "lectures edit ID --remove-course CODE` takes it out of one");
+    }
+    for (const CLI::App* command : app.get_subcommands()) {
+      for (const CLI::Option* option : {search, course, json}) {
+        if (!*option || (option == json && command != save)) continue;
+        throw std::runtime_error(fmt::format("{} is an option of the listing, not of `{}`",
+                                             option->get_name(), command->get_name()));
+      }
+    }
     const auto storage = open_storage(save->parsed() ? Access::kRead : Access::kWrite);
     if (remove->parsed()) {
       storage->remove(options->id);

@@ -102,7 +102,7 @@ json describe_to(const Grant& grant, const Lecture& lecture) {
 HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms,
                            const Grant& grant, net::HttpFields query) {
   const auto catalogue = library.catalogue();
-  if (catalogue->trouble && !catalogue->listed) return unreadable();
+  if (!catalogue->listed) return unreadable();
   const media::Query words(query["title"]);
   // The best match first, and the newest among equals.
   using Place = std::pair<media::Query::Match, std::int64_t>;

@@ -339,5 +339,27 @@ TEST_F(AwkwardRecordingTest, RenditionsShareKeyFramesAndSoundAndKeepTheirCeiling
   }
 }
 
+TEST_F(AwkwardRecordingTest, TakesWithOtherStreamNumbersFollowEachOther) {
+  const std::string first = read_file(talk("a.ts", 6, "-c:v libx264"));
+  const std::string other = "-mpegts_start_pid 0x200 -mpegts_pmt_start_pid 0x300";
+  convert(join("two.ts", first, read_file(talk("b.ts", 6, "-c:v libx264 " + other))));
+  EXPECT_NEAR(seconds, 12, 0.2);
+  expect_in_step({2, 5, 8, 11}, 0.2);
+  EXPECT_THAT(warnings, IsEmpty());
+  expect_refusal({.file = join("unlike.ts", first, read_file(talk("c.ts", 6, other)))},
+                 "end to end");
+}
+
+TEST_F(AwkwardRecordingTest, AShortSecondTakeOrAStaleLengthIsNotLostUnnoticed) {
+  for (const std::string kind : {"wav", "aiff"}) {
+    const std::string first = read_file(make("a." + kind, "-f lavfi -i sine=d=30:r=8000"));
+    const std::string second = read_file(make("b." + kind, "-f lavfi -i sine=d=1:r=8000"));
+    for (const std::string& rest : {second, second.substr(100)}) {
+      convert(join("two." + kind, first, rest));
+      EXPECT_THAT(warnings, Contains(HasSubstr("3% of the file is not read"))) << kind;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace convoy::media

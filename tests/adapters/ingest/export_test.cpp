@@ -1,6 +1,7 @@
 #include "adapters/ingest/export.h"
 
 #include "adapters/ingest/fixture.h"
+#include "adapters/media/syncs.h"
 
 namespace convoy::media {
 namespace {
@@ -61,6 +62,29 @@ TEST_F(ExportTest, NeitherOverwritesNorLeavesAPartOfADamagedLecture) {
   EXPECT_THAT([&] { export_mp4(folder, id, file); },
               ::testing::ThrowsMessage<std::exception>(HasSubstr("damaged")));
   EXPECT_EQ(std::distance(fs::directory_iterator(scratch), {}), 2);
+}
+
+TEST_F(ExportTest, KeepsOverlappingCuesAndEverySign) {
+  write_file(scratch / "a.vtt",
+             "WEBVTT\n\n00:00.500 --> 00:01.500\n<i>Ana</i> asks\n\n00:00.500 --> 00:02.000\n"
+             "Ben answers\n\n00:02.000 --> 00:03.000\n{a, b} in C:\\New &#233;{\\\n");
+  const fs::path source = make("a.wav", "-f lavfi -i sine=d=3");
+  export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.vtt"}}}).lecture.id,
+             file);
+  EXPECT_THAT(read_file(file), HasSubstr("{a, b} in C:\\New é{\\"));
+  EXPECT_THAT(boost::erase_all_copy(read_file(make("out.srt", "-map 0:s", file)), "\r"),
+              HasSubstr("00:00:00,500 --> 00:00:01,500\n<i>Ana</i> asks\nBen answers\n\n"
+                        "2\n00:00:01,500 --> 00:00:02,000\nBen answers\n"));
+}
+
+TEST_F(ExportTest, TheFileAndThenItsNameAreOnTheDiskWhenItReturns) {
+  std::vector<std::pair<bool, bool>> synced;  // Whether it was a folder, and the file had its name.
+  const SyncWatch watch([&](const fs::path& path) {
+    synced.emplace_back(path == fs::canonical(scratch), fs::exists(file));
+    return true;
+  });
+  export_mp4(MediaFolder(fs::path(OLD_LECTURES) / "format-2"), 100'001, file);
+  EXPECT_THAT(synced, ElementsAre(std::pair(false, false), std::pair(true, true)));
 }
 
 }  // namespace

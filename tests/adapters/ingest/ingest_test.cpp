@@ -257,5 +257,49 @@ TEST_F(IngestTest, ChecksTitleAndCaptions) {
             "WEBVTT\n\n00:00:00.000 --> 00:00:01.000\nOlá\n");
 }
 
+TEST_F(IngestTest, AFileThatChangesWhileItIsConvertedIsRefused) {
+  const fs::path file = make("a.wav", "-f lavfi -i sine=300:d=1");
+  const fs::path other = make("b.wav", "-f lavfi -i sine=400:d=1");
+  const Progress swap = [&](double) {
+    if (fs::exists(other)) fs::rename(other, file);
+  };
+  EXPECT_THAT([&] { ingest(folder, {.file = file}, swap); },
+              ::testing::ThrowsMessage<std::exception>(HasSubstr("changed while")));
+  EXPECT_THAT(folder.list(), ::testing::IsEmpty());
+}
+
+TEST_F(IngestTest, AReplacementKeepsTheCaptionsAndTheKeyInterval) {
+  write_file(scratch / "heard.srt", "1\n00:00:01,000 --> 00:00:02,000\nfour year\n");
+  write_file(scratch / "meant.srt", "1\n00:00:01,000 --> 00:00:02,000\nFourier\n");
+  const fs::path file =
+      ordinary("a.mkv", "-i " + (scratch / "heard.srt").string() + " -metadata:s:s language=eng ");
+  const LectureId id =
+      ingest(folder,
+             {.file = file, .captions = {{scratch / "meant.srt", "en"}}, .key_interval = 25})
+          .lecture.id;
+  const auto captions = [&] { return folder.read(id, folder.describe(id).captions.at(0).file); };
+  const Ingested replaced = amend(folder, id, {.file = file});
+  EXPECT_THAT(captions(), HasSubstr("Fourier"));
+  EXPECT_THAT(replaced.warnings, ::testing::ElementsAre(HasSubstr("--remove-captions en")));
+  EXPECT_EQ(replaced.lecture.recording.key_interval, 25);
+  amend(folder, id, {.file = file, .removed_languages = {"en"}});
+  EXPECT_THAT(captions(), HasSubstr("four year"));
+}
+
+TEST_F(IngestTest, ATitleFromANameThatIsNotUtf8GivesAWarning) {
+  add_warned(make("Teor\xED"
+                  "a.wav",
+                  "-f lavfi -i sine=d=1"),
+             "--title");
+}
+
+TEST_F(IngestTest, AnOutputThatFfmpegCouldNotFinishIsAFailure) {
+  EXPECT_THAT(
+      [] {
+        ffmpeg({"-f", "lavfi", "-i", "sine=d=0.1", "-f", "wav", "file:/dev/full"});
+      },
+      ::testing::ThrowsMessage<std::exception>(HasSubstr("No space left")));
+}
+
 }  // namespace
 }  // namespace convoy::media

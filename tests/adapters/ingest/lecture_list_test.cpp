@@ -188,5 +188,121 @@ TEST_F(LectureListTest, ASecondRunAddsOnlyWhatIsMissing) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("convoy lectures edit 100001")));
 }
 
+TEST_F(LectureListTest, ARowAboveTheHeaderStopsTheList) {
+  for (const char* name : {"algebra.mp4", "networks.mp4"}) write_file(scratch / name, "");
+  EXPECT_THAT([&] { read("Spring \"term\n\"algebra.mp4\",A\nfile,title\nnetworks.mp4,N\n"); },
+              ThrowsMessage<std::exception>(HasSubstr("line 2: it names a file")));
+}
+
+TEST_F(LectureListTest, AnAccentMayBeSpeltAsOneCharacterOrTwo) {
+  write_file(scratch / "lecci\u00F3n.mp4", "");
+  write_file(scratch / "sesio\u0301n.mp4", "");
+  EXPECT_EQ(read("file\nleccio\u0301n.mp4\nsesi\u00F3n.mp4").size(), 2);
+}
+
+TEST_F(LectureListTest, RecordingsThatDifferInOneByteAreTwo) {
+  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
+  bytes[100'000] ^= 1;
+  write_file(scratch / "b.wav", bytes);
+  EXPECT_EQ(run("file,course\na.wav,STAFF\nb.wav,STUDENTS"), (Kinds{Kind::kAdded, Kind::kAdded}));
+  bytes[100'001] ^= 1;
+  write_file(scratch / "b.wav", bytes);
+  EXPECT_EQ(run("file,course\nb.wav,STUDENTS"), Kinds{Kind::kFailed});
+  EXPECT_THAT(error, HasSubstr("convoy lectures replace 100001"));
+}
+
+TEST_F(LectureListTest, ALectureKnownOnlyBySamplesIsPresentButNotShared) {
+  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
+  bytes[100'000] ^= 1;
+  write_file(scratch / "b.wav", bytes);
+  run("file,course\na.wav,STAFF");
+  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
+    std::string& digest = lecture.sources.at(0);
+    digest.resize(digest.find('-') + 17);
+  });
+  EXPECT_EQ(run("file,course\na.wav,STAFF"), Kinds{Kind::kPresent});
+  EXPECT_EQ(run("file,course\nb.wav,STUDENTS"), Kinds{Kind::kFailed});
+  EXPECT_EQ(run("file,course\na.wav,STAFF\nb.wav,STAFF"), (Kinds{Kind::kFailed, Kind::kFailed}));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("STAFF"));
+}
+
+TEST_F(LectureListTest, AListThatAnOlderReleaseRanAddsNothing) {
+  fs::copy(fs::path(OLD_LECTURES) / "format-2-courses", scratch / "media",
+           fs::copy_options::recursive);
+  EXPECT_EQ(run("file,course\nmedia/kept.wav,A\nmedia/removed.wav,\nmedia/kept.wav,B"),
+            (Kinds{Kind::kPresent, Kind::kRemoved, Kind::kShared}));
+}
+
+TEST_F(LectureListTest, ARowSharesOnlyALectureThatHoldsItsRecordingNow) {
+  record("law.wav", 300);
+  record("med.wav", 400);
+  run("file,course\nmed.wav,LAW\nlaw.wav,MED");
+  amend(folder, 100'000, {.file = scratch / "law.wav"});
+  EXPECT_EQ(run("file,course\nmed.wav,BIO"), Kinds{Kind::kFailed});
+  amend(folder, 100'001, {.file = scratch / "med.wav"});
+  EXPECT_EQ(run("file,course\nlaw.wav,LAW\nmed.wav,MED\nmed.wav,BIO"),
+            (Kinds{Kind::kPresent, Kind::kPresent, Kind::kShared}));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("LAW"));
+  EXPECT_THAT(folder.describe(100'001).courses, ElementsAre("MED", "BIO"));
+}
+
+TEST_F(LectureListTest, AFileOnceUploadedByMistakeDoesNotPassForPresent) {
+  record("one.wav", 300);
+  record("two.wav", 400);
+  run("file,title,course\ntwo.wav,One,A");
+  amend(folder, 100'000, {.file = scratch / "one.wav"});
+  EXPECT_EQ(run("file,title,course\none.wav,One,A\ntwo.wav,Two,A"),
+            (Kinds{Kind::kPresent, Kind::kFailed}));
+}
+
+TEST_F(LectureListTest, ACoursesOwnLectureIsNeverOvertakenByItsTwin) {
+  record("a.wav", 300);
+  run("file,course\na.wav,A");
+  ingest(folder, {.file = scratch / "a.wav", .courses = {{"B"}}, .release = 1LL << 34});
+  const std::string list = "file,course\na.wav,A\na.wav,B\na.wav,C";
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kPresent, Kind::kFailed}));
+  folder.remove(100'001);
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kFailed, Kind::kFailed}));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("A"));
+}
+
+// Somebody else adds each of these files as the list claims its first id.
+class BusyFolder : public MediaFolder {
+ public:
+  using MediaFolder::MediaFolder;
+
+  LectureId claim_id() const override {
+    for (const fs::path& file : std::exchange(files, {})) ingest(*this, {.file = file});
+    return MediaFolder::claim_id();
+  }
+
+  mutable std::vector<fs::path> files;
+};
+
+TEST_F(LectureListTest, WhatIsAddedWhileAListRunsIsNotAddedAgain) {
+  record("a.wav", 300);
+  record("b.wav", 400);
+  const BusyFolder busy(scratch / "media");
+  busy.files = {scratch / "a.wav", scratch / "b.wav"};
+  ingest_list(busy, read("file\na.wav\nb.wav"), {}, [](const ListRow&, const RowOutcome& outcome) {
+    EXPECT_EQ(outcome.kind, Kind::kPresent);
+  });
+  EXPECT_EQ(folder.list().size(), 2);
+}
+
+TEST_F(LectureListTest, CaptionsThatDifferFromTheListsGiveAWarning) {
+  record("a.wav", 300);
+  write_file(scratch / "a.srt", "1\n00:00:00,100 --> 00:00:00,900\nconclave\n");
+  const std::string list = "file,captions:en\na.wav,a.srt";
+  run(list);
+  run(list);
+  EXPECT_THAT(warnings, ElementsAre());
+  run("file,course,captions:es\na.wav,B,a.srt");
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("captions in language es")));
+  write_file(scratch / "a.srt", "1\n00:00:00,100 --> 00:00:00,900\nconcave\n");
+  EXPECT_EQ(run(list), Kinds{Kind::kPresent});
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("captions in language en")));
+}
+
 }  // namespace
 }  // namespace convoy::media

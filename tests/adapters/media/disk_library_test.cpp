@@ -213,5 +213,68 @@ TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
   EXPECT_TRUE(folder.read(first.id, first.recording.poster_file).starts_with("\xFF\xD8"));
 }
 
+// And this one by the release that put a lecture in several courses. lectures.json is its listing.
+TEST_F(DiskLibraryTest, OpensLecturesOfSeveralCoursesAndSourcesWhole) {
+  const MediaFolder old(fs::path(FORMAT_2_FOLDER).replace_filename("format-2-courses"));
+  auto listed = nlohmann::json::array();
+  for (const LectureId id : old.list()) {
+    const Lecture lecture = old.describe(id);
+    listed.push_back(describe(lecture));
+    for (const std::string& file : lecture.files()) EXPECT_FALSE(old.read(id, file).empty());
+    for (Frame first = 0; first < lecture.recording.frames; first += kBlockFrames) {
+      const auto read = [&](const auto&... range) { return old.read(id, range...); };
+      EXPECT_FALSE(read_block(read, lecture.recording, kStandardRendition, first).empty());
+    }
+  }
+  EXPECT_EQ(listed,
+            nlohmann::json::parse(read_file(old.local_folder() / "lectures.json")).at("lectures"));
+  EXPECT_EQ(old.describe(100'000).former_courses, std::vector<std::string>{"C"});
+  EXPECT_EQ(old.describe(100'000).sources.size(), 2);
+  EXPECT_EQ(old.removed().size(), 1);
+}
+
+using CatalogueScannerTest = ScratchTest;
+
+// The last scan of five seconds.
+std::shared_ptr<const Catalogue> soon(CatalogueScanner& scanner) {
+  for (auto left = 5s / DiskLibrary::kFolderRescan; left > 1; --left) scanner.scan();
+  return scanner.scan();
+}
+
+TEST_F(CatalogueScannerTest, SeesADescriptionThatIsCopiedIn) {
+  const LectureId id = publish(1);
+  CatalogueScanner scanner(folder);
+  Lecture lecture = *soon(scanner)->find(id);
+  lecture.release = 1LL << 34;
+  write_file(folder.path_of(id) / "lecture.json", encode(lecture));
+  EXPECT_FALSE(soon(scanner)->find(id)->released());
+}
+
+TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {
+  const LectureId id = publish(1);
+  CatalogueScanner scanner(folder);
+  const Lecture lecture = *soon(scanner)->find(id);
+  write_file(folder.path_of(id) / "lecture.json", "{");
+  publish(1);
+  EXPECT_FALSE(soon(scanner)->find(id));
+  EXPECT_TRUE(scanner.scan()->unsure_of(id));
+  write_file(folder.path_of(id) / "lecture.json", encode(lecture));
+  EXPECT_TRUE(soon(scanner)->find(id));
+}
+
+TEST_F(CatalogueScannerTest, TellsAnEmptyMountPointFromALibraryWhoseLecturesWereRemoved) {
+  const LectureId id = publish(1);
+  CatalogueScanner scanner(folder);
+  scanner.scan();
+  fs::rename(folder.path_of(id), scratch / "away");
+  EXPECT_TRUE(soon(scanner)->trouble);
+  EXPECT_TRUE(CatalogueScanner(folder).scan()->unsure_of(id));
+  fs::rename(scratch / "away", folder.path_of(id));
+  folder.remove(id);
+  EXPECT_FALSE(soon(scanner)->trouble);
+  EXPECT_FALSE(scanner.scan()->find(id));
+  EXPECT_FALSE(CatalogueScanner(folder).scan()->unsure_of(id));
+}
+
 }  // namespace
 }  // namespace convoy::media

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "adapters/media/scratch.h"
+#include "adapters/media/syncs.h"
 
 namespace convoy::media {
 namespace {
@@ -114,6 +115,34 @@ TEST_F(MediaFolderTest, ChargesForTheBusiestTenSeconds) {
   }
   const Lecture lecture{.recording = {.renditions = {writer.finish()}}};
   EXPECT_EQ(lecture.info().millislots, 500);
+}
+
+TEST_F(MediaFolderTest, ACopyWithoutEmptyFoldersReusesNoId) {
+  folder.remove(publish(1));
+  fs::remove_all(scratch / "media" / "ids");
+  EXPECT_EQ(publish(1), 100'001);
+}
+
+TEST_F(MediaFolderTest, NoPlainFailureIsReportedForAChangeThatNodesSee) {
+  const auto replace = [&](LectureId id) {
+    const Storage::Draft draft(folder);
+    folder.change(id, draft, [&](Lecture& lecture) { lecture.recording = make_up(draft, 2); });
+  };
+  for (const auto& command : std::vector<std::function<void(LectureId)>>{
+           [&](LectureId) { publish(1); }, replace, [&](LectureId id) { folder.remove(id); }}) {
+    for (int failing = 0; failing < 10; ++failing) {
+      const LectureId id = publish(1);
+      const Storage::Stamps before = folder.stamps();
+      int syncs = 0;
+      const SyncWatch watch([&](const fs::path&) { return syncs++ != failing; });
+      try {
+        command(id);
+      } catch (const std::exception& error) {
+        if (folder.stamps() == before) continue;
+        EXPECT_THAT(error.what(), HasSubstr("may or may not"));
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -210,5 +210,11 @@ TEST_F(LectureSiteTest, WithoutItsFolderAnEdgeDoesNotSayThatALectureIsAbsent) {
   EXPECT_EQ(get("/v1/lectures/7").status, 200);
 }
 
+TEST_F(LectureSiteTest, AnEmptyMountPointIsNoListWithoutLectures) {
+  std::filesystem::create_directory(scratch / "media");
+  start();
+  EXPECT_EQ(get("/v1/lectures").status, 503);
+}
+
 }  // namespace
 }  // namespace convoy

@@ -1,0 +1,103 @@
+#include "adapters/ingest/takes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/core/file.h"
+
+namespace convoy::media {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kReadBytes = 1 << 20;
+// How a packet with the table of programmes begins. A take opens with one.
+constexpr std::string_view kTableStart("\x47\x40\0", 3);
+
+// A take begins where a stream takes over from all the earlier ones of its kind.
+std::set<std::uint64_t> first_packets(const std::vector<StreamExtent>& streams) {
+  std::set<std::uint64_t> firsts;
+  for (const StreamExtent& stream : streams) {
+    bool follows = false;
+    bool overlaps = false;
+    std::uint64_t ended = 0;
+    for (const StreamExtent& other : streams) {
+      if (other.first_byte >= stream.first_byte) continue;
+      const bool over = other.last_byte < stream.first_byte;
+      if (over) ended = std::max(ended, other.last_byte);
+      if (other.picture == stream.picture) (over ? follows : overlaps) = true;
+    }
+    if (!follows || overlaps) continue;
+    std::uint64_t first = stream.first_byte;
+    for (const StreamExtent& other : streams) {
+      if (other.first_byte > ended) first = std::min(first, other.first_byte);
+    }
+    firsts.insert(first);
+  }
+  return firsts;
+}
+
+std::uint64_t table_before(const File& bytes, std::uint64_t packet) {
+  const std::uint64_t from = packet - std::min(packet, kReadBytes);
+  const std::size_t table = bytes.read(from, packet - from).rfind(kTableStart);
+  return table == std::string::npos ? packet : from + table;
+}
+
+void copy_bytes(const File& from, std::uint64_t begin, std::uint64_t end, File& to) {
+  for (; begin < end; begin += kReadBytes) {
+    to.append(from.read(begin, std::min(kReadBytes, end - begin)));
+  }
+}
+
+}  // namespace
+
+std::optional<fs::path> renumber_takes(const fs::path& file,
+                                       const std::vector<StreamExtent>& streams,
+                                       const fs::path& scratch) {
+  const File bytes(file, O_RDONLY);
+  std::set<std::uint64_t> ends{fs::file_size(file)};
+  for (const std::uint64_t packet : first_packets(streams)) {
+    ends.insert(table_before(bytes, packet));
+  }
+  ends.erase(0);
+  if (ends.size() == 1) return std::nullopt;
+  const fs::path take = scratch / "take.ts";
+  const fs::path renumbered = scratch / "renumbered.ts";
+  const fs::path all = scratch / "takes.ts";
+  if (file == all) throw several_takes("other tracks");
+  File joined(all, O_WRONLY | O_CREAT | O_TRUNC);
+  std::vector<std::string> first_codecs;
+  for (std::uint64_t begin = 0; const std::uint64_t end : ends) {
+    File part(take, O_WRONLY | O_CREAT | O_TRUNC);
+    copy_bytes(bytes, begin, end, part);
+    const Headers headers = read_headers(take);
+    Arguments arguments = Source{.file = take, .longest_gap_seconds = kAnyGapSeconds}.input();
+    std::vector<std::string> codecs;
+    for (const auto* tracks : {&headers.pictures, &headers.sounds}) {
+      for (const Track& track : *tracks) {
+        codecs.push_back(track.codec);
+        append(arguments, {"-map", fmt::format("0:{}", track.stream)});
+      }
+    }
+    if (begin == 0) first_codecs = codecs;
+    if (codecs != first_codecs) throw several_takes("other tracks");
+    append(arguments, {"-c", "copy", "-copyinkf", "-f", "mpegts", output_name(renumbered)});
+    ffmpeg(arguments);
+    copy_bytes(File(renumbered, O_RDONLY), 0, fs::file_size(renumbered), joined);
+    begin = end;
+  }
+  fs::remove(take);
+  fs::remove(renumbered);
+  return all;
+}
+
+std::runtime_error several_takes(std::string_view difference) {
+  return std::runtime_error(
+      fmt::format("it is several recordings end to end, each with {}; add them one by one, or "
+                  "join them with FFmpeg's concat",
+                  difference));
+}
+
+}  // namespace convoy::media
