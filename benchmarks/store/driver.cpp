@@ -106,7 +106,11 @@ void Driver::judge(std::uint64_t index, std::uint32_t floor,
                    const std::optional<PositionRecord>& record) {
   Ledger::Line& line = ledger_[index];
   const std::uint32_t sequence = record ? record->version.sequence : 0;
-  const PositionRecord written = Ledger::record(index, sequence);
+  PositionRecord written = Ledger::record(index, sequence);
+  // A restore gives epochs of its own.
+  if (record && record->origin == PositionRecord::Origin::kRestored) {
+    written.version.epoch = record->version.epoch;
+  }
   if (sequence < floor) {
     ++tally_.lost;
   } else if (record && (sequence > line.sent || record->version != written.version ||

@@ -23,7 +23,9 @@ from cluster import Cluster, Shape
 Positions = dict[tuple[str, int], int]
 VIEWERS = 300
 SECONDS = 75
-ERASED = "erased"
+ERASED, RETURNED = "erased", "returned"
+FIRST_ISSUER, OTHER_ISSUER = "https://first.example.edu", "https://other.example.edu"
+UNDER_OTHER_ISSUER = {("student-1", 7): 42}
 
 
 def connect(cluster: Cluster, student: str, lecture: int, edge: str = "edge-1") -> Viewer:
@@ -61,12 +63,27 @@ def restart(cluster: Cluster, node: str) -> None:
     cluster.await_ready(node)
 
 
+def name_issuer(cluster: Cluster, issuer: str) -> None:
+    """Nothing listens at the keys' address. These students' tokens are the cluster's own."""
+    platform = f'[platform]\nissuer = "{issuer}"\nkeys_url = "https://127.0.0.1:1/keys"\n'
+    cluster.config.write_text(cluster.settings() + platform)
+
+
+def serve(cluster: Cluster, issuer: str) -> None:
+    name_issuer(cluster, issuer)
+    restart(cluster, "edge-1")
+
+
 def fill(cluster: Cluster, sample: Path | None) -> Positions:
     """Leaves every kind of record, in tables and in logs, and one replica without the last."""
     students = [f"student-{n}" for n in range(40)] + ['José 李, "Jr"', "x" * 128]
     keys = [(student, lecture) for lecture in (0, 7, 11999) for student in students]
     positions = {key: 1 + 701 * n for n, key in enumerate(keys)}
-    save(cluster, positions | {(ERASED, 7): 5})
+    save(cluster, positions | {(ERASED, 7): 5, (RETURNED, 7): 5})
+    operate(cluster, "erase", RETURNED)
+    serve(cluster, OTHER_ISSUER)
+    save(cluster, UNDER_OTHER_ISSUER)
+    serve(cluster, FIRST_ISSUER)
     operate(cluster, "backup", cluster.folder / "lost.backup")
     cluster.kill(*cluster.roles["store"])
     for node in cluster.roles["store"]:
@@ -75,7 +92,8 @@ def fill(cluster: Cluster, sample: Path | None) -> Positions:
     cluster.await_ready(*cluster.roles["store"])
     operate(cluster, "restore", cluster.folder / "lost.backup")
     operate(cluster, "erase", ERASED)
-    save(cluster, dict(list(positions.items())[::2]))
+    save(cluster, dict(list(positions.items())[::2]) | {(RETURNED, 7): 6})
+    positions[RETURNED, 7] = 6
     require_all(cluster, positions | {("only-opened", 7): 0})
     for node in cluster.roles["store"]:
         restart(cluster, node)
@@ -166,6 +184,7 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run(["hostname", "localhost"], check=True)
     shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=2 * VIEWERS, edges=3)
     cluster = Cluster(options.old.resolve(), folder, shape)
+    name_issuer(cluster, FIRST_ISSUER)
     cluster.start(*cluster.nodes)
     cluster.await_ready(*cluster.nodes)
     before = fill(cluster, options.sample)
@@ -175,6 +194,8 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     save(cluster, positions)
     operate(cluster, "restore", folder / "positions.backup")
     require_all(cluster, positions | {(ERASED, 7): 0})
+    serve(cluster, OTHER_ISSUER)
+    require_all(cluster, UNDER_OTHER_ISSUER)
     print(f"all {len(positions)} positions are right")
 
 

@@ -57,15 +57,26 @@ TEST_F(StoreCommands, AnotherIssuersStudentsInheritNoPlaceAndTheFirstOnesKeepThe
     return report.at("positions").empty() ? 0 : report["positions"][0].at("frame").get<int>();
   };
   serve("https://old.example.edu");
-  EXPECT_EQ(resume(positions_), positions_);
+  EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 0}}));
+  save({{"student1", 77}});
   serve("https://new.example.edu");
   EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 0}}));
   save({{"student1", 5}});
   EXPECT_EQ(exported({}), 5);
   operate({"positions", "erase", "student1"});
   EXPECT_EQ(exported({}), 0);
-  EXPECT_EQ(exported({"--issuer", "https://old.example.edu"}), 331);
+  EXPECT_EQ(exported({"--issuer", "https://old.example.edu"}), 77);
+  EXPECT_EQ(exported({"--issuer", "none"}), 331);
+
   serve("https://moved.example.edu", "https://old.example.edu");
+  EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 77}}));
+  const Outcome mistyped = convoy({"positions", "--config", cluster_.config_file(), "erase",
+                                   "student1", "--issuer", "https://moved.example.edu/"});
+  EXPECT_EQ(mistyped.exit_code, 2);
+  EXPECT_EQ(exported({"--issuer", "https://moved.example.edu"}), 77);
+  operate({"positions", "erase", "student1", "--issuer", "https://moved.example.edu"});
+  EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 0}}));
+  serve("https://moved.example.edu", "none");
   EXPECT_EQ(resume(positions_), positions_);
 }
 

@@ -19,6 +19,8 @@
 #ifndef MOST_TICKETS
 #define MOST_TICKETS 1 /* For one save. */
 #endif
+/* With FOREIGN, a fault may also give a device this epoch, from another record. */
+#define FOREIGN_EPOCH 9
 
 #define NO_BUG 0
 #define ACKNOWLEDGE_DESPITE_HIGHER_TICKET 1
@@ -29,6 +31,8 @@
 #define SERVE_WITHOUT_CATCHING_UP 6
 #define NEVER_CLAIM 7
 #define ACKNOWLEDGE_WHAT_THE_ANSWER_HOLDS 8
+#define ACCEPT_ANY_PROPOSAL 9
+#define COUNT_A_REFUSAL_AS_A_VOTE 10
 #ifndef BUG
 #define BUG NO_BUG
 #endif
@@ -57,7 +61,7 @@ typedef Edge {
   /* The save in hand. */
   byte sequence; bit claim; byte tries;
   /* The store's client. `stored` is what the votes so far add up to. */
-  Record request; Record stored; bit votes
+  Record request; Record stored; bit votes; bit proposed; bit refused
 };
 
 Record replica[3];
@@ -148,26 +152,33 @@ inline tidy() {
 
 #define ME edge[e]
 #define OWN TICKET(ME.epoch, ME.device)
-#define OUTRANKED (ME.stored.owner > OWN)
+#define OUTRANKED (ME.stored.owner != 0 && HOLDER(ME.stored.owner) != ME.device)
 
 inline submit(next) { ME.step = next; clear(ME.stored) }
 
 inline write() {
-  ME.request.owner = OWN; ME.request.sequence = ME.latest; submit(WRITE)
+  ME.request.owner = OWN; ME.request.sequence = ME.latest; ME.proposed = 1; submit(WRITE)
 }
 
 inline drop_votes(k) {
-  edge[k].votes = 0;
+  edge[k].votes = 0; edge[k].refused = 0;
   voted[0] = voted[0] & (2 - k); voted[1] = voted[1] & (2 - k); voted[2] = voted[2] & (2 - k)
 }
 
-inline drop_request() { clear(ME.request); drop_votes(e) }
+inline drop_request() { clear(ME.request); ME.proposed = 0; drop_votes(e) }
 
 inline finish() {
   ME.step = IDLE; ME.sequence = 0; ME.claim = 0; ME.tries = 0; clear(ME.stored); drop_request()
 }
 
-inline give_up() { merge(stray, ME.request); finish() }
+/* A stray proposal counts as if it were accepted, unless no replica ever would. */
+inline give_up() {
+  if
+  :: EPOCH(ME.request.owner) != FOREIGN_EPOCH -> merge(stray, ME.request)
+  :: else
+  fi;
+  finish()
+}
 
 /* The product tries a ticket, and learns from a refusal how high to go. Here it looks first. */
 inline take_ticket(purpose) {
@@ -232,7 +243,7 @@ inline conclude() {
   :: ME.step == WRITE ->
     if
     :: (BUG == ACKNOWLEDGE_DESPITE_HIGHER_TICKET -> ME.stored.owner : HIGHEST(ME.stored)) ==
-       written.owner ->
+       written.owner && RANK(ME.stored) >= RANK(written) ->
       ME.step = SAVED;
       if
       :: BUG != ACKNOWLEDGE_WHAT_THE_ANSWER_HOLDS -> ME.stored.sequence = written.sequence
@@ -268,16 +279,24 @@ inline conclude() {
   fi
 }
 
-/* The request reaches replica r, whose answer is a vote. Two votes' sum is written back. */
+/*
+ * The request reaches replica r, whose answer is a vote. Two votes' sum is written back. A proposal
+ * that only one of them accepted is written again, as it is.
+ */
 inline vote(r) {
   if
   :: BUG == USE_TICKET_WITHOUT_WRITING_IT && ME.step != WRITE
+  :: ME.proposed && HIGHEST(replica[r]) != ME.request.owner && BUG != ACCEPT_ANY_PROPOSAL ->
+    ME.refused = BUG != COUNT_A_REFUSAL_AS_A_VOTE
   :: else -> merge(replica[r], ME.request)
   fi;
   merge(ME.stored, replica[r]);
   voted[r] = voted[r] | (1 << e);
   if
   :: ME.votes == 0 -> ME.votes = 1; judge()
+  :: ME.votes == 1 && ME.refused && RANK(ME.stored) >= RANK(ME.request) &&
+     ME.stored.owner == ME.request.owner ->
+    ME.proposed = 0; drop_votes(e); clear(ME.stored); judge()
   :: else ->
     for (i : 0 .. 2) {
       if
@@ -391,6 +410,9 @@ end:
   :: PRESS(0) :: PRESS(1)
   :: PAUSE(0) :: PAUSE(1)
   :: REPLICA(0) :: REPLICA(1) :: REPLICA(2)
+#ifdef FOREIGN
+  :: d_step { FAULT && device[1].epoch < FOREIGN_EPOCH -> faults++; device[1].epoch = FOREIGN_EPOCH }
+#endif
 #ifdef LIVENESS
   :: d_step { !calm -> calm = 1; device[1].playing = 0; device[1].claiming = 0; press(0) }
 #endif

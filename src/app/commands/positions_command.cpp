@@ -9,8 +9,10 @@
 #include "app/cli/config_option.h"
 #include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
-#include "roles/store/issuer_store.h"
+#include "roles/store/clock_epoch.h"
+#include "roles/store/first_issuer.h"
 #include "roles/store/layout_change.h"
+#include "roles/store/restore.h"
 #include "roles/store/status_report.h"
 #include "roles/store/student_data.h"
 
@@ -87,18 +89,40 @@ std::string show_status(Console& console, bool json) {
   return console.run();
 }
 
-// The id under which the issuer's student is stored.
-StudentId stored_id(const Config& config, const std::string& issuer, const StudentId& student) {
-  if (issuer.empty()) return student;
+struct Student {
+  StudentId stored_id;
+  std::string if_unknown;  // Set if nothing shows that the issuer ever had students here.
+};
+
+// `named` is the issuer on the command line, if any.
+Student find_student(const Config& config, const std::string& named, const StudentId& student,
+                     bool will_write) {
+  const std::string& present = config.platform.stored_issuer();
+  const std::string issuer = named.empty() || named == config.platform.issuer ? present : named;
+  // As the edges will have it. A config with no issuer may only lack its [platform].
+  FirstIssuer first{id_of_issuer(present)};
+  const auto candidate = will_write && !present.empty() ? std::optional(first) : std::nullopt;
   Console console(config);
   Session& session = console.session();
-  session.set_activity("waiting for two replicas to say which issuer was the first");
-  PositionStore::Callback report = [&](Time now, const PositionStore::Result& result) {
-    if (!result.quorum) return session.client().read(now, kFirstIssuer, now + 1s, report);
-    session.end(true, student_prefix(issuer, result.record) + student);
+  session.set_activity("asking the shards which issuer was the first");
+  const Session::Task ask = [&](Time now) {
+    find_first_issuer(now, session.client(), candidate, [&](Time then, const IssuerAnswer& answer) {
+      if (!answer.known) return session.at(then + 100ms, ask);
+      first = answer.first.value_or(first);
+      session.end(true, "");
+    });
   };
-  report(EventLoop::now(), {});
-  return console.run();
+  session.await_layout(ask);
+  console.run();
+  const IssuerId id = id_of_issuer(issuer);
+  if (first.gives_plain_ids_to(id) || (issuer == present && !present.empty())) {
+    return {first.stored_id(id, student)};
+  }
+  return {
+      first.stored_id(id, student),
+      fmt::format("nothing is stored about {} under the issuer \"{}\", which is not the store's "
+                  "first, nor in [platform]. Check it, or name another with --issuer",
+                  student, issuer.empty() ? kNoIssuer : issuer)};
 }
 
 std::string show_position(Console& console, const PositionKey& key) {
@@ -114,8 +138,9 @@ std::string show_position(Console& console, const PositionKey& key) {
   return console.run();
 }
 
-std::string handle_student(Console& console, StudentData::Action action, const StudentId& student) {
-  const StudentData job(console.session(), action, student);
+std::string handle_student(Console& console, StudentData::Action action, const Student& student) {
+  const StudentData job(console.session(), action, student.stored_id,
+                        {epoch_now(), student.if_unknown});
   return console.run();
 }
 
@@ -147,7 +172,7 @@ std::string back_up(Console& console, const std::string& path) {
 std::string restore(Console& console, const std::string& path) {
   BackupFileReader file(path);
   console.session().note_progress(EventLoop::now());
-  const Restore job(console.session(), [&] {
+  const Restore job(console.session(), file.summary(), [&] {
     std::optional<std::string> entries;
     console.guard([&] { entries = file.next(); });
     return entries;
@@ -185,7 +210,9 @@ Command::Action define(CLI::App& app) {
   auto* erase = app.add_subcommand("erase", "Erase all that is stored about a student");
   erase->add_option("student", options->key.student)->required()->check(student);
   for (CLI::App* command : {get, show, erase}) {
-    command->add_option("--issuer", options->issuer, "For a student of an earlier course platform");
+    command->add_option(
+        "--issuer", options->issuer,
+        "The student's course platform, if it is an earlier one. `none` for one with no issuer");
   }
   auto* replace = app.add_subcommand("replace", "Give a replica's place to a new store node");
   replace->add_option("old", options->replacement.leaving)->required()->check(address);
@@ -202,16 +229,16 @@ Command::Action define(CLI::App& app) {
 
   return [=, read_config = add_config_option(app)] {
     const Config config = read_config();
-    if (StudentId& id = options->key.student; !id.empty()) {
-      id = stored_id(
-          config, options->issuer.empty() ? config.platform.stored_issuer() : options->issuer, id);
-    }
+    const Student student =
+        options->key.student.empty()
+            ? Student()
+            : find_student(config, options->issuer, options->key.student, erase->parsed());
     Console console(config);
     const std::string message =
         *status    ? show_status(console, options->json)
-        : *get     ? show_position(console, options->key)
-        : *show    ? handle_student(console, StudentData::Action::kExport, options->key.student)
-        : *erase   ? handle_student(console, StudentData::Action::kErase, options->key.student)
+        : *get     ? show_position(console, {student.stored_id, options->key.lecture})
+        : *show    ? handle_student(console, StudentData::Action::kExport, student)
+        : *erase   ? handle_student(console, StudentData::Action::kErase, student)
         : *replace ? change_layout(console, options->replacement)
         : *add     ? change_layout(console, options->shard)
         : *backup  ? back_up(console, options->file)

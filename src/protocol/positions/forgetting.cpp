@@ -5,7 +5,7 @@
 namespace convoy::store {
 namespace {
 
-// A ticket that only the third replica has seen is a few epochs higher at most.
+// For a ticket that only the third replica has seen: a second by the clock, or many counted ones.
 constexpr std::uint64_t kEpochMargin = 1 << 20;
 
 }  // namespace
@@ -20,8 +20,7 @@ PositionKey erasure_key(std::string_view student) {
 
 bool is_erasure(std::string_view key) { return lecture_of(key) == kErasures; }
 
-PositionRecord erasure_above(const std::vector<PositionRecord>& records) {
-  std::uint64_t epoch = 0;
+PositionRecord erasure_above(const std::vector<PositionRecord>& records, std::uint64_t epoch) {
   for (const PositionRecord& record : records) epoch = std::max(epoch, record.highest_epoch());
   PositionRecord erasure = tombstone_above(ticket_alone({epoch + kEpochMargin}));
   erasure.ticket = erasure.owner();

@@ -16,8 +16,8 @@ using Day = std::uint16_t;
 // for one at every key of that student.
 PositionKey erasure_key(std::string_view student);
 bool is_erasure(std::string_view key);
-// Outranks `records`, and whatever a viewing that has already begun may still save.
-PositionRecord erasure_above(const std::vector<PositionRecord>& records);
+// Outranks `records` and `epoch`, with a margin.
+PositionRecord erasure_above(const std::vector<PositionRecord>& records, std::uint64_t epoch = 0);
 
 // A record whose day is before `hide_before` loses its position and keeps its ticket. The ticket
 // goes only once every replica hides the position, or a new viewing could rank below it.

@@ -4,6 +4,12 @@
 
 namespace convoy::store {
 
+// A backup's last entry. Its ticket's viewing is the identity of the store that gave it.
+inline const PositionKey kSourceOfBackup{
+    "\x1f"
+    "store",
+    kNoLecture};
+
 // Hands over every position that was acknowledged before it began, and ends the session.
 class Backup {
  public:
@@ -17,22 +23,6 @@ class Backup {
   std::function<void(const std::string&)> keep_;
   BulkReader reader_;
   std::uint64_t positions_ = 0;
-};
-
-// Writes a backup's positions into a store of any layout, below any that have been saved there,
-// and ends the session.
-class Restore {
- public:
-  // `next` gives checked, packed entries, or nothing at the end. It starts at the session's next
-  // poll.
-  Restore(Session& session, std::function<std::optional<std::string>()> next);
-
- private:
-  void write(Time now);
-
-  Session& session_;
-  std::function<std::optional<std::string>()> next_;
-  BulkWriter writer_;
 };
 
 }  // namespace convoy::store

@@ -74,8 +74,7 @@ void BackupFileWriter::finish() {
 BackupFileReader::BackupFileReader(const fs::path& path)
     : path_(path), file_(path, O_RDONLY), size_(fs::file_size(path)) {
   rewind();
-  while (next()) {
-  }
+  while (const std::optional<std::string> entries = next()) summary_.add(*entries);
   rewind();
 }
 

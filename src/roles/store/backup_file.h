@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/core/file.h"
+#include "roles/store/restore.h"
 
 // The backup format of docs/positions.md. Everything here throws std::runtime_error on failure.
 
@@ -34,6 +35,7 @@ class BackupFileReader {
   // Checks the whole file, so that a damaged one restores nothing.
   explicit BackupFileReader(const std::filesystem::path& path);
 
+  const BackupSummary& summary() const { return summary_; }
   // Packed entries, or nothing at the end.
   std::optional<std::string> next();
 
@@ -45,6 +47,7 @@ class BackupFileReader {
   std::filesystem::path path_;
   File file_;
   std::uint64_t size_;
+  BackupSummary summary_;
   std::uint64_t offset_ = 0;
   std::uint64_t checksum_ = 0;
 };

@@ -27,25 +27,6 @@ Page combine(const Page& first, const Page& second) {
   return combined;
 }
 
-PositionRecord as_restored(const PositionRecord& record) {
-  return {record.version, record.position, PositionRecord::Origin::kRestored, {}, record.day};
-}
-
-// A backup's save that is certainly newer than the live one, because the same viewing made it
-// later, takes the live one's rank. This mends a store that has gone back in time.
-std::optional<PositionRecord> later_save(const PositionRecord& backed_up,
-                                         const PositionRecord& stored) {
-  if (stored.origin != PositionRecord::Origin::kLive ||
-      stored.version.viewing != backed_up.version.viewing ||
-      stored.version.sequence >= backed_up.version.sequence) {
-    return std::nullopt;
-  }
-  return PositionRecord{
-      .version = {stored.version.epoch, stored.version.viewing, backed_up.version.sequence},
-      .position = backed_up.position,
-      .day = backed_up.day};
-}
-
 template <typename Ranges>
 Slot count_slots(const Ranges& ranges) {
   Slot slots = 0;
@@ -105,6 +86,13 @@ void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply)
   std::exchange(attempt.done, nullptr)(now, std::move(page.entries));
 }
 
+BulkWriter::BulkWriter(Session& session)
+    : BulkWriter(session, [&session](Time now, const Entry& entry, const StepDone& done) {
+        session.client().write(
+            now, decode_key(entry.key), decode_value(entry.value).value_or(ticket_alone({})),
+            [done](Time then, const PositionStore::Result& result) { done(then, result.quorum); });
+      }) {}
+
 void BulkWriter::write(Time now, std::string entries, Session::Task done) {
   packed_ = std::move(entries);
   const std::vector<Entry> unpacked = unpack_trusted(packed_);
@@ -116,36 +104,20 @@ void BulkWriter::write(Time now, std::string entries, Session::Task done) {
 void BulkWriter::send_more(Time now) {
   for (; !unsent_.empty() && under_way_ < kMaxWritesUnderWay; unsent_.pop_front()) {
     const Entry entry = unsent_.front();
-    const std::optional<PositionRecord> record = decode_value(entry.value);
-    if (!record) continue;
-    if (kind_ == Kind::kMove) {
-      send(now, entry, *record);
-    } else if (record->origin != PositionRecord::Origin::kNone &&
-               decode_key(entry.key).lecture != kNoLecture) {
-      send(now, entry, as_restored(*record));
-    }
+    if (entry.value == kAbsent) continue;
+    ++under_way_;
+    step_(now, entry, [this, entry](Time then, bool succeeded) {
+      --under_way_;
+      if (succeeded) {
+        written_ += is_position(entry) ? 1 : 0;
+        session_.note_progress(then);
+      } else {
+        unsent_.push_back(entry);
+      }
+      send_more(then);
+    });
   }
   if (under_way_ == 0) session_.at(now, std::exchange(done_, nullptr));
-}
-
-void BulkWriter::send(Time now, const Entry& entry, const PositionRecord& record) {
-  ++under_way_;
-  const auto done = [this, entry, record](Time then, const PositionStore::Result& result) {
-    --under_way_;
-    if (!result.quorum) {
-      unsent_.push_back(entry);
-    } else if (!result.record) {
-      session_.note_progress(then);  // It has expired.
-    } else if (const auto later = later_save(record, *result.record);
-               later && kind_ == Kind::kRestore) {
-      send(then, entry, *later);
-    } else {
-      written_ += is_position(entry) ? 1 : 0;
-      session_.note_progress(then);
-    }
-    send_more(then);
-  };
-  session_.client().write(now, decode_key(entry.key), record, done);
 }
 
 }  // namespace convoy::store

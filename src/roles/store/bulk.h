@@ -32,25 +32,27 @@ class BulkReader {
   Slot slots_;
 };
 
-// Writes entries as a player would, so a newer position is never displaced. Few are under way at
-// once, which leaves the replicas free for players.
+// Takes each entry through a step. Few are under way at once, which leaves the replicas free for
+// players.
 class BulkWriter {
  public:
-  // A restore's entries are written as restored, which ranks them below every live save.
-  enum class Kind : std::uint8_t { kMove, kRestore };
+  // Called later, with false if the entry must be tried again.
+  using StepDone = std::function<void(Time, bool succeeded)>;
+  using Step = std::function<void(Time, const Entry&, const StepDone&)>;
 
-  explicit BulkWriter(Session& session, Kind kind = Kind::kMove) : session_(session), kind_(kind) {}
+  // Its step writes the entry as it is, so a newer position is never displaced.
+  explicit BulkWriter(Session& session);
+  BulkWriter(Session& session, Step step) : session_(session), step_(std::move(step)) {}
 
-  // Tries until all are acknowledged.
+  // Tries until all have succeeded.
   void write(Time now, std::string entries, Session::Task done);
   std::uint64_t written() const { return written_; }
 
  private:
   void send_more(Time now);
-  void send(Time now, const Entry& entry, const PositionRecord& record);
 
   Session& session_;
-  Kind kind_;
+  Step step_;
   std::string packed_;
   std::deque<Entry> unsent_;
   std::size_t under_way_ = 0;

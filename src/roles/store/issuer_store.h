@@ -1,53 +1,46 @@
 #pragma once
 
-#include <chrono>
-#include <string>
+#include <deque>
 
-#include "base/core/network.h"
-#include "protocol/positions/position_store.h"
+#include "roles/store/first_issuer.h"
 
 namespace convoy::store {
 
-// Keeps each course platform's students apart, since two platforms give the same id to different
-// people (docs/positions.md, "A student's data"). The first issuer that a store meets keeps its ids
-// as they are, which is how 0.3.0 stored them. Any other's ids get a prefix.
-
-// The record that names that first issuer. No student's id has a control character.
-inline const PositionKey kFirstIssuer{
-    "\x1f"
-    "first issuer",
-    0};
-
-// What the issuer's ids begin with, in a store that has `first` under that key.
-std::string student_prefix(const std::string& issuer, const std::optional<PositionRecord>& first);
-// A stored id, as its platform knows it.
-StudentId without_prefix(const StudentId& stored);
-
-// The store as one issuer's students see it. Until it has learnt which issuer was first, an
-// operation asks that too, and fails if there is no quorum for it.
+// The store as one issuer's students see it. An operation waits until it is known which issuer was
+// the first, and fails if that takes too long.
 class IssuerStore final : public PositionStore, public Actor {
  public:
-  // With no issuer, ids stay as they are and nothing is recorded. `store` must outlive this.
-  IssuerStore(PositionStore& store, std::string issuer,
-              std::chrono::system_clock::time_point started);
+  // `issuer` may be empty. `client` must outlive this, and be polled after it.
+  IssuerStore(StoreClient& client, const std::string& issuer);
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
   void write(Time now, const PositionKey& key, const PositionRecord& record,
              Callback done) override;
   void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
                       Callback done) override;
+  std::uint64_t epoch_by_the_clock() const override;
   Time poll(Time now) override;
 
  private:
-  void learn(Time now, Time deadline, std::function<void(Time)> then);
+  struct Waiting {
+    Time deadline;
+    Callback done;
+    std::function<void(Time, Callback)> begin;
+  };
+
+  bool knows_first() const { return known_in_ == client_.layout().store; }
+  void look(Time now);
   template <typename Operation>
   void scoped(Time now, const PositionKey& key, Time deadline, Callback done, Operation operation);
 
-  PositionStore& store_;
-  std::string issuer_;
-  PositionRecord first_;  // Its own claim, until the store has answered.
-  std::optional<std::string> prefix_;
+  StoreClient& client_;
+  IssuerId issuer_;
+  FirstIssuer first_;                      // It is also what this would have a new store choose.
+  std::optional<std::uint64_t> known_in_;  // The store that chose it.
+  bool looking_ = false;
   Time next_look_{};
+  Time next_copy_{};
+  std::deque<Waiting> waiting_;
 };
 
 }  // namespace convoy::store

@@ -13,8 +13,8 @@ constexpr std::size_t kMaxScans = 16;
 
 }  // namespace
 
-void Replica::on_message(Time /*now*/, LinkId link, Encoding /*encoding*/,
-                         std::string_view message) {
+void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
+  retention_.note_time(now);
   pb::Request request;
   if (!request.ParseFromArray(message.data(), message.size())) return network_.close(link);
   if (planted(Bug::kAcceptOldLayout) && request.has_merge()) {

@@ -7,31 +7,58 @@ Day Retention::wanted() const {
   return settings_.days == 0 || today <= settings_.days ? 0 : today - settings_.days;
 }
 
+Day Retention::today() const {
+  std::int64_t latest = 0;
+  for (const std::optional<Peer>& peer : peers_) {
+    if (!peer || peer->today == 0) return settings_.today();
+    // Midnight may have passed for a peer that is silent.
+    const Duration silence = now_ - peer->heard.value_or(now_);
+    latest = std::max(latest, peer->today + (silence < 1min ? 0 : 1 + silence / 24h));
+  }
+  return static_cast<Day>(std::min<std::int64_t>(settings_.today(), latest));
+}
+
 void Retention::tell(pb::Reply& reply) const {
   reply.set_first_day_wanted(wanted());
   reply.set_first_day_kept(expiry_.hide_before);
+  reply.set_today(settings_.today());
+}
+
+void Retention::note_time(Time now) {
+  now_ = now;
+  for (std::optional<Peer>& peer : peers_) {
+    if (peer && !peer->heard) peer->heard = now;
+  }
 }
 
 void Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply) {
-  wanted_[own_seat] = wanted();
-  wanted_[peer_seat] = reply.first_day_wanted();
-  in_force_[peer_seat] = reply.first_day_kept();
-  in_force_[own_seat] =
-      std::max({expiry_.hide_before, in_force_[peer_seat], std::ranges::min(wanted_)});
-  const Expiry expiry{.hide_before = in_force_[own_seat],
-                      .drop_before = std::ranges::min(in_force_),
-                      .today = std::max(settings_.today(), in_force_[own_seat])};
+  const Peer heard{static_cast<Day>(reply.first_day_wanted()),
+                   static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today())};
+  peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
+  Day all_want = wanted();
+  Day any_wants = wanted();
+  Day peers_hide = std::numeric_limits<Day>::max();
+  for (const std::optional<Peer>& peer : peers_) {
+    all_want = std::min(all_want, peer.value_or(Peer()).wanted);
+    any_wants = std::max(any_wants, peer ? peer->wanted : std::numeric_limits<Day>::max());
+    peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
+  }
+  const Day hide_before =
+      std::clamp(std::max(expiry_.hide_before, heard.in_force), all_want, any_wants);
+  const Expiry expiry{.hide_before = hide_before,
+                      .drop_before = std::min(hide_before, peers_hide),
+                      .today = std::max(today(), hide_before)};
   if (expiry == expiry_) return;
   expiry_ = expiry;
   disk_.set_expiry(expiry);
 }
 
 std::string Retention::stamp(const std::vector<Entry>& entries) const {
-  const Day today = std::max(settings_.today(), expiry_.hide_before);
+  const Day day = std::max(today(), expiry_.hide_before);
   std::string packed;
   for (const auto& [key, value] : entries) {
     std::optional<PositionRecord> record = decode_value(value);
-    if (record && record->day == 0) record->day = today;
+    if (record && record->day == 0) record->day = day;
     append_entry(packed, key, record ? encode_value(*record) : kAbsent);
   }
   return packed;

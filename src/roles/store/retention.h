@@ -15,7 +15,8 @@ struct RetentionSettings {
 };
 
 // Agrees with the shard's other replicas which days have expired, and tells the disk. A day expires
-// only when all three want it to, so one wrong clock or config deletes nothing.
+// only when all three want it to, so one wrong clock or config deletes nothing. It is kept again
+// once all three want that.
 class Retention {
  public:
   Retention(Disk& disk, RetentionSettings settings) : disk_(disk), settings_(std::move(settings)) {}
@@ -24,17 +25,27 @@ class Retention {
   void tell(pb::Reply& reply) const;
   // Call it before merging anything that the peer has sent.
   void hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply);
+  // Call it often: it tells how old the peers' dates are.
+  void note_time(Time now);
   // Gives today's date to each of these entries that is a write and has none.
   std::string stamp(const std::vector<Entry>& entries) const;
 
  private:
+  struct Peer {
+    Day wanted = 0;    // The first day that it would keep.
+    Day in_force = 0;  // The first that it does keep.
+    Day today = 0;     // 0 if it does not say.
+    std::optional<Time> heard;
+  };
+
   Day wanted() const;
+  // By its own clock, unless that is ahead of both peers'.
+  Day today() const;
 
   Disk& disk_;
   RetentionSettings settings_;
-  // By seat: the first day that each would keep, and the first that it does keep.
-  std::array<Day, kReplicas> wanted_{};
-  std::array<Day, kReplicas> in_force_{};
+  std::array<std::optional<Peer>, kReplicas - 1> peers_;
+  Time now_;
   Expiry expiry_;
 };
 

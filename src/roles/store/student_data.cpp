@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/positions/forgetting.h"
-#include "roles/store/issuer_store.h"
+#include "roles/store/first_issuer.h"
 
 namespace convoy::store {
 namespace {
@@ -19,22 +19,46 @@ Json date_of(Day day) {
 
 }  // namespace
 
-StudentData::StudentData(Session& session, Action action, StudentId student)
+StudentData::StudentData(Session& session, Action action, StudentId student, Options options)
     : session_(session),
       action_(action),
       student_(std::move(student)),
-      reader_(session,
-              {{slot_boundary(slot_for(student_)), slot_boundary(slot_for(student_) + 1)}}) {
-  session_.await_layout([this](Time now) { read(now); });
+      options_(std::move(options)) {
+  session_.await_layout([this](Time now) { read_afresh(now); });
+}
+
+void StudentData::read_afresh(Time now) {
+  const Slot slot = slot_for(student_);
+  records_.clear();
+  reader_.emplace(session_, std::vector<KeyRange>{{slot_boundary(slot), slot_boundary(slot + 1)}});
+  read(now);
 }
 
 void StudentData::read(Time now) {
   session_.set_activity("reading from two replicas of the student's shard");
-  reader_.next(now, [this](Time then, const std::optional<std::string>& entries) {
-    if (!entries) return action_ == Action::kErase ? erase(then) : session_.end(true, describe());
+  reader_.value().next(now, [this](Time then, const std::optional<std::string>& entries) {
+    if (!entries) return act(then);
     take(*entries);
     read(then);
   });
+}
+
+// A viewing that began during an erasure may outrank it, so it ends only when nothing is left.
+void StudentData::act(Time now) {
+  if (records_.empty() && !options_.if_unknown.empty())
+    return session_.end(false, options_.if_unknown);
+  if (action_ == Action::kExport) return session_.end(true, describe());
+  const std::map<LectureId, PositionRecord> left = remaining();
+  if (erased_ && left.empty()) {
+    return session_.end(true,
+                        fmt::format("erased {} position{} of {}", erased_->size(),
+                                    erased_->size() == 1 ? "" : "s", without_prefix(student_)));
+  }
+  if (!erased_) erased_.emplace();
+  for (const auto& [lecture, record] : left) {
+    if (record.place()) erased_->insert(lecture);
+  }
+  erase(now);
 }
 
 void StudentData::take(const std::string& entries) {
@@ -82,13 +106,9 @@ void StudentData::erase(Time now) {
   for (const auto& [key, value] : records_)
     all.push_back(decode_value(value).value_or(PositionRecord()));
   const auto done = [this](Time then, const PositionStore::Result& result) {
-    if (!result.quorum) return erase(then);
-    const auto count = std::ranges::count_if(
-        remaining(), [](const auto& entry) { return entry.second.place().has_value(); });
-    session_.end(true, fmt::format("erased {} position{} of {}", count, count == 1 ? "" : "s",
-                                   without_prefix(student_)));
+    result.quorum ? read_afresh(then) : erase(then);
   };
-  session_.client().write(now, erasure_key(student_), erasure_above(all), done);
+  session_.client().write(now, erasure_key(student_), erasure_above(all, options_.epoch_now), done);
 }
 
 }  // namespace convoy::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "roles/store/bulk.h"
 
@@ -11,11 +12,19 @@ class StudentData {
  public:
   enum class Action : std::uint8_t { kExport, kErase };
 
+  struct Options {
+    std::uint64_t epoch_now = 0;
+    // If set, it fails with this rather than act on a student of whom the store knows nothing.
+    std::string if_unknown;
+  };
+
   // It starts at the session's next poll. An export's message is its JSON.
-  StudentData(Session& session, Action action, StudentId student);
+  StudentData(Session& session, Action action, StudentId student, Options options);
 
  private:
+  void read_afresh(Time now);
   void read(Time now);
+  void act(Time now);
   void take(const std::string& entries);
   // By lecture, less what an earlier erasure covers and one replica has yet to delete.
   std::map<LectureId, PositionRecord> remaining() const;
@@ -25,8 +34,10 @@ class StudentData {
   Session& session_;
   Action action_;
   StudentId student_;
-  BulkReader reader_;
-  std::map<std::string, Value> records_;  // With the student's erasure, if there is one.
+  Options options_;
+  std::optional<BulkReader> reader_;
+  std::optional<std::set<LectureId>> erased_;  // Those with a position, once it has begun.
+  std::map<std::string, Value> records_;       // With the student's erasure, if there is one.
 };
 
 }  // namespace convoy::store

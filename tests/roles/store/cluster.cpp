@@ -95,7 +95,12 @@ std::size_t StoreCluster::read_many(std::size_t count, std::uint64_t sequence) {
   await([&](Time now) {
     for (std::size_t i = 0; i < count; ++i) {
       client.read(now, key(i), now + kReadTime, [&, i](Time, const Result& got) {
-        found += got.place() == i && got.record->version == record(sequence).version;
+        PositionVersion expected = record(sequence).version;
+        // A restore gives epochs of its own.
+        if (got.record && got.record->origin == PositionRecord::Origin::kRestored) {
+          expected.epoch = got.record->version.epoch;
+        }
+        found += got.place() == i && got.record->version == expected;
       });
     }
   });

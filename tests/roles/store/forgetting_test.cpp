@@ -2,11 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/file.h"
-#include "roles/store/backup.h"
 #include "roles/store/layout_change.h"
-#include "roles/store/operator.h"
+#include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
-#include "roles/store/student_data.h"
 
 // Exports, erasures and the retention period.
 
@@ -16,7 +14,6 @@ namespace {
 using nlohmann::json;
 using testing::SimulatedDisk;
 using testing::StoreCluster;
-using Action = StudentData::Action;
 
 const PositionKey kAda{"ada", 7};
 
@@ -24,34 +21,8 @@ PositionRecord saved_at(std::uint64_t epoch, Frame position, std::uint64_t seque
   return {{.epoch = epoch, .viewing = 9, .sequence = sequence}, position};
 }
 
-class Store : public StoreCluster {
+class Store : public testing::OperatedStore {
  public:
-  template <typename Job, typename... Arguments>
-  std::string run(Arguments... arguments) {
-    const testing::Operator<Job> job(world.host("operator"), seeds(), arguments...);
-    EXPECT_TRUE(run_until([&] { return job.session().outcome().has_value(); }, 60s));
-    const Session::Outcome outcome = job.session().outcome().value_or(Session::Outcome());
-    EXPECT_TRUE(outcome.success) << outcome.message;
-    return outcome.message;
-  }
-  std::string erase() { return run<StudentData>(Action::kErase, "ada"); }
-  json exported() { return json::parse(run<StudentData>(Action::kExport, "ada")); }
-  std::vector<std::string> back_up() {
-    std::vector<std::string> pages;
-    run<Backup>([&](const std::string& page) { pages.push_back(page); });
-    return pages;
-  }
-  void restore(const std::vector<std::string>& pages) {
-    run<Restore>([&, next = pages.begin()]() mutable {
-      return next == pages.end() ? std::nullopt : std::optional(*next++);
-    });
-  }
-
-  std::optional<Frame> place(const PositionKey& key = kAda) {
-    const Result result = read(key);
-    EXPECT_TRUE(result.quorum);
-    return result.record ? result.record->place() : std::nullopt;
-  }
   // As an edge does for a new viewing.
   void play_to(Frame position) {
     const std::uint64_t epoch = read(kAda).record.value_or(ticket_alone({})).highest_ticket().epoch;
@@ -167,6 +138,18 @@ TEST_F(Erasure, TravelsInABackupAndSparesWhatCameAfterIt) {
   }
 }
 
+TEST_F(Erasure, CoversAViewingThatBeginsWhileItRuns) {
+  const testing::Operator<StudentData> job(store.world.host("operator"), store.seeds(),
+                                           StudentData::Action::kErase, "ada",
+                                           StudentData::Options{});
+  while (!job.session().activity().starts_with("writing")) store.world.run_for(100us);
+  store.world.host("operator").freeze();
+  store.write({"ada", 12}, saved_at(std::uint64_t{1} << 50, 5));
+  store.world.host("operator").wake();
+  ASSERT_TRUE(store.run_until([&] { return job.session().outcome().has_value(); }));
+  EXPECT_EQ(store.place({"ada", 12}), std::nullopt);
+}
+
 class RetentionPeriod : public ::testing::Test {
  protected:
   RetentionPeriod() {
@@ -176,13 +159,11 @@ class RetentionPeriod : public ::testing::Test {
     store.write(kAda, saved_at(50, 1000));
   }
 
-  void set_day(Day day) {
-    for (auto& [name, node] : store.nodes) node.today = day;
-    store.world.run_for(4s);
-  }
-  void keep_30_days(const std::vector<Address>& replicas) {
+  void set_day(Day day) { store.set_day(day); }
+  void keep_30_days(const std::vector<Address>& replicas) { keep(30, replicas); }
+  void keep(Day days, const std::vector<Address>& replicas) {
     for (const Address& name : replicas) {
-      store.node(name).retention_days = 30;
+      store.node(name).retention_days = days;
       store.node(name).start();
       ASSERT_TRUE(store.run_until_ready({name}));
     }
@@ -265,6 +246,44 @@ TEST_F(RetentionPeriod, AnExpiredPositionOnAReplicaThatLagsNeverDisplacesANewOne
   store.world.heal_all();
   store.world.run_for(10s);
   EXPECT_EQ(store.place(), 30);
+}
+
+TEST_F(RetentionPeriod, ALongerOneTakesEffectOnceAllThreeHaveRestarted) {
+  const auto backup = store.back_up();
+  set_day(20'010);
+  for (const Day longer : {300, 0}) {
+    keep(3, store.seeds());
+    store.world.run_for(70min);
+    EXPECT_THAT(store.restore(backup), ::testing::HasSubstr("older than store.retention_days"));
+    keep(longer, {"a0", "b0"});
+    store.restore(backup);
+    EXPECT_EQ(store.place(), std::nullopt);
+    keep(longer, {"c0"});
+    store.restore(backup);
+    EXPECT_EQ(store.place(), 1000);
+  }
+}
+
+TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {
+  keep_30_days(store.seeds());
+  Frame position = 0;
+  for (const Day wrong : {23'650, 16'350}) {
+    store.node("c0").today = wrong;
+    store.world.run_for(4s);
+    store.play_to(++position);
+    store.world.run_for(4s);
+    EXPECT_EQ(store.exported()["positions"][0]["day"], "2024-10-04");
+  }
+}
+
+TEST_F(RetentionPeriod, AReplicaThatHearsNoPeerGoesByItsOwnClock) {
+  for (const Address& from : store.seeds()) {
+    for (const Address& to : store.seeds()) store.world.cut(from, to);
+  }
+  store.world.run_for(2min);
+  set_day(20'001);
+  store.play_to(30);
+  EXPECT_EQ(store.exported()["positions"][0]["day"], "2024-10-05");
 }
 
 class ErasureOnDisk : public RocksDiskTest {

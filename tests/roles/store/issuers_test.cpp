@@ -1,112 +1,210 @@
 // Course platforms that give the same id to different students.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "roles/store/backup.h"
-#include "roles/store/cluster.h"
 #include "roles/store/issuer_store.h"
-#include "roles/store/operator.h"
+#include "roles/store/layout_change.h"
+#include "roles/store/operated_store.h"
 
 namespace convoy::store {
 namespace {
 
+using testing::OperatedStore;
+using testing::Pages;
 using testing::StoreCluster;
 
+constexpr const char* kOld = "https://old";
+constexpr const char* kNew = "https://new";
 const PositionKey kSeventeen{"17", 7};
 
-// An edge that was started in this second since 1970.
+// An edge that has just started.
 class Platform {
  public:
-  Platform(StoreCluster& cluster, const char* issuer, int started)
+  Platform(StoreCluster& cluster, const char* issuer)
       : cluster_(cluster),
-        store_(cluster.client, issuer, std::chrono::system_clock::from_time_t(started)) {}
+        host_(cluster.world.host(std::string("edge of ") + issuer)),
+        client_(host_, cluster.seeds()),
+        store_(client_, issuer) {
+    host_.add_actor(store_);
+    host_.add_actor(client_);
+  }
+  ~Platform() { host_.kill(); }
 
-  void look() {
-    cluster_.world.run_for(promise::kSaveInterval);
-    cluster_.await([&](Time now) { store_.poll(now); });
+  void save(Frame position, const PositionKey& key = kSeventeen) {
+    EXPECT_TRUE(await([&](Time now, auto done) {
+                  store_.write(now, key, testing::record(position, position), done);
+                }).quorum);
   }
-  void save(Frame position) {
-    cluster_.await([&](Time now) {
-      store_.write(now, kSeventeen, testing::record(position, position),
-                   [](Time, const auto& result) { EXPECT_TRUE(result.quorum); });
-    });
+  PositionStore::Result read(const PositionKey& key = kSeventeen) {
+    return await([&](Time now, auto done) { store_.read(now, key, now + 1s, done); });
   }
-  PositionStore::Result read() {
-    PositionStore::Result found;
-    cluster_.await([&](Time now) {
-      store_.read(now, kSeventeen, now + 1s, [&](Time, const auto& result) { found = result; });
-    });
-    return found;
-  }
-  std::optional<Frame> place() {
-    const PositionStore::Result result = read();
+  std::optional<Frame> place(const PositionKey& key = kSeventeen) {
+    const PositionStore::Result result = read(key);
     EXPECT_TRUE(result.quorum);
     return result.place();
   }
 
  private:
+  PositionStore::Result await(const std::function<void(Time, PositionStore::Callback)>& begin) {
+    std::optional<PositionStore::Result> found;
+    host_.post({},
+               [&](Time now) { begin(now, [&](Time, const auto& result) { found = result; }); });
+    cluster_.run_until([&] { return found.has_value(); });
+    return found.value();
+  }
+
   StoreCluster& cluster_;
+  testing::Host& host_;
+  StoreClient client_;
   IssuerStore store_;
 };
 
-template <typename Job>
-std::string run(StoreCluster& cluster, auto argument) {
-  const testing::Operator<Job> job(cluster.world.host("operator"), cluster.seeds(), argument);
-  cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s);
-  return job.session().outcome().value_or(Session::Outcome()).message;
+// As an edge wrote it before each shard had a copy.
+void claim_as_an_earlier_release(StoreCluster& cluster, const char* issuer) {
+  cluster.write(kFirstIssuer, {{~std::uint64_t{1000}, id_of_issuer(issuer)},
+                               kNoPosition,
+                               PositionRecord::Origin::kRestored,
+                               {},
+                               65'535});
+}
+
+std::size_t shard_of(const StoreCluster& cluster, const PositionKey& key) {
+  return cluster.client.layout().route(slot_for(key.student)).source;
+}
+
+PositionKey student_outside(const StoreCluster& cluster, std::size_t shard) {
+  std::size_t number = 0;
+  while (shard_of(cluster, testing::key(number)) == shard) ++number;
+  return testing::key(number);
+}
+
+void lose_disks(StoreCluster& cluster, std::size_t shard) {
+  const std::vector<Address> replicas = StoreCluster::shard(shard);
+  for (const Address& address : replicas) cluster.node(address).stop();
+  for (const Address& address : replicas) {
+    cluster.node(address).disk().contents = {};
+    cluster.node(address).start();
+  }
+  ASSERT_TRUE(cluster.run_until_ready(replicas, 30s));
 }
 
 TEST(Issuers, TheFirstKeepsWhatEarlierReleasesStoredAndNoOtherSeesIt) {
-  StoreCluster cluster(2);
-  cluster.write(kSeventeen, testing::record(1, 100));
-  Platform(cluster, "https://old", 2000).look();
-  // Its clock is behind the first one's.
-  Platform next(cluster, "https://new", 1000);
-  EXPECT_EQ(next.place(), std::nullopt);
-  next.save(500);
-  EXPECT_EQ(Platform(cluster, "https://old", 3000).place(), 100U);
-  EXPECT_EQ(Platform(cluster, "https://new", 3000).place(), 500U);
-  EXPECT_EQ(Platform(cluster, "https://third", 3000).place(), std::nullopt);
+  for (const bool claimed : {false, true}) {
+    StoreCluster cluster(2);
+    cluster.write(kSeventeen, testing::record(1, 100));
+    if (claimed) claim_as_an_earlier_release(cluster, kOld);
+    if (!claimed) Platform(cluster, kOld).read();
+    Platform next(cluster, kNew);
+    EXPECT_EQ(next.place(), std::nullopt);
+    next.save(500);
+    EXPECT_EQ(Platform(cluster, kOld).place(), 100U);
+    EXPECT_EQ(next.place(), 500U);
+    EXPECT_EQ(Platform(cluster, "https://third").place(), std::nullopt);
+    // An earlier release gave the plain ids to a platform with no issuer too.
+    EXPECT_EQ(Platform(cluster, "").place().has_value(), claimed);
+  }
+}
+
+TEST(Issuers, APlatformWithNoIssuerIsKeptApartToo) {
+  StoreCluster cluster;
+  Platform(cluster, "").save(100);
+  EXPECT_EQ(Platform(cluster, kNew).place(), std::nullopt);
+  EXPECT_EQ(Platform(cluster, "").place(), 100U);
+  EXPECT_EQ(Platform(cluster, "none").place(), 100U);
+}
+
+TEST(Issuers, TwoThatStartTogetherAgreeWhichWasFirst) {
+  for (std::uint32_t seed = 0; seed < 60; ++seed) {
+    StoreCluster cluster(2, seed);
+    Platform one(cluster, seed % 2 == 0 ? kOld : kNew);
+    cluster.world.run_for(seed * 700us);
+    Platform other(cluster, seed % 2 == 0 ? kNew : kOld);
+    one.save(100);
+    other.save(500);
+    cluster.world.run_for(6s);
+    ASSERT_EQ(one.place(), 100U) << seed;
+    ASSERT_EQ(other.place(), 500U) << seed;
+  }
 }
 
 TEST(Issuers, WithoutAQuorumTheFirstIsNeverGuessed) {
-  StoreCluster cluster;
-  cluster.write(kSeventeen, testing::record(1, 100));
-  Platform(cluster, "https://old", 1000).look();
-  for (const char* replica : {"a0", "b0"}) cluster.world.host(replica).freeze();
-  Platform next(cluster, "https://new", 2000);
-  EXPECT_FALSE(next.read().quorum);
-  for (const char* replica : {"a0", "b0"}) cluster.world.host(replica).wake();
+  StoreCluster cluster(2);
+  claim_as_an_earlier_release(cluster, kOld);
+  const PositionKey student = student_outside(cluster, shard_of(cluster, kFirstIssuer));
+  cluster.write(student, testing::record(1, 100));
+  const std::vector<Address> replicas = StoreCluster::shard(shard_of(cluster, kFirstIssuer));
+  for (const Address& replica : replicas) cluster.world.host(replica).freeze();
+  Platform next(cluster, kNew);
+  EXPECT_FALSE(next.read(student).quorum);
+  for (const Address& replica : replicas) cluster.world.host(replica).wake();
   cluster.world.run_for(3s);
-  EXPECT_EQ(next.place(), std::nullopt);
+  EXPECT_EQ(next.place(student), std::nullopt);
 }
 
-TEST(Issuers, ABackupKeepsThemApartInANewStore) {
-  StoreCluster lost;
-  Platform(lost, "https://old", 1000).save(100);
-  Platform(lost, "https://new", 2000).save(500);
-  std::vector<std::string> pages;
-  EXPECT_EQ(run<Backup>(lost, [&](const std::string& page) { pages.push_back(page); }),
-            "backed up 2 positions");
-
-  StoreCluster fresh;
-  Platform next(fresh, "https://new", 3000);
-  next.look();
-  run<Restore>(fresh, [&, page = pages.begin()]() mutable {
-    return page == pages.end() ? std::nullopt : std::optional(*page++);
-  });
-  next.look();
-  EXPECT_EQ(next.place(), 500U);
-  EXPECT_EQ(Platform(fresh, "https://old", 4000).place(), 100U);
+TEST(Issuers, OneShardsOutageOrLossTouchesOnlyItsOwnStudents) {
+  for (const std::size_t shard : {0, 1}) {
+    OperatedStore cluster;
+    claim_as_an_earlier_release(cluster, kOld);
+    for (const Address& address : StoreCluster::shard(1)) cluster.node(address);
+    {
+      const Platform running(cluster, kOld);
+      cluster.run<LayoutChange>(StoreCluster::shard(1), 1);
+      cluster.world.run_for(6s);
+    }
+    const PositionKey student = student_outside(cluster, shard);
+    Platform(cluster, kOld).save(100, student);
+    const std::vector<Address> replicas = StoreCluster::shard(shard);
+    for (const Address& address : {replicas[0], replicas[1]}) cluster.node(address).stop();
+    EXPECT_EQ(Platform(cluster, kOld).place(student), 100U);
+    lose_disks(cluster, shard);
+    EXPECT_EQ(Platform(cluster, kNew).place(student), std::nullopt);
+    EXPECT_EQ(Platform(cluster, kOld).place(student), 100U);
+  }
 }
 
-TEST(Issuers, TheRetentionPeriodLeavesTheFirstOnesClaim) {
+TEST(Issuers, ABackupKeepsThemApartInANewStoreWhicheverStartsFirst) {
+  const PositionKey eighteen{"18", 7};
+  OperatedStore lost;
+  Platform(lost, kOld).save(100);
+  Platform(lost, kNew).save(500);
+  Platform(lost, kNew).save(600, eighteen);
+  lost.erase("18");
+  const Pages backup = lost.back_up();
+  for (const std::string first : {kOld, kNew, "https://third", "nobody"}) {
+    SCOPED_TRACE(first);
+    OperatedStore fresh(2);
+    if (first != "nobody") Platform(fresh, first.c_str()).save(3333);
+    const std::string report = fresh.restore(backup);
+    EXPECT_EQ(report.find("left out 1 erasures") == std::string::npos,
+              first == kOld || first == "nobody");
+    EXPECT_EQ(Platform(fresh, kNew).place(), first == kNew ? 3333 : 500);
+    EXPECT_EQ(Platform(fresh, kOld).place(), first == kOld ? 3333 : 100);
+    EXPECT_EQ(Platform(fresh, kNew).place(eighteen), 600U);
+  }
+}
+
+TEST(Issuers, ARunningEdgeAsksANewStoreAgain) {
   StoreCluster cluster;
-  Platform(cluster, "https://old", 1000).look();
-  const Value claim = encode_value(cluster.read(kFirstIssuer).record.value_or(PositionRecord()));
+  Platform running(cluster, kOld);
+  running.save(100);
+  cluster.world.host(std::string("edge of ") + kOld).freeze();
+  lose_disks(cluster, 0);
+  Platform(cluster, kNew).save(500);
+  cluster.world.host(std::string("edge of ") + kOld).wake();
+  PositionStore::Result result;
+  for (int tries = 0; tries < 20 && !result.quorum; ++tries) result = running.read();
+  EXPECT_TRUE(result.quorum);
+  EXPECT_EQ(result.place(), std::nullopt);
+}
+
+TEST(Issuers, TheRetentionPeriodLeavesTheChoice) {
+  StoreCluster cluster;
+  Platform(cluster, kOld).read();
   Forgetting forgetting;
   forgetting.set_expiry({.hide_before = 60'000, .drop_before = 60'000, .today = 60'001});
-  EXPECT_EQ(forgetting.kept(encode_key(kFirstIssuer), claim), claim);
+  const auto& entries = cluster.node("a0").disk().contents.entries;
+  EXPECT_EQ(entries.size(), 2);
+  for (const auto& [key, value] : entries) EXPECT_EQ(forgetting.kept(key, value), value);
 }
 
 }  // namespace

@@ -1,10 +1,11 @@
-// format-1/ and format-2/ hold what releases 0.2.0 and 0.3.0 stored, as `tests/audit/upgrade.py
+// format-1/, format-2/ and format-2-issuers/ hold what 0.2.0, 0.3.0 and commit 3915fcf stored, as
+// `tests/audit/upgrade.py
 // --sample` left it: the data folders of three killed replicas, of which the third missed the last
-// saves, and a backup. The second also has restored positions, tickets and an erasure.
+// saves, and a backup. The second also has restored positions, tickets and an erasure. The third
+// adds the store's identity, a second issuer, and a save after a restored erasure.
 
 #include <fstream>
 
-#include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
 #include "roles/store/operator.h"
 #include "roles/store/rocks_disk_fixture.h"
@@ -24,7 +25,10 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
       std::getline(rows, key.student);
       saved[key] = frame;
     }
-    EXPECT_EQ(saved.size(), 126);
+    EXPECT_EQ(saved.size(), GetParam() < 3 ? 126 : 127);
+    if (GetParam() < 3) return;
+    const FirstIssuer first{id_of_issuer("https://first.example.edu")};
+    saved[{first.stored_id(id_of_issuer("https://other.example.edu"), "student-1"), 7}] = 42;
   }
 
   testing::SimulatedDisk::Contents open_copy_of(const std::string& node) {
@@ -52,14 +56,21 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     const PositionStore::Result erased = cluster.write({"erased", 7}, restored);
     EXPECT_TRUE(erased.quorum);
     EXPECT_EQ(erased.place(), std::nullopt);
+    if (GetParam() < 3) return;
+    IssuerAnswer answer;
+    cluster.await([&](Time now) {
+      find_first_issuer(now, cluster.client, {}, [&](Time, const auto& found) { answer = found; });
+    });
+    EXPECT_EQ(answer.first, (FirstIssuer{id_of_issuer("https://first.example.edu"), true}));
   }
 
-  fs::path sample = SAMPLES "/format-" + std::to_string(GetParam());
+  fs::path sample =
+      SAMPLES "/format-" + std::string(std::array{"1", "2", "2-issuers"}.at(GetParam() - 1));
   local::ScratchFolder copies;
   std::map<PositionKey, Frame> saved;
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Values(1, 2, 3));
 
 TEST_P(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
   const std::vector<Address> replicas{"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"};
@@ -85,9 +96,10 @@ TEST_P(OldData, ABackupRestoresWhole) {
   StoreCluster cluster(2);
   BackupFileReader file(sample / "positions.backup");
   const testing::Operator<Restore> job(cluster.world.host("operator"), cluster.seeds(),
-                                       [&] { return file.next(); });
+                                       file.summary(), [&] { return file.next(); });
   ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }));
-  EXPECT_THAT(job.session().outcome().value().message, ::testing::HasSubstr("restored 126 "));
+  EXPECT_EQ(job.session().outcome().value().message,
+            "restored " + std::to_string(saved.size()) + " positions");
   expect_all_and_save_over_them(cluster);
 }
 

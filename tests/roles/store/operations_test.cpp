@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <list>
@@ -6,6 +7,7 @@
 #include "roles/store/cluster.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operator.h"
+#include "roles/store/restore.h"
 #include "roles/store/status_report.h"
 
 namespace convoy::testing {
@@ -42,11 +44,16 @@ class Operations : public ::testing::Test {
     EXPECT_EQ(outcome.message, "backed up 600 positions");
     return pages;
   }
-  static void restore(StoreCluster& into, std::vector<std::string> pages) {
+  static void restore(StoreCluster& into, std::vector<std::string> pages,
+                      std::size_t count = kKeys) {
     std::size_t next = 0;
-    const auto outcome = run<store::Restore>(
-        into, [&] { return next < pages.size() ? std::optional(pages[next++]) : std::nullopt; });
-    EXPECT_EQ(outcome.message, "restored 600 positions, keeping any that were newer");
+    store::BackupSummary summary;
+    for (const std::string& page : pages) summary.add(page);
+    const auto outcome = run<store::Restore>(into, summary, [&] {
+      return next < pages.size() ? std::optional(pages[next++]) : std::nullopt;
+    });
+    EXPECT_THAT(outcome.message,
+                ::testing::StartsWith(fmt::format("restored {} positions", count)));
   }
   std::size_t held_by(const Address& address) {
     return cluster.node(address).disk().contents.entries.size();
@@ -63,7 +70,8 @@ TEST_F(Operations, TicketsGoThroughMovesButAreNoPositionsAndAreNotRestored) {
   StoreCluster fresh(3);
   restore(fresh, back_up());
   EXPECT_EQ(fresh.read(key(1)).record.value().highest_ticket(), Ticket{});
-  EXPECT_EQ(fresh.read(key(kKeys)).record, std::nullopt);
+  EXPECT_EQ(fresh.read(key(kKeys)).record.value().highest_ticket(), Ticket{});
+  EXPECT_EQ(fresh.read(key(kKeys)).place(), std::nullopt);
 }
 
 TEST_F(Operations, ARestoredPositionRanksBelowEveryLiveOne) {
@@ -72,7 +80,7 @@ TEST_F(Operations, ARestoredPositionRanksBelowEveryLiveOne) {
   const PositionRecord live{{.epoch = 1, .viewing = 5, .sequence = 1}, 50'000};
   StoreCluster fresh;
   fresh.write(key(1), live);
-  restore(fresh, back_up());
+  restore(fresh, back_up(), kKeys - 1);
   EXPECT_EQ(fresh.read(key(1)).place(), 50'000);
   EXPECT_EQ(fresh.read(key(2)).place(), 1000);
   EXPECT_EQ(fresh.write(key(2), live).place(), 50'000);
@@ -83,7 +91,7 @@ TEST_F(Operations, OfTwoRestoredBackupsTheLaterWins) {
   cluster.write(key(1), record(2, 7));
   StoreCluster fresh;
   restore(fresh, back_up());
-  restore(fresh, earlier);
+  restore(fresh, earlier, kKeys - 1);
   EXPECT_EQ(fresh.read(key(1)).place(), 7);
 }
 
@@ -253,7 +261,7 @@ TEST_F(Operations, ABackupHasWhatOnlyOneAnsweringReplicaHolds) {
 TEST_F(Operations, ARestoreKeepsNewerPositions) {
   const std::vector<std::string> pages = back_up();
   ASSERT_EQ(cluster.write_many(kKeys / 2, 2), kKeys / 2);
-  restore(cluster, pages);
+  restore(cluster, pages, kKeys / 2);
   EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys / 2);
   EXPECT_EQ(cluster.read_many(kKeys, 1), kKeys / 2);
 }

@@ -109,6 +109,14 @@ TEST_F(StoreProcesses, AnErasureOutlastsAnOldDiskAndARestore) {
   EXPECT_THAT(positions({"erase", ""}), HasSubstr("1 to 256 bytes"));
 }
 
+TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
+  for (const char* words : {"positions export ada", "positions status", "token ada"}) {
+    const std::string line = fmt::format(R"({} {} "$@" >/dev/full)", CONVOY_PROGRAM, words);
+    EXPECT_THAT(run({"/bin/sh", "-c", line, "sh"}),
+                HasSubstr("exit 2: convoy: the output could not be written"));
+  }
+}
+
 TEST_F(StoreProcesses, ABackupBringsBackAStoreThatLostEveryDisk) {
   const std::string file = folder.path() / "backup";
   EXPECT_THAT(positions({"backup", file}), HasSubstr("backed up 5000 positions"));

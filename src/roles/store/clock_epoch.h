@@ -1,0 +1,21 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/core/time.h"
+
+// An epoch is at least the time at which it was taken, in microseconds since 1970. Within one
+// record's history that decides nothing. It orders histories that never met, in a restore.
+
+namespace convoy::store {
+
+inline std::uint64_t epoch_now() {
+  constexpr std::int64_t kLatest = std::int64_t{1} << 52;  // In 2112. It must fit a message.
+  return std::clamp<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us, 0,
+                                  kLatest);
+}
+
+inline std::uint64_t day_of_epoch(std::uint64_t epoch) { return epoch / (24h / 1us); }
+
+}  // namespace convoy::store

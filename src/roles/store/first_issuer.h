@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "roles/store/store_client.h"
+
+// Keeps each course platform's students apart, since two platforms give the same id to different
+// people (docs/positions.md, "Course platforms"). The first issuer that a store meets keeps its ids
+// as they are, which is how 0.3.0 stored them. Any other's ids get a prefix.
+
+namespace convoy::store {
+
+using IssuerId = std::uint64_t;
+
+// A platform with no issuer counts as one that is called this.
+inline const std::string kNoIssuer = "none";
+IssuerId id_of_issuer(const std::string& issuer);
+
+// A store's choice of its first issuer, which never changes.
+struct FirstIssuer {
+  IssuerId id = 0;
+  // In a store that chose before a platform with no issuer was told apart.
+  bool shares_with_no_issuer = false;
+  bool operator==(const FirstIssuer&) const = default;
+
+  bool gives_plain_ids_to(IssuerId issuer) const;
+  StudentId stored_id(IssuerId issuer, const StudentId& student) const;
+  // What this store calls the student who is `stored` in `other`'s.
+  StudentId translated(const StudentId& stored, const FirstIssuer& other) const;
+};
+
+// A stored id, as its platform knows it.
+StudentId without_prefix(const StudentId& stored);
+
+// Where the choice is made. Each shard then gets a copy. No student's id has a control character.
+inline const PositionKey kFirstIssuer{
+    "\x1f"
+    "first issuer",
+    0};
+bool is_about_first_issuer(std::string_view student);
+// What such a record names, if anything.
+std::optional<FirstIssuer> first_issuer_in(const std::optional<PositionRecord>& record);
+
+struct IssuerAnswer {
+  bool known = false;
+  std::optional<FirstIssuer> first;  // Nothing if the store has not chosen.
+};
+using IssuerCallback = std::function<void(Time, const IssuerAnswer&)>;
+
+// One shard can tell the choice, but only all together that there is none. The store then chooses
+// `candidate`, if there is one, or a rival's. The answer is of the store that `client` then uses.
+void find_first_issuer(Time now, StoreClient& client, std::optional<FirstIssuer> candidate,
+                       IssuerCallback done);
+// Gives a copy to each shard that is new or has lost its disks.
+void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first);
+
+}  // namespace convoy::store

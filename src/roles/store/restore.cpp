@@ -1,0 +1,196 @@
+#include "roles/store/restore.h"
+
+#include <fmt/format.h>
+
+#include "roles/store/backup.h"
+#include "roles/store/clock_epoch.h"
+
+namespace convoy::store {
+namespace {
+
+using Origin = PositionRecord::Origin;
+using Result = PositionStore::Result;
+
+constexpr Duration kRetryPause = 100ms;
+
+// Lower epochs were counted from 1 in each store, also over a restored save.
+constexpr std::uint64_t kCountedEpochs = std::uint64_t{1} << 33;
+
+bool is_tombstone(const PositionRecord& record) {
+  return record.origin != Origin::kNone && !record.place() && record.version.sequence == 0;
+}
+
+// Its epoch as a restored record, which keeps the order that it had in its own store. A counted
+// epoch ranks by its day and origin first, and below any that a clock gave.
+std::uint64_t rank_of(const PositionRecord& record) {
+  if (record.version.epoch >= kCountedEpochs) return record.version.epoch;
+  const bool live = record.origin == Origin::kLive || is_tombstone(record);
+  return (2 * std::uint64_t{record.day} + (live ? 1 : 0)) * kCountedEpochs + record.version.epoch;
+}
+
+// `erasure` is the student's in the same backup, which this record has outlived. A lecture that was
+// only opened gets a save of no position, below any other.
+PositionRecord as_restored(const PositionRecord& record,
+                           const std::optional<PositionRecord>& erasure) {
+  PositionRecord restored{{0, 0, 1}, record.position, Origin::kRestored, {}, record.day};
+  if (record.place()) {
+    restored.version = {rank_of(record), record.version.viewing, record.version.sequence};
+  } else {
+    restored.position = kNoPosition;
+  }
+  if (erasure) restored.version.epoch = std::max(restored.version.epoch, rank_of(*erasure));
+  return restored;
+}
+
+// Its ticket makes the student's later saves outrank it by their epochs too.
+PositionRecord as_restored_erasure(const PositionRecord& erasure) {
+  const std::uint64_t rank = rank_of(erasure);
+  return {{rank, 0, 0}, kNoPosition, Origin::kRestored, {rank, 0}, erasure.day};
+}
+
+// For two live saves of one store. Unless that store has gone back in time, it holds the higher.
+// If it has, its own may also have been made since, and then its day or its ticket is the later.
+bool was_lost(const PositionRecord& backed_up, const PositionRecord& stored) {
+  const auto ticket_is_of_its_day = [](const PositionRecord& record) {
+    return record.day != 0 && day_of_epoch(record.version.epoch) == record.day;
+  };
+  return backed_up.version > stored.version &&
+         (backed_up.day == stored.day
+              ? ticket_is_of_its_day(backed_up) && ticket_is_of_its_day(stored)
+              : backed_up.day > stored.day);
+}
+
+}  // namespace
+
+void BackupSummary::add(std::string_view entries) {
+  for (const auto& [key, value] : unpack_trusted(entries)) {
+    const std::optional<PositionRecord> record = decode_value(value);
+    if (!record) continue;
+    if (is_erasure(key)) {
+      forgetting.note_erasure(key, value);
+      erasures.emplace(student_of(key), *record);
+    } else if (student_of(key) == kSourceOfBackup.student) {
+      store = record->ticket.viewing;
+    } else if (is_about_first_issuer(student_of(key)) && record->origin != Origin::kNone) {
+      first_issuer = first_issuer_in(record);
+    }
+  }
+}
+
+Restore::Restore(Session& session, BackupSummary summary,
+                 std::function<std::optional<std::string>()> next)
+    : session_(session),
+      backup_(std::move(summary)),
+      next_(std::move(next)),
+      writer_(session, std::bind_front(&Restore::restore, this)) {
+  session_.await_layout([this](Time now) { begin(now); });
+}
+
+void Restore::begin(Time now) {
+  if (!backup_.first_issuer) return write_page(now);
+  session_.set_activity("asking the shards which issuer was the first");
+  find_first_issuer(now, session_.client(), backup_.first_issuer,
+                    [this, source = *backup_.first_issuer](Time then, const IssuerAnswer& answer) {
+                      if (!answer.first) {
+                        return session_.at(then + kRetryPause,
+                                           [this](Time later) { begin(later); });
+                      }
+                      if (!source.gives_plain_ids_to(answer.first->id)) {
+                        rename_ = [source, own = *answer.first](const StudentId& stored) {
+                          return own.translated(stored, source);
+                        };
+                      }
+                      copy_first_issuer(then, session_.client(), *answer.first);
+                      write_page(then);
+                    });
+}
+
+void Restore::write_page(Time now) {
+  session_.set_activity(
+      fmt::format("writing to two replicas of each shard: {} positions", restored_));
+  std::optional<std::string> entries = next_();
+  if (!entries) return session_.end(true, report());
+  writer_.write(now, std::move(*entries), [this](Time then) { write_page(then); });
+}
+
+void Restore::restore(Time now, const Entry& entry, const Done& done) {
+  PositionKey key = decode_key(entry.key);
+  // One of the two replicas that gave the backup may not have heard of an erasure.
+  const std::optional<PositionRecord> record =
+      decode_value(backup_.forgetting.kept(entry.key, entry.value));
+  // An erasure holds only a hash of the id, which may be another student's here.
+  const bool lost_erasure = is_erasure(entry.key) && rename_;
+  erasures_left_out_ += lost_erasure ? 1 : 0;
+  if (!record || lost_erasure || key.lecture == kNoLecture || is_about_first_issuer(key.student)) {
+    return session_.at(now, [done](Time then) { done(then, true); });
+  }
+  if (rename_) key.student = rename_(key.student);
+  const auto finish = [this, done, record = *record](Time then, const Result& result) {
+    if (result.quorum) count(record, result.record.value_or(ticket_alone({})));
+    done(then, result.quorum);
+  };
+  session_.client().read(now, key, now + PositionStore::kWriteDeadline,
+                         [=, this, record = *record](Time then, const Result& result) {
+                           const auto wanted = to_write(entry.key, record,
+                                                        result.record.value_or(ticket_alone({})));
+                           if (!result.quorum || !wanted) return finish(then, result);
+                           session_.client().write(then, key, *wanted, finish);
+                         });
+}
+
+std::optional<PositionRecord> Restore::to_write(std::string_view key,
+                                                const PositionRecord& backed_up,
+                                                const PositionRecord& stored) const {
+  if (stored.origin == Origin::kLive) {
+    if (!stored.place() || !backed_up.place()) return std::nullopt;
+    PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
+    if (stored.version.viewing == backed_up.version.viewing) {
+      later.version.epoch = stored.version.epoch;
+      return later.version > stored.version ? std::optional(later) : std::nullopt;
+    }
+    const bool comparable =
+        backup_.store == session_.layout().store && backed_up.origin == Origin::kLive;
+    return comparable && was_lost(backed_up, stored) ? std::optional(later) : std::nullopt;
+  }
+  const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
+  const auto erasure =
+      found == backup_.erasures.end() ? std::nullopt : std::optional(found->second);
+  // Earlier releases restored a counted epoch as it was, and left no trace of its origin.
+  if (stored.version.epoch < kCountedEpochs && stored.version >= backed_up.version) {
+    const bool outlived = erasure && erasure->version >= stored.version;
+    if (stored.place() ? stored.day >= backed_up.day : is_tombstone(stored) && !outlived) {
+      return std::nullopt;
+    }
+  }
+  const PositionRecord restored =
+      is_erasure(key) ? as_restored_erasure(backed_up) : as_restored(backed_up, erasure);
+  const bool lacks = stored.origin == Origin::kNone || stored.version < restored.version;
+  return lacks ? std::optional(restored) : std::nullopt;
+}
+
+void Restore::count(const PositionRecord& backed_up, const PositionRecord& stored) {
+  if (!backed_up.place()) return;
+  if (!stored.place()) {
+    ++(is_tombstone(stored) ? erased_ : expired_);
+    return;
+  }
+  const bool same = stored.version.viewing == backed_up.version.viewing &&
+                    stored.version.sequence == backed_up.version.sequence;
+  ++(same ? restored_ : outranked_);
+}
+
+std::string Restore::report() const {
+  std::string text = fmt::format("restored {} positions", restored_);
+  for (const auto& [number, why] :
+       {std::pair(outranked_, "positions, as the store has a later one or a student's own"),
+        std::pair(erased_, "positions, as their students were erased"),
+        std::pair(expired_, "positions, as they are older than store.retention_days"),
+        std::pair(erasures_left_out_,
+                  "erasures, as this store began under another issuer. If you restore an earlier "
+                  "backup too, erase those students again")}) {
+    if (number > 0) text += fmt::format("\nleft out {} {}", number, why);
+  }
+  return text;
+}
+
+}  // namespace convoy::store

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/positions/forgetting.h"
+#include "roles/store/bulk.h"
+#include "roles/store/first_issuer.h"
+
+namespace convoy::store {
+
+// What must be known of a whole backup before any of it is written.
+struct BackupSummary {
+  // Takes checked, packed entries.
+  void add(std::string_view entries);
+
+  std::optional<std::uint64_t> store;  // Its source's identity, if it says.
+  std::optional<FirstIssuer> first_issuer;
+  Forgetting forgetting;
+  std::map<StudentId, PositionRecord> erasures;  // By erasure_key().student.
+};
+
+// Writes a backup's positions into a store of any layout, keeping any that are newer, and ends the
+// session. docs/positions.md, "Backup and restore", gives the rules.
+class Restore {
+ public:
+  // `next` gives checked, packed entries, or nothing at the end. It starts at the session's next
+  // poll.
+  Restore(Session& session, BackupSummary summary,
+          std::function<std::optional<std::string>()> next);
+
+ private:
+  // Calls back with whether the entry is dealt with.
+  using Done = BulkWriter::StepDone;
+
+  void begin(Time now);
+  void write_page(Time now);
+  void restore(Time now, const Entry& entry, const Done& done);
+  // What to write for a record of the backup, if the store lacks it.
+  std::optional<PositionRecord> to_write(std::string_view key, const PositionRecord& backed_up,
+                                         const PositionRecord& stored) const;
+  void count(const PositionRecord& backed_up, const PositionRecord& stored);
+  std::string report() const;
+
+  Session& session_;
+  BackupSummary backup_;
+  std::function<std::optional<std::string>()> next_;
+  BulkWriter writer_;
+  // Empty unless the store and the backup give the plain ids to different issuers.
+  std::function<StudentId(const StudentId&)> rename_;
+  std::uint64_t restored_ = 0;
+  std::uint64_t outranked_ = 0;
+  std::uint64_t erased_ = 0;
+  std::uint64_t expired_ = 0;
+  std::uint64_t erasures_left_out_ = 0;
+};
+
+}  // namespace convoy::store

@@ -1,0 +1,234 @@
+// What a restore keeps, replaces and leaves out.
+
+#include <gmock/gmock.h>
+
+#include "roles/store/operated_store.h"
+
+namespace convoy::store {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::key;
+using testing::OperatedStore;
+using testing::Pages;
+using Origin = PositionRecord::Origin;
+
+const PositionKey kAda{"ada", 7};
+constexpr Day kMonday = 20'003;
+
+std::uint64_t epoch_at(Day day, int hour) { return (day * 24h + hour * 1h) / 1us; }
+
+// As an edge does for a new viewing, whose id is its position here.
+void play(OperatedStore& store, const PositionKey& key, Frame position, std::uint64_t clock) {
+  const std::uint64_t highest = store.read(key).record.value_or(ticket_alone({})).highest_epoch();
+  store.write(key, {{std::max(highest + 1, clock), position, 1}, position});
+}
+
+Pages backup_of(const std::vector<std::pair<PositionKey, PositionRecord>>& records) {
+  std::string page;
+  for (const auto& [key, record] : records)
+    append_entry(page, encode_key(key), encode_value(record));
+  return {page};
+}
+
+// A cluster's life, in which its store is often lost. Students may come back before the restore,
+// and the edges' clocks say anything.
+class Chain {
+ public:
+  explicit Chain(std::uint32_t seed) : random_(seed) { replace_store(); }
+
+  void step() {
+    const PositionKey key{kStudents[random_below(random_, 2)],
+                          static_cast<LectureId>(random_below(random_, 2))};
+    switch (random_below(random_, 8)) {
+      case 0:
+        store_->erase(key.student, any_clock());
+        return;
+      case 1:
+        store_->write(
+            key, ticket_alone(
+                     {store_->read(key).record.value_or(ticket_alone({})).highest_epoch() + 1, 1}));
+        return;
+      case 2:
+        return store_->set_day(++day_);
+      case 3:
+        earlier_ = store_->back_up();
+        return;
+      case 4:
+        return lose_store(key);
+      default:
+        return play(*store_, key, ++position_, any_clock());
+    }
+  }
+
+  void expect_a_backup_to_give_the_same_answers() {
+    const Pages latest = store_->back_up();
+    OperatedStore copy;
+    copy.restore(latest);
+    for (const char* student : kStudents)
+      EXPECT_EQ(copy.exported(student), store_->exported(student));
+    for (const bool latest_first : {false, true}) {
+      OperatedStore both;
+      both.restore(latest_first ? latest : earlier_);
+      both.restore(latest_first ? earlier_ : latest);
+      for (const char* student : kStudents) {
+        for (const LectureId lecture : {0, 1}) {
+          EXPECT_EQ(both.place({student, lecture}), store_->place({student, lecture}))
+              << student << ' ' << lecture;
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr std::array kStudents{"ada", "bob"};
+
+  std::uint64_t any_clock() {
+    return epoch_at(static_cast<Day>(kMonday - 500 + random_below(random_, 1000)), 0);
+  }
+  void replace_store() {
+    store_ = std::make_unique<OperatedStore>(1 + random_below(random_, 2), random_());
+    store_->set_day(day_);
+    earlier_.clear();
+  }
+  void lose_store(const PositionKey& key) {
+    const Pages backup = store_->back_up();
+    replace_store();
+    if (random_below(random_, 2) == 0) play(*store_, key, ++position_, any_clock());
+    store_->restore(backup);
+  }
+
+  Random random_;
+  std::unique_ptr<OperatedStore> store_;
+  Pages earlier_;  // Of the present store.
+  Day day_ = kMonday;
+  Frame position_ = 0;
+};
+
+TEST(Restoring, IntoAnEmptyStoreGivesItsSourcesAnswersAfterAnyHistory) {
+  for (std::uint32_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Chain chain(seed);
+    for (int step = 1; step <= 40; ++step) {
+      chain.step();
+      if (step % 10 == 0) chain.expect_a_backup_to_give_the_same_answers();
+    }
+  }
+}
+
+// Earlier releases counted epochs from 1 again over a restored record.
+const PositionRecord kOldErasure{{(1 << 20) + 4}, kNoPosition, Origin::kRestored, {}, kMonday};
+const PositionRecord kOldRestored{{3, 5, 1}, 3000, Origin::kRestored, {}, kMonday};
+const PositionRecord kOldLive{{1, 6, 1}, 50'000, Origin::kLive, {1, 6}, kMonday};
+
+TEST(Restoring, AnEarlierReleasesBackupKeepsWhatWasSavedAfterARestoredErasure) {
+  const Pages backup = backup_of({{erasure_key("ada"), kOldErasure}, {kAda, kOldLive}});
+  for (const bool restored_by_that_release : {false, true}) {
+    OperatedStore store;
+    if (restored_by_that_release) store.write(erasure_key("ada"), kOldErasure);
+    EXPECT_EQ(store.restore(backup), "restored 1 positions");
+    EXPECT_EQ(store.place(), 50'000);
+  }
+}
+
+TEST(Restoring, OfAnEarlierReleasesTwoBackupsTheLaterWins) {
+  for (const bool later_first : {false, true}) {
+    OperatedStore store;
+    store.restore(backup_of({{kAda, later_first ? kOldLive : kOldRestored}}));
+    store.restore(backup_of({{kAda, later_first ? kOldRestored : kOldLive}}));
+    EXPECT_EQ(store.place(), 50'000);
+  }
+}
+
+TEST(Restoring, AnEarlierBackupUndoesNothingThatAnEarlierReleaseRestored) {
+  OperatedStore store;
+  store.write(kAda, kOldRestored);
+  store.write(erasure_key("bob"), kOldErasure);
+  store.restore(backup_of({{kAda, kOldLive}, {{"bob", 7}, kOldLive}}));
+  EXPECT_EQ(store.place(), 3000);
+  EXPECT_EQ(store.place({"bob", 7}), std::nullopt);
+}
+
+TEST(Restoring, OfTwoStoresBackupsTheLaterViewingWins) {
+  PositionRecord counted = kOldLive;
+  counted.version.epoch = 900;
+  counted.position = 1;
+  PositionRecord counted_a_day_later = kOldLive;
+  ++counted_a_day_later.day;
+  const PositionRecord timed{
+      {epoch_at(kMonday + 1, 9), 7, 1}, 60'000, Origin::kLive, {}, kMonday + 1};
+  OperatedStore store;
+  for (const PositionRecord& later : {counted_a_day_later, timed}) {
+    for (const PositionRecord& each : {counted, later, counted})
+      store.restore(backup_of({{kAda, each}}));
+    EXPECT_EQ(store.place(), later.position);
+  }
+}
+
+class GoneBackInTime : public ::testing::Test {
+ protected:
+  GoneBackInTime() {
+    store.set_day(kMonday);
+    play(store, kAda, 1000, epoch_at(kMonday, 9));
+    store.world.run_for(3s);
+    for (auto& [name, node] : store.nodes) snapshot[name] = node.disk().contents;
+  }
+
+  Pages save_back_up_and_go_back(Day day) {
+    store.set_day(day);
+    play(store, kAda, 50'000, epoch_at(day, 11));
+    Pages backup = store.back_up();
+    for (auto& [name, node] : store.nodes) node.stop();
+    for (auto& [name, node] : store.nodes) {
+      node.disk().contents = snapshot.at(name);
+      node.start();
+    }
+    EXPECT_TRUE(store.run_until_ready(store.seeds()));
+    return backup;
+  }
+
+  OperatedStore store;
+  std::map<Address, testing::SimulatedDisk::Contents> snapshot;
+};
+
+TEST_F(GoneBackInTime, ARestoreBringsBackTheLaterViewing) {
+  for (const Day day : {kMonday, Day{kMonday + 1}}) {
+    EXPECT_EQ(store.restore(save_back_up_and_go_back(day)), "restored 1 positions");
+    EXPECT_EQ(store.place(), 50'000);
+  }
+}
+
+TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceEvenUnderASlowClock) {
+  for (const std::uint64_t clock : {epoch_at(kMonday, 12), epoch_at(kMonday - 9, 12)}) {
+    const Day day = clock > epoch_at(kMonday, 0) ? kMonday : kMonday + 1;
+    const Pages backup = save_back_up_and_go_back(day);
+    play(store, kAda, 70, clock);
+    EXPECT_THAT(store.restore(backup), HasSubstr("left out 1 positions, as the store has a later"));
+    EXPECT_EQ(store.place(), 70);
+  }
+}
+
+TEST_F(GoneBackInTime, NoClockLetsAnotherStoresBackupDisplaceAStudentsSave) {
+  OperatedStore other(1, 2);
+  other.set_day(kMonday + 1);
+  play(other, kAda, 50'000, epoch_at(kMonday + 1, 9));
+  store.restore(other.back_up());
+  EXPECT_EQ(store.place(), 1000);
+}
+
+TEST(Restoring, KeepsLaterSavesAndSaysWhatItLeftOut) {
+  OperatedStore store;
+  ASSERT_EQ(store.write_many(600), 600);
+  const Pages backup = store.back_up();
+  ASSERT_EQ(store.write_many(300, 2), 300);
+  store.erase(key(599).student);
+  EXPECT_EQ(store.restore(backup),
+            "restored 299 positions\n"
+            "left out 300 positions, as the store has a later one or a student's own\n"
+            "left out 1 positions, as their students were erased");
+  EXPECT_EQ(store.read_many(600, 2), 300);
+  EXPECT_EQ(store.read_many(600, 1), 299);
+}
+
+}  // namespace
+}  // namespace convoy::store
