@@ -55,12 +55,26 @@ RocksDisk::RocksDisk(std::filesystem::path folder, net::EventLoop& loop)
 
 RocksDisk::~RocksDisk() = default;
 
+void RocksDisk::reopen(Saved done) {
+  const std::lock_guard lock(group_mutex_);
+  open_group_.reset();
+  boost::asio::post(committer_, [this, done = std::move(done)] {
+    recent_.clear();
+    failing_ = !open().ok();
+    report([this, done, opened = !failing_, state = state_at_open_](Time now) {
+      if (opened) state_at_start_ = state;
+      done(now, opened);
+    });
+  });
+}
+
 rocksdb::Status RocksDisk::open() {
   const std::unique_lock lock(database_mutex_);
   purger_.stop();
   const auto attempt = [this] {
-    const rocksdb::Status status = open_database(folder_, database_);
-    return status.ok() ? inspect() : status;
+    rocksdb::Status status = open_database(folder_, database_);
+    if (status.ok()) status = inspect();
+    return status.ok() ? seal_old_contents() : status;
   };
   rocksdb::Status status =
       damaged_ || awaits_salvage(folder_) ? rocksdb::Status::Corruption("in its files") : attempt();
@@ -112,6 +126,16 @@ rocksdb::Status RocksDisk::inspect() {
   return cursor->status();
 }
 
+// Missing writes show as a seal that they should have deleted. A salvaged database has none, nor
+// has one of format 1. So it gets one, in a table of its own that those writes cannot take along.
+rocksdb::Status RocksDisk::seal_old_contents() {
+  std::string format;
+  if (seal_ != 0 || database_->Get({}, kFormatKey, &format).IsNotFound()) return {};
+  rocksdb::WriteBatch batch;
+  const rocksdb::Status status = write(batch);
+  return status.ok() ? database_->Flush({}) : status;
+}
+
 rocksdb::Status RocksDisk::write(rocksdb::WriteBatch& batch, std::string changes) {
   const Mark head = log_.append(batch, std::move(changes));
   if (seal_ == 0) batch.Put(kFormatKey, kFormat);
@@ -127,14 +151,10 @@ void RocksDisk::report(std::function<void(Time)> callback) {
 }
 
 bool RocksDisk::try_write(const std::function<rocksdb::Status()>& work) {
-  // The replica must hear of an error before it gets any answer from a rebuilt database.
-  rocksdb::Status status = failing_   ? open()
-                           : damaged_ ? rocksdb::Status::Corruption("a scan has failed")
-                                      : rocksdb::Status::OK();
-  if (status.ok()) status = work();
-  if (is_damage(status)) damaged_ = true;
-  if (!status.ok() && !failing_) spdlog::error("store: {}", status.ToString());
-  if (!status.ok()) recent_.clear();
+  if (failing_) return false;
+  const rocksdb::Status status =
+      damaged_ ? rocksdb::Status::Corruption("a scan has failed") : work();
+  if (!status.ok()) fail(status);
   failing_ = !status.ok();
   return status.ok();
 }
@@ -281,7 +301,13 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
       [this, state = std::move(state), discard = std::move(discard)](rocksdb::WriteBatch& batch) {
         batch.Put(kStateKey, state);
         if (!discard.empty()) recent_.clear();
-        for (const KeyRange& range : discard) batch.DeleteRange(range.from, range.to);
+        for (const KeyRange& range : discard) {
+          const std::optional<Page> first = read_page(range, 1);
+          if (!first) return rocksdb::Status::IOError("a slot cannot be read");
+          // These students' erasures will go to another shard.
+          if (!first->entries.empty()) discard_damaged_files(folder_);
+          batch.DeleteRange(range.from, range.to);
+        }
         return rocksdb::Status::OK();
       },
       std::move(done));

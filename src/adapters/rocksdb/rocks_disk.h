@@ -23,8 +23,7 @@ class WriteBatch;
 namespace convoy::store {
 
 // A Disk on RocksDB. One thread commits all the merges that are waiting with a single sync, and
-// others scan, so that a catch-up does not delay writes. After an error, each write first reopens
-// the database, and salvages it if its files are damaged.
+// others scan, so that a catch-up does not delay writes.
 class RocksDisk final : public Disk {
  public:
   // Calls back on `loop`. Throws std::runtime_error if the folder is locked, cannot be written or
@@ -34,6 +33,7 @@ class RocksDisk final : public Disk {
   ~RocksDisk() override;
 
   std::string state_at_start() const override { return state_at_start_; }
+  void reopen(Saved done) override;
   std::uint64_t identity() const override { return identity_; }
   void merge(std::string entries, Merged done) override;
   void scan(KeyRange range, std::size_t max_bytes, Scanned done) override;
@@ -57,6 +57,7 @@ class RocksDisk final : public Disk {
 
   rocksdb::Status open();
   rocksdb::Status inspect();
+  rocksdb::Status seal_old_contents();
   rocksdb::Status write(rocksdb::WriteBatch& batch, std::string changes = {});
   // Writes what `fill` adds, if anything, after all that has been asked for so far.
   void write_in_turn(std::function<rocksdb::Status(rocksdb::WriteBatch&)> fill, Saved done);
@@ -66,7 +67,7 @@ class RocksDisk final : public Disk {
   rocksdb::Status merge_all(std::vector<Merge>& merges);
   rocksdb::Status add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased);
   std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
-  // For a read outside the committing thread.
+  // Logs the error, and notes damage. For any thread.
   std::nullopt_t fail(const rocksdb::Status& status);
   // Runs `work` on the committing thread, and says whether it succeeded.
   bool try_write(const std::function<rocksdb::Status()>& work);

@@ -23,6 +23,8 @@ constexpr std::string_view kWaiting = "salvage";
 constexpr std::string_view kScratch = "scratch";
 constexpr std::string_view kDamaged = "damaged";
 constexpr std::uint64_t kTableBytes = 64 << 20;
+constexpr std::uint64_t kSectorBytes = 4096;
+constexpr std::size_t kLongestKey = 2 * kMaxStudentBytes;
 
 struct Failure {
   rocksdb::Status status;
@@ -49,40 +51,66 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
+// Puts zeros in place of bad sectors, and says whether there were none.
+bool copy_readable(const fs::path& from, const fs::path& to) {
+  const File source(from, O_RDONLY);
+  File copy(to, O_WRONLY | O_CREAT | O_EXCL);
+  bool whole = true;
+  for (std::uint64_t offset = 0, end = fs::file_size(from); offset < end; offset += kSectorBytes) {
+    std::string sector(std::min(kSectorBytes, end - offset), '\0');
+    try {
+      sector = source.read(offset, sector.size());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::io_error) throw;
+      whole = false;
+    }
+    copy.append(sector);
+  }
+  return whole;
+}
+
 // One old file, as sorted keys and values.
 class Source {
  public:
   // `scratch` is a new name for a folder.
   Source(fs::path file, const fs::path& scratch) : file_(std::move(file)) {
     file_.extension() == ".log" ? open_log(scratch) : open_table();
-    if (cursor_) seek(0);
   }
 
   const fs::path& file() const { return file_; }
   bool whole() const { return whole_; }
-  bool valid() const { return slot_ < kSlots; }
+  bool valid() const { return cursor_ && cursor_->Valid(); }
+  bool at_position() const { return valid() && key() < slot_boundary(kSlots); }
   std::string_view key() const { return cursor_->key().ToStringView(); }
   std::string_view value() const { return cursor_->value().ToStringView(); }
 
+  // Goes to the first key at or after `from` that is in a sound block.
+  void seek(std::string from) {
+    while (cursor_) {
+      seek_once(from);
+      if (valid() || intact(cursor_->status())) return;
+      whole_ = false;
+      from = end_of_bad_block(from) + '\0';
+      if (from.size() > kLongestKey) return;  // No key leads to a sound block.
+    }
+  }
+
   void next() {
+    last_key_ = key();
     cursor_->Next();
-    if (!settle()) seek(slot_ + 1);
+    if (!valid()) seek(last_key_ + '\0');
   }
 
   std::string find(std::string_view wanted) {
-    if (!cursor_) return {};
-    cursor_->Seek(wanted);
-    return cursor_->Valid() && key() == wanted ? std::string(value()) : std::string();
+    seek(std::string(wanted));
+    return valid() && key() == wanted ? std::string(value()) : std::string();
   }
 
   void note_erasures(Forgetting& forgetting) {
-    if (!cursor_) return;
-    for (cursor_->Seek(kErasurePrefix); cursor_->Valid() && key().starts_with(kErasurePrefix);
-         cursor_->Next()) {
+    for (seek(std::string(kErasurePrefix)); valid() && key().starts_with(kErasurePrefix); next()) {
       forgetting.note_erasure(key().substr(kErasurePrefix.size()),
                               stored_value(value()).value_or(kAbsent));
     }
-    seek(0);
   }
 
  private:
@@ -99,35 +127,47 @@ class Source {
   void open_log(const fs::path& scratch) {
     require(open_database(scratch, database_));
     database_.reset();
-    fs::copy_file(file_, scratch / "999999.log");
+    const bool readable = copy_readable(file_, scratch / "999999.log");
     rocksdb::Options options = database_options();
     rocksdb::DB* opened = nullptr;
-    whole_ = intact(rocksdb::DB::OpenForReadOnly(options, scratch, &opened));
+    whole_ = readable && intact(rocksdb::DB::OpenForReadOnly(options, scratch, &opened));
     options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
     if (!whole_ && !intact(rocksdb::DB::OpenForReadOnly(options, scratch, &opened))) return;
     database_.reset(opened);
     cursor_.reset(database_->NewIterator({}));
   }
 
-  // A damaged block hides where the next one starts, so reading goes on from the next slot.
-  void seek(Slot from) {
-    for (slot_ = from; slot_ < kSlots; ++slot_) {
-      cursor_->Seek(slot_boundary(slot_));
-      if (settle()) return;
-    }
+  // A cursor that has met a bad block may give its error for sound ones too, so it is replaced.
+  void seek_once(const std::string& key) {
+    if (table_ && !cursor_->status().ok()) cursor_.reset(table_->NewIterator({}));
+    cursor_->Seek(key);
   }
 
-  bool settle() {
-    if (!cursor_->Valid() && !intact(cursor_->status())) return whole_ = false;
-    slot_ = cursor_->Valid() && key().size() > 1 ? std::min(slot_of(key()), kSlots) : kSlots;
-    return true;
+  // The highest key whose seek fails as that of `from` just has. RocksDB does not show a table's
+  // index, but its error names the block, so this finds the index's key a byte at a time.
+  std::string end_of_bad_block(const std::string& from) {
+    const std::string error = cursor_->status().ToString();
+    const auto in_block = [&](const std::string& key) {
+      if (key <= from) return true;
+      seek_once(key);
+      return cursor_->status().ToString() == error;
+    };
+    std::string end;
+    while (end.size() < kLongestKey && in_block(end + '\0')) {
+      int byte = 0;
+      for (int bit = 128; bit > 0; bit /= 2) {
+        if (in_block(end + static_cast<char>(byte + bit))) byte += bit;
+      }
+      end += static_cast<char>(byte);
+    }
+    return end;
   }
 
   fs::path file_;
   std::unique_ptr<rocksdb::SstFileReader> table_;
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<rocksdb::Iterator> cursor_;
-  Slot slot_ = kSlots;
+  std::string last_key_;
   bool whole_ = true;
 };
 
@@ -183,7 +223,8 @@ std::uint64_t copy_positions(std::list<Source>& sources, Tables& tables) {
   Forgetting forgetting;
   for (Source& source : sources) {
     source.note_erasures(forgetting);
-    if (source.valid()) queue.push(&source);
+    source.seek(slot_boundary(0));
+    if (source.at_position()) queue.push(&source);
   }
   std::uint64_t count = 0;
   std::map<std::string, Value> erasures;
@@ -195,7 +236,7 @@ std::uint64_t copy_positions(std::list<Source>& sources, Tables& tables) {
       queue.pop();
       newest = merged(newest, stored_value(source->value()).value_or(kAbsent));
       source->next();
-      if (source->valid()) queue.push(source);
+      if (source->at_position()) queue.push(source);
     }
     newest = forgetting.kept(key, newest);
     if (newest == kAbsent) continue;

@@ -33,7 +33,7 @@ struct Changes {
 // Merges and saves take effect, and call back, in the order of the calls. A scan sees at least
 // what had called back before it was asked for.
 //
-// A disk that finds itself damaged fails a call, and then goes on with what it could salvage.
+// Once a write has failed, or any call has met damage, every write fails until it is reopened.
 class Disk {
  public:
   using Merged = std::function<void(Time, const std::optional<std::string>& values)>;
@@ -42,8 +42,11 @@ class Disk {
   using Saved = std::function<void(Time, bool saved)>;
 
   virtual ~Disk() = default;
-  // What save_state last stored before this process started. Empty on a new disk.
+  // What it held from save_state when it was last opened. Empty on a new disk.
   virtual std::string state_at_start() const = 0;
+  // Starts again from whatever the files hold now, which may be less than was synced or nothing,
+  // and salvages them if they are damaged. It takes its turn among the writes.
+  virtual void reopen(Saved done) = 0;
   // Changes with each salvage. What was known of the contents before that no longer holds.
   virtual std::uint64_t identity() const = 0;
   // Gives each key its value `merged` with its entry's, and reports what each then holds. So an

@@ -14,12 +14,29 @@ pb::Mark to_message(Mark mark) {
 
 LayoutKeeper::LayoutKeeper(Disk& disk, Address self, Disk::Saved on_saved)
     : disk_(disk), self_(std::move(self)), on_saved_(std::move(on_saved)) {
-  const bool parsed = state_.ParseFromString(disk.state_at_start());
-  saved_layout_ = newest_layout_ = from_message(state_.layout());
-  seat_ = newest_layout_.seat_of(self_);
-  if (!parsed || state_.has_layout() != saved_layout_.known()) {
-    throw std::runtime_error("the stored shard layout is damaged");
-  }
+  if (!load()) throw std::runtime_error("the stored shard layout is damaged");
+}
+
+bool LayoutKeeper::load() {
+  pb::State stored;
+  const bool parsed = stored.ParseFromString(disk_.state_at_start());
+  const Layout layout = from_message(stored.layout());
+  if (!parsed || stored.has_layout() != layout.known()) return false;
+  state_ = std::move(stored);
+  saved_layout_ = newest_layout_ = layout;
+  seat_ = layout.seat_of(self_);
+  return true;
+}
+
+void LayoutKeeper::reopen(std::function<void(bool)> done) {
+  loaded_ = false;
+  disk_.reopen([this, done = std::move(done)](Time, bool opened) {
+    const Layout heard = newest_layout_;
+    loaded_ = opened && load();
+    if (!loaded_) return done(false);
+    adopt(heard);
+    save(done);
+  });
 }
 
 bool LayoutKeeper::is_current(std::uint64_t store, std::uint64_t number) const {
@@ -96,6 +113,7 @@ void LayoutKeeper::recover_votes(const pb::Reply& peer) {
 }
 
 void LayoutKeeper::save(std::function<void(bool)> done) {
+  if (!loaded_) return done ? done(false) : void();
   std::vector<KeyRange> discard;
   if (seat_ && (std::exchange(holds_stray_keys_, false) || newest_layout_ != saved_layout_)) {
     discard = newest_layout_.ranges_not_held(seat_->shard);

@@ -37,6 +37,9 @@ class LayoutKeeper {
   // Says whether that changed anything. It does not save.
   bool set_cursor(const Member& self, std::size_t seat, Mark cursor);
 
+  // After a disk error. Of all that it knew it keeps only the layout, which is true of any disk.
+  // Succeeds once the disk has taken a write.
+  void reopen(std::function<void(bool works)> done);
   // If the disk has been salvaged since the last call, forgets what was known of its contents.
   bool notice_salvage();
   // Ignores a layout that is not newer.
@@ -51,10 +54,13 @@ class LayoutKeeper {
   void save(std::function<void(bool saved)> done = nullptr);
 
  private:
+  bool load();
+
   Disk& disk_;
   Address self_;
   Disk::Saved on_saved_;
-  pb::State state_;  // Ahead of the disk while a save is under way, or after one has failed.
+  pb::State state_;     // Ahead of the disk while a save is under way, or after one has failed.
+  bool loaded_ = true;  // False while `state_` may be of a disk that is gone. Nothing is saved.
   Layout newest_layout_;
   std::optional<Seat> seat_;  // In the newest layout.
   Layout saved_layout_;

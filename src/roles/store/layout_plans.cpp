@@ -37,7 +37,13 @@ std::optional<Step> check_survivor(const Layout& layout, const Caller::Replies& 
     return Step{kWait, fmt::format("waiting for {} to catch up from {} ({}%)", survivor,
                                    replacement.leaving, status->percent_caught_up())};
   }
-  if (status->disk_has_served()) return std::nullopt;
+  if (status->disk_has_served()) {
+    return Step{kRefuse,
+                fmt::format("{0} has restarted, and only {1} could show that its disk is not an "
+                            "old copy. Bring {1} back, or pass --accept-loss, which loses nothing "
+                            "if {0} still has the files that it stopped with",
+                            survivor, replacement.leaving)};
+  }
   return Step{kRefuse,
               fmt::format("{0} has a new disk, so some positions may be only on {1}. Bring {1} "
                           "back, or pass --accept-loss and then restore a backup",

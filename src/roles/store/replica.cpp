@@ -197,7 +197,7 @@ void Replica::keep_in_touch(Time now) {
   next_contact_ = now + kContactPeriod;
   if (disk_failed_) {
     if (std::exchange(probing_disk_, true)) return;
-    return keeper_.save([this](bool saved) {
+    return keeper_.reopen([this](bool saved) {
       probing_disk_ = false;
       disk_failed_ = !saved;
       if (saved) spdlog::info("store: the disk takes writes again");

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "adapters/rocksdb/database.h"
+#include "roles/store/bad_sector.h"
 #include "roles/store/rocks_disk_fixture.h"
 
 // Real RocksDB files, damaged in each of the ways that files get damaged.
@@ -98,8 +99,17 @@ TEST_F(DamagedDisk, AScanFindsADamagedTableAndOnlyItsBlockIsLost) {
   damage(".sst");
   EXPECT_FALSE(try_scan());
   EXPECT_FALSE(merge(entry(0, kAbsent))) << "the replica is told before the contents change";
+  ASSERT_TRUE(reopen());
   expect_salvaged(kKeys - 100);
   EXPECT_FALSE(fs::is_empty(folder.path() / "damaged"));
+}
+
+TEST_F(DamagedDisk, DamagedFilesGoWhenStudentsLeaveForAnotherShard) {
+  damage(".sst");
+  ASSERT_FALSE(try_scan());
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(save("state", {{slot_boundary(kSlots / 2), slot_boundary(kSlots)}}));
+  EXPECT_FALSE(fs::exists(folder.path() / "damaged"));
 }
 
 TEST_F(DamagedDisk, AReadFindsADamagedTable) {
@@ -108,6 +118,7 @@ TEST_F(DamagedDisk, AReadFindsADamagedTable) {
   std::string entries;
   for (std::size_t number = 0; number < kKeys; ++number) entries += entry(number, kAbsent);
   EXPECT_FALSE(merge(entries));
+  ASSERT_TRUE(reopen());
   expect_salvaged(kKeys - 100);
 }
 
@@ -118,10 +129,12 @@ TEST_F(DamagedDisk, ACompactionFindsADamagedTable) {
     open();
     for (std::size_t number = 0; number < 40; number += 2) {
       written[encode_key(key(number))].push_back(encode_value(record(3 + round, number)));
-      while (!merge(entry(number, encode_value(record(3 + round, number))))) continue;
+      while (!merge(entry(number, encode_value(record(3 + round, number))))) reopen();
     }
   }
-  for (int tries = 0; tries < 10'000 && disk->identity() == 0; ++tries) save("state");
+  for (int tries = 0; tries < 10'000 && disk->identity() == 0; ++tries) {
+    if (!save("state")) reopen();
+  }
   expect_salvaged(kKeys - 100);
 }
 
@@ -138,7 +151,7 @@ TEST_F(DamagedDisk, ATableSurvivesDamageAnywhere) {
     fs::copy(copy.path(), folder.path());
     overwrite(largest(".sst"), size - from_end, "oops");
     open();
-    if (!try_scan()) save("state");
+    if (!try_scan()) reopen();
     const std::size_t count = count_up_to_date();
     EXPECT_GE(count, disk->identity() == 0 ? kKeys : kKeys / 2);
   }
@@ -162,6 +175,46 @@ TEST_F(DamagedDisk, WritesAfterADamagedOneInTheLogAreKept) {
   damage(".log", 0.05);
   open();
   expect_salvaged(kKeys - 800);
+}
+
+TEST_F(DamagedDisk, AnUnreadableSectorOfTheLogCostsOnlyItsBlock) {
+  disk.reset();
+  damage(".log", 0.05);
+  const testing::BadSector sector(largest(".log"), fs::file_size(largest(".log")) / 20);
+  open();
+  expect_salvaged(kKeys - 800);
+  EXPECT_FALSE(fs::is_empty(folder.path() / "damaged"));
+}
+
+TEST_F(DamagedDisk, TwoBadBlocksAmongOneStudentsPlacesCostOnlyThemselves) {
+  std::string entries;
+  for (LectureId lecture = 0; lecture < 100'000; ++lecture) {
+    const std::string stored = encode_key({"ada", lecture});
+    append_entry(entries, stored, written[stored].emplace_back(encode_value(record(1, lecture))));
+  }
+  ASSERT_TRUE(merge(entries));
+  ASSERT_TRUE(await<bool>([&](auto done) { disk->forget_changes(~0ULL, done); }));
+  open();
+  disk.reset();
+  damage(".sst", 0.1);
+  damage(".sst", 0.3);
+  damage("CURRENT", 0);
+  open();
+  expect_salvaged(written.size() - 200);
+}
+
+TEST_F(DamagedDisk, ATableThatVanishesAfterASalvageIsNoticed) {
+  disk.reset();
+  fs::remove(largest("CURRENT"));
+  open();
+  const std::uint64_t salvaged = disk->identity();
+  fill(3, kKeys, 1);
+  open();
+  ASSERT_TRUE(save("state"));
+  disk.reset();
+  fs::resize_file(largest("MANIFEST"), fs::file_size(largest("MANIFEST")) - 60);
+  open();
+  EXPECT_NE(disk->identity(), salvaged);
 }
 
 TEST_F(DamagedDisk, AZeroedStretchOfTheLogIsNoticed) {

@@ -109,7 +109,8 @@ TEST_F(Operations, ReplacingTheDeadReplicaRevivesAShardThatARestartStopped) {
   cluster.world.run_for(5s);
   EXPECT_FALSE(cluster.read(key(1)).quorum);
   cluster.node("new");
-  EXPECT_TRUE(replace({"c0", "new"}).success);
+  EXPECT_THAT(replace({"c0", "new"}).message, HasSubstr("b0 has restarted"));
+  EXPECT_TRUE(replace({"c0", "new", /*accept_loss=*/true}).success);
   ASSERT_TRUE(cluster.run_until_ready({"b0"}));
   cluster.node("a0").stop();
   EXPECT_EQ(cluster.read_many(kKeys), kKeys);
@@ -153,6 +154,21 @@ TEST_F(Operations, GivingUpASecondDiskNeedsConsent) {
   EXPECT_THAT(replace({"c0", "new"}).message, HasSubstr("--accept-loss"));
   EXPECT_EQ(cluster.node("a0").stats().layout_number, 1);
   EXPECT_TRUE(replace({"c0", "new", /*accept_loss=*/true}).success);
+}
+
+TEST_F(Operations, ASurvivorThatHasNotCaughtUpMayHaveAnOldDisk) {
+  const auto old = cluster.node("a0").disk().contents;
+  cluster.node("b0").stop();
+  ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);
+  cluster.node("c0").stop();
+  cluster.node("a0").stop();
+  cluster.node("a0").disk().contents = old;
+  for (const Address address : {"a0", "b0", "new"}) cluster.node(address).start();
+  cluster.world.run_for(1s);
+  EXPECT_THAT(replace({"c0", "new"}).message, HasSubstr("--accept-loss"));
+  cluster.node("c0").start();
+  ASSERT_TRUE(cluster.run_until_ready(cluster.seeds()));
+  EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
 }
 
 TEST_F(Operations, MistakesAreRefusedAndChangeNothing) {
@@ -244,7 +260,7 @@ TEST_F(Operations, TwoStoppedShardsAreRevivedOneAfterTheOther) {
   for (const Address address : {"a0", "b0", "a1", "b1"}) other.node(address).start();
   for (const Address dead : {"c0", "c1"}) {
     other.node("new-" + dead);
-    ASSERT_TRUE(run<LayoutChange>(other, Replacement{dead, "new-" + dead}, 1).success);
+    ASSERT_TRUE(run<LayoutChange>(other, Replacement{dead, "new-" + dead, true}, 1).success);
   }
   EXPECT_EQ(other.read_many(kKeys), kKeys);
 }

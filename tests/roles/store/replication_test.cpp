@@ -250,6 +250,26 @@ TEST(CatchUp, AFullDiskAcknowledgesNothingAndHeals) {
   EXPECT_TRUE(cluster.write(key(1), record(2)).quorum);
 }
 
+TEST(CatchUp, AFullDiskThatIsClearedUnderARunningReplicaIsRefilledBeforeItServes) {
+  for (const bool emptied : {false, true}) {
+    StoreCluster cluster;
+    SimulatedDisk& disk = cluster.node("a0").disk();
+    cluster.write_many(20, 1);
+    cluster.world.run_for(3s);
+    const auto old = disk.contents;
+    ASSERT_EQ(cluster.write_many(50, 2), 50);
+    cluster.world.run_for(5s);
+    disk.full = true;
+    ASSERT_TRUE(cluster.write(key(50), record(1)).quorum);
+    cluster.world.run_for(1500ms);
+    ASSERT_EQ(cluster.node("a0").stats().phase, Phase::kDiskFailed);
+    disk.contents = emptied ? SimulatedDisk::Contents{} : old;
+    disk.full = false;
+    ASSERT_TRUE(cluster.run_until_ready({"a0"}));
+    EXPECT_EQ(disk.contents.entries, cluster.node("b0").disk().contents.entries) << emptied;
+  }
+}
+
 TEST(CatchUp, AReplicaThatMissedWritesRepairsItselfWithoutARestart) {
   StoreCluster cluster;
   cluster.world.cut("client", "c0");

@@ -60,6 +60,9 @@ class RocksDiskTest : public ::testing::Test {
   bool save(const std::string& state, const std::vector<KeyRange>& discard = {}) {
     return await<bool>([&](auto done) { disk->save_state(state, discard, done); });
   }
+  bool reopen() {
+    return await<bool>([&](auto done) { disk->reopen(done); });
+  }
   Page scan(const KeyRange& range, std::size_t max_bytes) {
     return await<std::optional<Page>>([&](auto done) { disk->scan(range, max_bytes, done); })
         .value_or(Page{.end = range.to});

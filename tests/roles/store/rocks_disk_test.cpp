@@ -74,11 +74,27 @@ TEST_F(RocksDiskTest, AWriteErrorIsNeverReportedAsSyncedAndHeals) {
                  merge(entry(1, encode_value(record(2)))).has_value(), save("during")};
   }
   EXPECT_THAT(succeeded, ::testing::Each(false));
+  EXPECT_FALSE(save("too soon"));
+  EXPECT_TRUE(reopen());
+  EXPECT_EQ(disk->state_at_start(), "before");
   EXPECT_TRUE(save("after"));
   EXPECT_EQ(read(1), record(1));
   EXPECT_TRUE(merge(entry(1, encode_value(record(2)))));
   open();
   EXPECT_EQ(read(1), record(2));
+}
+
+TEST_F(RocksDiskTest, AFolderThatWasClearedAfterAnErrorReopensAsAnEmptyOne) {
+  ASSERT_TRUE(save("before"));
+  ASSERT_TRUE(merge(entry(1, encode_value(record(1)))));
+  {
+    const NoRoom no_room;
+    ASSERT_FALSE(save("during"));
+  }
+  for (const auto& file : std::filesystem::directory_iterator(folder.path())) remove(file.path());
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(disk->state_at_start(), "");
+  EXPECT_EQ(read(1), std::nullopt);
 }
 
 TEST_F(RocksDiskTest, RefusesAFolderInUse) {

@@ -9,7 +9,7 @@ void SimulatedDisk::lose_power() {
   unsynced_.resize(random_below(random_, unsynced_.size() + 1));
   for (const Write& write : std::exchange(unsynced_, {})) write();
   syncing_ = false;
-  damage_ = Damage::kUnnoticed;
+  failing_ = damage_noticed_ = false;
   branch_ = 0;
   expiry_ = {};
   forgetting_.reset();
@@ -44,7 +44,7 @@ void SimulatedDisk::set_expiry(store::Expiry expiry) {
 
 void SimulatedDisk::sweep(store::Slot slot, Saved done) {
   enqueue([this, slot, done = std::move(done)] {
-    const bool saved = prepare_to_write();
+    const bool saved = works();
     if (saved && !full) sweep_now(slot);
     return [done, saved](Time now) { done(now, saved); };
   });
@@ -56,28 +56,35 @@ store::Mark& SimulatedDisk::head() {
   return contents.head;
 }
 
-bool SimulatedDisk::prepare_to_write() {
-  if (damage_ == Damage::kUnnoticed) return true;
-  if (std::exchange(damage_, Damage::kReported) == Damage::kNoticed || full) return false;
-  const KeyRange lost = std::exchange(contents.damage, {});
-  auto& entries = contents.entries;
-  entries.erase(entries.lower_bound(lost.from), entries.lower_bound(lost.to));
-  forgetting_.reset();
-  contents.log.clear();
-  contents.head = {};
-  branch_ = 0;
-  contents.identity = random_below(random_, ~0ULL);
-  damage_ = Damage::kUnnoticed;
-  return true;
+bool SimulatedDisk::works(bool has_room) {
+  failing_ = failing_ || damage_noticed_ || !has_room;
+  return !failing_;
+}
+
+void SimulatedDisk::reopen(Saved done) {
+  enqueue([this, done = std::move(done)] {
+    failing_ = full;
+    forgetting_.reset();
+    branch_ = 0;
+    if (!full && std::exchange(damage_noticed_, false)) {
+      const KeyRange lost = std::exchange(contents.damage, {});
+      auto& entries = contents.entries;
+      entries.erase(entries.lower_bound(lost.from), entries.lower_bound(lost.to));
+      contents.log.clear();
+      contents.head = {};
+      contents.identity = random_below(random_, ~0ULL);
+    }
+    return [done, opened = !full](Time now) { done(now, opened); };
+  });
 }
 
 void SimulatedDisk::merge(std::string entries, Merged done) {
   enqueue([this, entries = std::move(entries), done = std::move(done)] {
     std::optional<std::string> values;
-    if (prepare_to_write()) values.emplace();
+    if (works()) values.emplace();
     for (const Entry& entry : store::unpack_trusted(values ? entries : std::string_view())) {
       if (contents.damage.from <= entry.key && entry.key < contents.damage.to) {
-        damage_ = Damage::kReported;
+        damage_noticed_ = true;
         values.reset();
         break;
       }
@@ -87,7 +94,7 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
                                     : forgetting().kept(entry.key, found->second);
       const store::Value sent = forgetting().accepted(entry.key, held, entry.value);
       const store::Value newest = store::merged(held, forgetting().kept(entry.key, sent));
-      if (newest != held && full) {
+      if (newest != held && !works(!full)) {
         values.reset();
         break;
       }
@@ -109,7 +116,7 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
 
 void SimulatedDisk::save_state(std::string state, std::vector<KeyRange> discard, Saved done) {
   enqueue([this, state = std::move(state), discard = std::move(discard), done = std::move(done)] {
-    const bool saved = prepare_to_write() && !full;
+    const bool saved = works(!full);
     if (saved) {
       contents.state = state;
       auto& entries = contents.entries;
@@ -132,7 +139,7 @@ void SimulatedDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   page.end = next == end ? range.to : next->first;
   const bool readable =
       std::max(range.from, contents.damage.from) >= std::min(page.end, contents.damage.to);
-  if (!readable) damage_ = std::max(damage_, Damage::kNoticed);
+  if (!readable) damage_noticed_ = true;
   host_.post(draw_latency() / 4, [=, page = std::move(page), done = std::move(done)](Time now) {
     done(now, readable ? std::optional(page) : std::nullopt);
   });
@@ -160,7 +167,7 @@ void SimulatedDisk::read_changes(std::optional<store::Mark> from, std::size_t ma
 
 void SimulatedDisk::forget_changes(std::uint64_t before_offset, Saved done) {
   enqueue([this, before_offset, done = std::move(done)] {
-    const bool saved = prepare_to_write();
+    const bool saved = works();
     if (saved) contents.log.erase(contents.log.begin(), contents.log.lower_bound(before_offset));
     return [done, saved](Time now) { done(now, saved); };
   });

@@ -18,7 +18,7 @@ class SimulatedDisk final : public store::Disk {
     // Each change, by the offset at which it starts, with the branch on which it starts.
     std::map<std::uint64_t, std::pair<std::uint64_t, std::string>> log;
     store::Mark head;
-    // Keys that cannot be read. The first call that touches one fails, and the next write salvages.
+    // Keys that cannot be read. The first call that touches one fails, and reopening salvages.
     store::KeyRange damage;
   };
 
@@ -36,6 +36,7 @@ class SimulatedDisk final : public store::Disk {
   void lose_power();
 
   std::string state_at_start() const override { return contents.state; }
+  void reopen(Saved done) override;
   std::uint64_t identity() const override { return contents.identity; }
   void merge(std::string entries, Merged done) override;
   void scan(store::KeyRange range, std::size_t max_bytes, Scanned done) override;
@@ -49,8 +50,8 @@ class SimulatedDisk final : public store::Disk {
   // Takes effect, and returns the call that reports it.
   using Write = std::function<std::function<void(Time)>()>;
 
-  // False if the write must fail, so that the replica hears of damage before it is salvaged.
-  bool prepare_to_write();
+  // Says whether a write succeeds. One that fails makes all fail until the disk is reopened.
+  bool works(bool has_room = true);
   store::Mark& head();
   void sweep_now(store::Slot slot);
   // With the erasures that the contents hold.
@@ -66,7 +67,8 @@ class SimulatedDisk final : public store::Disk {
   store::Expiry expiry_;
   std::optional<store::Forgetting> forgetting_;
   std::uint64_t branch_ = 0;  // Drawn when it is first needed after a start or a salvage.
-  enum class Damage : std::uint8_t { kUnnoticed, kNoticed, kReported } damage_ = Damage::kUnnoticed;
+  bool failing_ = false;
+  bool damage_noticed_ = false;
 };
 
 }  // namespace convoy::testing

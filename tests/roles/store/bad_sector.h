@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace convoy::testing {
+
+// While it lives, pread and sendfile fail with EIO at that byte of the file, under any name.
+class BadSector {
+ public:
+  BadSector(const std::filesystem::path& file, std::uintmax_t offset);
+  ~BadSector();
+};
+
+}  // namespace convoy::testing
