@@ -27,6 +27,8 @@ class Protocol {
   virtual std::size_t on_bytes(Time now, std::span<char> bytes) = 0;
   // The last call. An empty `failure` means that the peer closed in good order.
   virtual void on_end(Time /*now*/, std::string_view /*failure*/) {}
+  // While it does, a peer that has only shut its sending half stays connected.
+  virtual bool owes_answer() const { return false; }
 
   // Network's methods, for protocols that are links.
   virtual void send(Encoding /*encoding*/, Bytes&& /*message*/) {}
@@ -65,6 +67,8 @@ class Connection {
   virtual void set_timeout(Duration timeout) = 0;
   virtual void clear_timeout() = 0;
 
+  // The peer has shown a token or the cluster secret, and is no stranger from now on.
+  virtual void trust() = 0;
   // Takes effect when on_bytes returns. The old protocol gets no on_end.
   virtual void switch_to(std::unique_ptr<Protocol> protocol, Traffic& traffic) = 0;
   // For on_bytes, with a peer that has proved itself and now waits. Writes the few bytes that are

@@ -15,11 +15,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "adapters/net/errands.h"
 #include "adapters/net/http_codec.h"
 #include "adapters/net/http_session.h"
 #include "adapters/net/listener.h"
 #include "adapters/net/node_link.h"
 #include "adapters/net/socket_threads.h"
+#include "adapters/net/stopwatch.h"
 #include "adapters/net/tcp_connection.h"
 #include "adapters/net/viewer_link.h"
 #include "base/core/invariant.h"
@@ -41,6 +43,7 @@ constexpr Duration kTimeToSpeak = 200ms;
 // Reading may take twice as long as the last turn's output did. Otherwise a busy edge would starve
 // its streams of input, and then send each frame by itself, at several times the cost.
 // Handshakes get half as long as it did, or victims could not even come back to save their places.
+// So do HTTP requests.
 constexpr Duration kLeastCostlyWorkTime = 1ms;
 constexpr Duration kMostCostlyWorkTime = 40ms;
 
@@ -104,8 +107,20 @@ struct EventLoop::State {
     }
   }
 
+  bool has_http_work() const { return connections.http_poller.has_unserved() || !errands.empty(); }
+
+  void do_http_work(Duration allowed) {
+    if (!has_http_work()) return;
+    const Stopwatch watch(&connections.greeting_time);
+    const Time end = now() + allowed;
+    do {
+      connections.http_poller.serve_one();
+      errands.run_one();
+    } while (has_http_work() && now() < end);
+  }
+
   void wait(const Batch& last, Time deadline) {
-    if (!last.drained || connections.has_costly_work()) return;
+    if (!last.drained || connections.has_costly_work() || has_http_work()) return;
     const Time next_turn = last.heard_until + options.gather_time;
     if (options.gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
       std::this_thread::sleep_until(next_turn);
@@ -127,8 +142,9 @@ struct EventLoop::State {
               std::function<std::unique_ptr<Protocol>()> make_protocol) {
     return [this, &traffic, start = std::move(start), make = std::move(make_protocol)](LinkId link,
                                                                                        int socket) {
+      const Stopwatch watch(&connections.greeting_time);
       const auto connection = connections.add(link, make(), traffic, options.handshake_timeout);
-      connection->adopt(socket);
+      connection->adopt(socket, &traffic == &counters.http);
       start(*connection);
     };
   }
@@ -143,8 +159,14 @@ struct EventLoop::State {
     Listener& listener = listeners.emplace_back(
         io, address,
         [this, adopt = std::move(adopt)](int socket) { adopt(++connections.last_id, socket); });
+    listener.when_short_of_files([this] { make_room(); });
     actors.push_back(&listener);
     return listener;
+  }
+
+  void make_room() {
+    connections.make_room();
+    if (socket_threads) socket_threads->make_room();
   }
 
   LinkId dial(const Address& address, Tls tls, std::unique_ptr<Protocol> protocol, Traffic& traffic,
@@ -186,6 +208,7 @@ struct EventLoop::State {
   std::list<asio::signal_set> signals;
   std::list<asio::posix::stream_descriptor> watched_descriptors;
   std::vector<Actor*> actors;
+  Errands errands;
   Tls system_tls;
   std::atomic<bool> stopping = false;
   std::atomic<Time> unread_since = now();
@@ -216,16 +239,19 @@ void EventLoop::run() {
   while (true) {
     const Duration reading_time =
         std::clamp(2 * output_time, kLeastCostlyWorkTime, kMostCostlyWorkTime);
-    state.connections.do_costly_work(
-        reading_time, std::clamp(output_time / 2, kLeastCostlyWorkTime, kMostCostlyWorkTime));
+    const Duration greeting_time =
+        std::clamp(output_time / 2, kLeastCostlyWorkTime, kMostCostlyWorkTime);
+    state.connections.do_costly_work(reading_time, greeting_time);
+    state.do_http_work(greeting_time);
     const Time posted_until =
         state.socket_threads ? state.socket_threads->posted_until(now()) : kNever;
     batch = state.handle_ready_events(batch.heard_until, reading_time);
     const Time turn = batch.heard_until;
     if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;
+    const bool links_read = batch.drained && state.connections.costly_reads.empty();
     // Handshakes may wait: they go newest first, for which they must have been accepted.
-    state.caught_up = batch.drained && state.connections.costly_reads.empty();
-    if (state.caught_up && turn >= peers_awake) {
+    state.caught_up = links_read && state.connections.http_reads.empty();
+    if (links_read && turn >= peers_awake) {
       state.last_drained = std::max(state.last_drained, std::min(turn, posted_until));
     }
     const Time deadline = state.poll_actors(turn);
@@ -245,6 +271,12 @@ void EventLoop::stop() {
 }
 
 void EventLoop::post(std::function<void()> task) { asio::post(state_->io, std::move(task)); }
+
+void EventLoop::post_errand(std::function<void()> errand) {
+  if (state_->errands.add(std::move(errand))) post([] {});
+}
+
+void EventLoop::make_room() { state_->make_room(); }
 
 void EventLoop::on_signal(std::function<void()> handler) {
   state_->await_signal(state_->signals.emplace_back(state_->io, SIGINT, SIGTERM),

@@ -37,7 +37,10 @@ struct LoopOptions {
   // For TLS handshakes. With none, the loop gives them a short time in each turn: on a single core
   // a thread has nothing to add.
   std::size_t handshake_threads = usable_cores() > 1 ? std::min<std::size_t>(usable_cores(), 8) : 0;
-  // One more TLS connection closes the oldest whose handshake is unfinished.
+  // Strangers are accepted connections that have shown neither the cluster secret nor, for a
+  // WebSocket, a token. One more closes the oldest from the address that holds the most.
+  std::size_t max_strangers = 20'000;
+  // The same, for those of them whose TLS handshake is unfinished.
   std::size_t max_unfinished_handshakes = 10'000;
   // While events or deadlines keep coming, turns start this far apart, instead of one for each.
   // That adds up to as much delay. It saves wake-ups, which are dear on virtual machines.
@@ -45,6 +48,9 @@ struct LoopOptions {
 };
 
 using TokenCheck = std::function<TokenVerdict(std::string_view token)>;
+// Its verdict on a token that may be good. The connection closes with no error, so that the player
+// asks another edge.
+inline constexpr TokenFault kCannotJudge{};
 
 struct ViewerPort {
   Address address;
@@ -66,13 +72,15 @@ struct LoopCounters {
   Traffic viewers;  // WebSockets, dialled or accepted.
   Traffic http;
   std::uint64_t rejected_peers = 0;  // A wrong token or cluster secret.
-  // Processor time for TLS handshakes, and for accepted connections up to their first request.
+  // Processor time for TLS handshakes and HTTP requests, which give way to all other work.
   Duration greeting_time{};
 };
 
 // The real Network: sockets served by one thread. Each turn handles a batch of socket events, polls
 // the actors and then writes what they sent, once per link. After a stall it reads what has arrived
 // before it polls, so that an actor does not take its own pause for a peer's silence.
+// HTTP requests, which anybody can send, get a short time of their own in each turn, so no link
+// waits behind them.
 //
 // A process may have many loops. Only post and stop may be called from another thread while the
 // loop runs. Handlers and actors are called only inside run, and never by the destructor.
@@ -132,6 +140,10 @@ class EventLoop final : public Network {
   friend class SocketThreads;
   using Adopt = std::function<void(LinkId link, int socket)>;
 
+  // As post, for work on an HTTP request.
+  void post_errand(std::function<void()> errand);
+  // Closes a few strangers, for the sake of their files.
+  void make_room();
   // The result serves a socket that somebody has accepted on that port.
   Adopt serve_viewers(ViewerPort port, ViewerLinkHandler& handler);
   std::shared_ptr<const SocketGauge> gauge(LinkId link);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -40,6 +41,10 @@ struct HttpResponse {
   // Lets scripts of other sites read this answer. The server itself answers their preflight
   // requests, for GET alone.
   bool allow_any_origin = false;
+  // If set, it is sent in place of `body`, so that many slow clients hold one copy of a file.
+  std::shared_ptr<const std::string> shared_body;
+
+  const std::string& content() const { return shared_body ? *shared_body : body; }
 };
 
 HttpResponse text_response(int status, std::string text);

@@ -24,7 +24,7 @@ class ServerSession final : public Protocol {
 
   std::size_t on_bytes(Time /*now*/, std::span<char> bytes) override {
     // A client that asks before it has the last answer gets that one, and must connect again.
-    if (awaited_ || connection().backlog_bytes() > 0) {
+    if (owes_answer()) {
       keep_alive_ = false;
       if (!awaited_) connection().finish(kExchangeTimeout, FirstToClose::kThisEnd);
       return bytes.size();
@@ -46,6 +46,8 @@ class ServerSession final : public Protocol {
     }
     return used;
   }
+
+  bool owes_answer() const override { return awaited_ || connection().backlog_bytes() > 0; }
 
  private:
   void serve(HttpRequest& request) {
@@ -73,7 +75,8 @@ class ServerSession final : public Protocol {
   void respond(HttpResponse response) {
     awaited_.reset();
     connection().write(format_response_head(response, keep_alive_));
-    if (!head_only_) connection().write(std::move(response.body));
+    if (!response.shared_body) response.shared_body = make_bytes(std::move(response.body));
+    if (!head_only_) connection().write({}, std::move(response.shared_body));
     if (keep_alive_) {
       connection().set_timeout(kExchangeTimeout);
     } else {

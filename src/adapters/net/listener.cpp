@@ -1,8 +1,10 @@
 #include "adapters/net/listener.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "adapters/net/http_codec.h"
 #include "base/core/invariant.h"
@@ -15,8 +17,19 @@ namespace asio = boost::asio;
 constexpr int kAcceptsPerTurn = 32;
 // A loop that never catches up still takes a turn this often.
 constexpr Duration kLongestGivingWay = 100ms;
-constexpr Duration kPauseAfterFailure = 50ms;
+constexpr Duration kPauseAfterFailure = 10ms;
 constexpr int kQueuedConnections = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr rlim_t kMostFilesKept = 4096;
+
+// The kernel hands out the lowest free number, so keeping the highest numbers keeps as many files.
+bool can_spare_a_file(int open_descriptor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const int next = ::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0);
+  if (next < 0) return false;
+  ::close(next);
+  return static_cast<rlim_t>(next) < limit.rlim_cur - std::min(limit.rlim_cur / 32, kMostFilesKept);
+}
 
 }  // namespace
 
@@ -85,17 +98,24 @@ Time Listener::poll(Time now) {
 void Listener::accept_some() {
   resume_at_ = EventLoop::now();
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
+    if (!can_spare_a_file(acceptor_.native_handle())) {
+      if (count > 0) return;  // There may be nobody else to make room for.
+      make_room_();
+      return pause("the process is near its limit on open files");
+    }
     const int socket =
         ::accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (socket < 0) {
       if (errno == EAGAIN || errno == ECONNABORTED) return;
-      const std::string reason = std::generic_category().message(errno);
-      log_.warn(resume_at_, fmt::format("cannot accept on {}: {}", address_, reason));
-      resume_at_ += kPauseAfterFailure;
-      return;
+      return pause(std::generic_category().message(errno));
     }
     on_accept_(socket);
   }
+}
+
+void Listener::pause(const std::string& reason) {
+  log_.warn(resume_at_, fmt::format("cannot accept on {}: {}", address_, reason));
+  resume_at_ += kPauseAfterFailure;
 }
 
 }  // namespace convoy::net

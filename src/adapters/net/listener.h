@@ -12,6 +12,7 @@ inline constexpr int kLeastTimeoutOption = 45;
 
 // Accepts a few connections in each turn of the loop. In a burst the rest wait in the
 // kernel's queue, so handshakes cannot keep frames from the viewers who are already playing.
+// They wait there too rather than take the process's last files, which it needs for its own work.
 class Listener final : public Actor {
  public:
   // Takes a socket that does not block, and sends without delay.
@@ -34,14 +35,19 @@ class Listener final : public Actor {
   // `caught_up` tells in each turn. So strangers get only the time that nobody else needs.
   void give_way(const bool& caught_up) { caught_up_ = &caught_up; }
 
+  // Called while a connection waits for want of files, to close some that matter less.
+  void when_short_of_files(std::function<void()> make_room) { make_room_ = std::move(make_room); }
+
   Time poll(Time now) override;
 
  private:
   void accept_some();
+  void pause(const std::string& reason);
 
   boost::asio::basic_socket_acceptor<boost::asio::ip::tcp, Executor> acceptor_;
   Address address_;
   OnAccept on_accept_;
+  std::function<void()> make_room_ = [] {};
   const bool* caught_up_ = nullptr;
   Time resume_at_{};  // kNever while it waits for a connection.
   ThrottledLog log_;

@@ -85,6 +85,7 @@ class NodeLink final : public Link {
     if (nonces_.starts_with(kEncrypts) != nonces_.substr(kNonceBytes).starts_with(kEncrypts)) {
       return reject(now, "differs from this node in cluster.encrypt");
     }
+    connection().trust();
     context_.tls ? connection().start_tls(context_.tls) : announce(now);
     return used;
   }

@@ -36,6 +36,7 @@ class Poller {
   void watch(Watcher& watcher, int socket, bool reads, bool writes);
   // Tells the next of the watchers that were found ready. False if all have been told.
   bool serve_one();
+  bool has_unserved() const { return !unserved_.empty(); }
 
  private:
   void await_ready();

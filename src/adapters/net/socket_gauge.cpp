@@ -42,7 +42,11 @@ std::string SocketGauge::peer_host() const {
   const bool known =
       ::getpeername(socket, peer, &size) == 0 &&
       ::getnameinfo(peer, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) == 0;
-  return known && socket_ == socket ? host.data() : "";
+  if (!known || socket_ != socket) return "";
+  // As a socket that listens on [::] shows an IPv4 peer.
+  constexpr std::string_view kMapped = "::ffff:";
+  const std::string_view text = host.data();
+  return std::string(text.starts_with(kMapped) ? text.substr(kMapped.size()) : text);
 }
 
 }  // namespace convoy::net

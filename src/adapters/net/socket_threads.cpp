@@ -14,11 +14,25 @@ namespace {
 // Of one link, on their way to the home. A link that passes this is closed, so a peer who sends
 // faster than the home decides cannot fill the memory or hold up the others.
 constexpr int kMostUnhandledMessages = 1000;
+// Of all HTTP requests that wait for the home: several thousand ordinary ones.
+constexpr std::size_t kMostWaitingRequestBytes = 8 << 20;
+
+std::size_t memory_of(const HttpRequest& request) {
+  constexpr std::size_t kBytesForEachPart = 128;
+  std::size_t bytes =
+      sizeof request + request.method.size() + request.path.size() + request.body.size();
+  for (const HttpFields* fields : {&request.headers, &request.query}) {
+    for (const auto& [name, value] : *fields)
+      bytes += kBytesForEachPart + name.size() + value.size();
+  }
+  return bytes;
+}
 
 LoopOptions for_one_thread(const LoopOptions& options) {
   const auto share = [&](std::size_t all) { return (all - 1) / options.socket_threads + 1; };
   return {.handshake_timeout = options.handshake_timeout,
           .handshake_threads = 1,
+          .max_strangers = share(options.max_strangers),
           .max_unfinished_handshakes = share(options.max_unfinished_handshakes)};
 }
 
@@ -73,7 +87,7 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
     loop_.post([this] { loop_.stop(); });
   }
 
-  // These five are for the home's thread.
+  // These six are for the home's thread.
   void order(Order order) {
     if (order.kind == Order::Kind::kAdopt) ++sockets_given_;
     collected_.push_back(std::move(order));
@@ -89,6 +103,10 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
     handed_.swap(collected_);
     lock.unlock();
     loop_.post([] {});
+  }
+
+  void make_room() {
+    loop_.post([this] { loop_.make_room(); });
   }
 
   std::uint64_t sockets() const { return sockets_given_ - sockets_ended_; }
@@ -122,9 +140,17 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
   }
 
   void ask_home(const HttpRequest& request, HttpReply reply) {
-    owner_.home_.post([this, request, reply = std::move(reply)] {
+    const std::size_t bytes = memory_of(request);
+    if (owner_.waiting_request_bytes_ + bytes > kMostWaitingRequestBytes) {
+      HttpResponse refusal = text_response(503, "Busy: try again shortly");
+      refusal.allow_any_origin = true;
+      return reply(std::move(refusal));
+    }
+    owner_.waiting_request_bytes_ += bytes;
+    owner_.home_.post_errand([this, request, bytes, reply = std::move(reply)] {
+      owner_.waiting_request_bytes_ -= bytes;
       const HttpReply relay = [this, reply](HttpResponse response) {
-        loop_.post(
+        loop_.post_errand(
             [reply, response = std::move(response)]() mutable { reply(std::move(response)); });
       };
       answer(owner_.http_, request, relay, owner_.log_);
@@ -235,6 +261,10 @@ std::string SocketThreads::peer_host(LinkId link) const {
 
 void SocketThreads::hand_over() {
   for (const auto& thread : threads_) thread->hand_over();
+}
+
+void SocketThreads::make_room() {
+  for (const auto& thread : threads_) thread->make_room();
 }
 
 Time SocketThreads::posted_until(Time now) const {

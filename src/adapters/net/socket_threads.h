@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
@@ -35,6 +36,8 @@ class SocketThreads {
   std::string peer_host(LinkId link) const;
 
   void hand_over();
+  // Each thread closes a few strangers, for the sake of their files.
+  void make_room();
   // What had arrived by this time has been posted to the home.
   Time posted_until(Time now) const;
   void add_counters_to(LoopCounters& counters) const;
@@ -58,6 +61,7 @@ class SocketThreads {
   HttpHandler http_;
   ViewerLinkHandler& handler_;
   ThrottledLog log_;
+  std::atomic<std::size_t> waiting_request_bytes_ = 0;
   std::vector<std::unique_ptr<Thread>> threads_;
   boost::unordered_flat_map<LinkId, Route> routes_;
 };

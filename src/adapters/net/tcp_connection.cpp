@@ -1,13 +1,12 @@
 #include "adapters/net/tcp_connection.h"
 
-#include "adapters/net/stopwatch.h"
-
 #include <netinet/tcp.h>
 
 #include <boost/asio/post.hpp>
 
 #include "adapters/net/http_codec.h"
 #include "adapters/net/link.h"
+#include "adapters/net/stopwatch.h"
 #include "adapters/net/websocket_frames.h"
 #include "base/core/prefetch.h"
 
@@ -23,9 +22,10 @@ constexpr std::size_t kBytesWorthAWrite = 32 << 10;
 // The start of a message is put before the next read, up to this size. Beyond it, reads are added
 // to the message instead.
 constexpr std::size_t kMostBytesCarriedOver = 128 << 10;
+// For a stranger to prove itself, before its file may go to another.
+constexpr Duration kLeastStay = 1s;
+constexpr int kClosedForRoom = 64;
 constexpr char kTlsHandshakeRecord = 22;
-
-std::string describe(int error) { return std::generic_category().message(error); }
 
 }  // namespace
 
@@ -36,6 +36,7 @@ void retry_evenly(int socket) {
 
 ConnectionTable::ConnectionTable(const Executor& loop, const LoopOptions& options)
     : executor(loop),
+      max_strangers(options.max_strangers),
       max_unfinished_handshakes(options.max_unfinished_handshakes),
       handshake_pool(options.handshake_threads, [this](LinkId id, Transfer transfer) {
         asio::post(executor, [this, id, transfer = std::move(transfer)]() mutable {
@@ -62,15 +63,29 @@ void ConnectionTable::flush() {
 }
 
 void ConnectionTable::do_costly_work(Duration for_reads, Duration for_handshakes) {
-  for (const Time end = EventLoop::now() + for_reads;
-       !costly_reads.empty() && EventLoop::now() < end;) {
-    const auto connection = std::move(costly_reads.front());
-    costly_reads.pop_front();
+  const auto read_next = [](auto& queue, Duration* time_taken) {
+    if (queue.empty()) return;
+    const Stopwatch watch(time_taken);
+    const auto connection = std::move(queue.front());
+    queue.pop_front();
     connection->read_from_queue();
+  };
+  for (const Time end = EventLoop::now() + for_reads;
+       !(costly_reads.empty() && http_reads.empty()) && EventLoop::now() < end;) {
+    read_next(costly_reads, nullptr);
+    read_next(http_reads, &greeting_time);
   }
   for (const Time end = EventLoop::now() + for_handshakes;
        handshake_pool.needs_caller() && EventLoop::now() < end;) {
     handshake_pool.step_on_caller();
+  }
+}
+
+void ConnectionTable::make_room() {
+  for (int count = 0; count < kClosedForRoom && strangers.size() > 0; ++count) {
+    TcpConnection& first = *by_id.at(strangers.first_to_go());
+    if (EventLoop::now() < first.adopted() + kLeastStay) return;
+    first.abort("its file is needed");
   }
 }
 
@@ -96,9 +111,7 @@ void TcpConnection::on_ready(bool readable, bool writable) {
   readable = readable && std::exchange(awaiting_readable_, false);
   writable = writable && std::exchange(awaiting_writable_, false);
   if (!readable && !writable) return;
-  if (phase_ == Phase::kDialling) {
-    on_connected();
-  } else if (phase_ == Phase::kUndecided) {
+  if (phase_ == Phase::kUndecided) {
     on_first_byte();
   } else if (phase_ == Phase::kShakingHands) {
     submit_handshake_step();
@@ -109,20 +122,33 @@ void TcpConnection::on_ready(bool readable, bool writable) {
   watch();
 }
 
+// Refusing the newest instead, here and below, would let silent peers keep everyone else out.
+void TcpConnection::adopt(int socket, bool speaks_http) {
+  socket_ = socket;
+  gives_way_ = speaks_http;
+  adopted_ = EventLoop::now();
+  if (table_.strangers.size() >= table_.max_strangers) {
+    table_.by_id.at(table_.strangers.first_to_go())->abort("too many strangers are connected");
+  }
+  table_.strangers.add(id_, remote_address().value_or(asio::ip::address()));
+}
+
+void TcpConnection::trust() {
+  table_.strangers.remove(id_);
+  poller().watch(*this, socket_, false, false);
+  gives_way_ = false;
+  watch();
+}
+
 void TcpConnection::start_accepted(const Tls& tls) {
-  greeting_ = true;
-  {
-    const Stopwatch watch(&table_.greeting_time);
-    start(tls, {});
-  }
-  if (phase_ != Phase::kShakingHands) return read();
+  start(tls, {});
+  if (phase_ != Phase::kShakingHands) return gives_way_ ? queue_read() : read();
   await_readable();
-  auto& unfinished = table_.unfinished_handshakes;
-  unfinished.insert(id_);
-  // Refusing the newest instead would let peers that never finish keep everyone else out.
-  if (unfinished.size() > table_.max_unfinished_handshakes) {
-    table_.by_id.at(*unfinished.begin())->abort("too many handshakes are unfinished");
+  Strangers& unfinished = table_.unfinished_handshakes;
+  if (unfinished.size() >= table_.max_unfinished_handshakes) {
+    table_.by_id.at(unfinished.first_to_go())->abort("too many handshakes are unfinished");
   }
+  unfinished.add(id_, remote_address().value_or(asio::ip::address()));
 }
 
 void TcpConnection::start_accepted_either_way(Tls tls) {
@@ -143,36 +169,19 @@ void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
   const auto target = parse_address(address);
   if (!target) return abort("an address has the form host:port");
   tls_ = std::move(tls);
-  dial_ = std::make_unique<Dial>(Dial{target->host, target->port});
-  resolver.resolve(target->host, [self = shared_from_this()](const Resolver::Addresses& addresses) {
-    self->dial_->untried.assign(addresses.rbegin(), addresses.rend());
-    self->connect_next("the host is unknown");
+  dial_ = std::make_shared<AddressRace>(
+      table_.executor, target->port, [this, host = target->host](int socket, std::string failure) {
+        socket < 0 ? abort(std::move(failure)) : on_connected(socket, host);
+      });
+  resolver.resolve(target->host, [dial = std::weak_ptr(dial_)](const auto& addresses) {
+    if (const auto race = dial.lock()) race->start(addresses);
   });
 }
 
-void TcpConnection::connect_next(std::string last_failure) {
-  if (phase_ != Phase::kDialling) return;
-  while (!dial_->untried.empty()) {
-    const asio::ip::tcp::endpoint endpoint(dial_->untried.back(), dial_->port);
-    dial_->untried.pop_back();
-    close_socket();
-    socket_ = ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-    const int on = 1;
-    if (socket_ >= 0 && ::setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) == 0 &&
-        (::connect(socket_, endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS)) {
-      return await_writable();
-    }
-    last_failure = describe(errno);
-  }
-  abort(std::move(last_failure));
-}
-
-void TcpConnection::on_connected() {
-  int error = 0;
-  socklen_t size = sizeof error;
-  ::getsockopt(socket_, SOL_SOCKET, SO_ERROR, &error, &size);
-  if (error != 0) return connect_next(describe(error));
-  start(std::exchange(tls_, nullptr), std::exchange(dial_, nullptr)->host);
+void TcpConnection::on_connected(int socket, const std::string& host) {
+  dial_.reset();
+  socket_ = socket;
+  start(std::exchange(tls_, nullptr), host);
   phase_ == Phase::kShakingHands ? submit_handshake_step() : await_readable();
 }
 
@@ -214,7 +223,7 @@ void TcpConnection::on_handshake_step(Transfer transfer) {
   if (transfer.status == Status::kEnded) return abort(std::move(transfer.failure));
   if (transfer.status == Status::kWantsRead) return await_readable();
   if (transfer.status == Status::kWantsWrite) return await_writable();
-  table_.unfinished_handshakes.erase(id_);
+  table_.unfinished_handshakes.remove(id_);
   channel_ = TlsSession::into_channel(std::move(handshake_));
   encrypted_ = true;
   // The peer's first message may have come with the handshake's last. A node's cannot wait in a
@@ -233,7 +242,10 @@ std::optional<asio::ip::address> TcpConnection::remote_address() const {
   asio::ip::tcp::endpoint endpoint;
   socklen_t size = endpoint.capacity();
   if (::getpeername(socket_, endpoint.data(), &size) != 0) return std::nullopt;
-  return endpoint.address();
+  // A socket that listens on [::] shows an IPv4 peer as ::ffff:192.0.2.1.
+  const asio::ip::address address = endpoint.address();
+  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
+  return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
 }
 
 std::string TcpConnection::peer() const {
@@ -257,7 +269,8 @@ void TcpConnection::await_writable() {
 }
 
 void TcpConnection::queue_read() {
-  if (!std::exchange(read_queued_, true)) table_.costly_reads.push_back(shared_from_this());
+  if (std::exchange(read_queued_, true)) return;
+  (gives_way_ ? table_.http_reads : table_.costly_reads).push_back(shared_from_this());
 }
 
 void TcpConnection::read_from_queue() {
@@ -267,7 +280,7 @@ void TcpConnection::read_from_queue() {
 
 // At most one buffer's worth for each wake-up, so that a fast sender cannot hold the loop.
 void TcpConnection::read() {
-  const Stopwatch watch(greeting_ ? &table_.greeting_time : nullptr);
+  if (input_ended_) return;
   const std::span space(table_.read_space);
   for (std::size_t total = 0; phase_ != Phase::kEnded;) {
     const std::size_t carried =
@@ -275,12 +288,13 @@ void TcpConnection::read() {
     Transfer transfer = channel_->read(space.subspan(carried), table_.scratch);
     if (transfer.status == Status::kEnded) {
       flush();  // A peer that has only shut its own half may still want the answer.
-      return abort(std::move(transfer.failure));
+      input_ended_ = transfer.failure.empty() && protocol_->owes_answer();
+      if (!input_ended_) abort(std::move(transfer.failure));
+      return;
     }
     if (transfer.status == Status::kWantsWrite) return await_writable();
     if (transfer.status == Status::kWantsRead) break;
     traffic_->bytes_received += transfer.bytes;
-    greeting_ = false;
     if (phase_ == Phase::kOpen) {
       unused_input_.copy(space.data(), carried);
       unused_input_.erase(0, carried);
@@ -376,6 +390,7 @@ void TcpConnection::write_backlog() {
     channel_->send_close_notice();
     ::shutdown(socket_, SHUT_WR);
   }
+  if (input_ended_ && !protocol_->owes_answer()) abort({});
 }
 
 void TcpConnection::set_timeout(Duration timeout) {
@@ -414,7 +429,9 @@ void TcpConnection::abort(std::string failure) {
   timer_.reset();
   outbox_ = {};
   failure_ = std::move(failure);
-  table_.unfinished_handshakes.erase(id_);
+  dial_.reset();
+  table_.strangers.remove(id_);
+  table_.unfinished_handshakes.remove(id_);
   // If it were closed under a step, another connection could get the socket's number and its bytes.
   if (!lent_to_pool_ || table_.handshake_pool.withdraw(*lent_to_pool_)) release();
 }

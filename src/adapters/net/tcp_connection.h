@@ -5,13 +5,14 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <set>
 
+#include "adapters/net/address_race.h"
 #include "adapters/net/connection.h"
 #include "adapters/net/handshake_pool.h"
 #include "adapters/net/poller.h"
 #include "adapters/net/resolver.h"
 #include "adapters/net/socket_gauge.h"
+#include "adapters/net/strangers.h"
 #include "adapters/net/tls_session.h"
 
 namespace convoy::net {
@@ -32,21 +33,29 @@ struct ConnectionTable {
   TcpConnection* find(LinkId id) const;
   // Writes what has been queued since the last call.
   void flush();
-  // The first input after a TLS handshake, input too long for one wake-up, and the steps of
-  // handshakes if no thread takes them.
-  bool has_costly_work() const { return !costly_reads.empty() || handshake_pool.needs_caller(); }
+  // An HTTP client's first input, input too long for one wake-up, and the steps of handshakes if no
+  // thread takes them.
+  bool has_costly_work() const {
+    return !costly_reads.empty() || !http_reads.empty() || handshake_pool.needs_caller();
+  }
   void do_costly_work(Duration for_reads, Duration for_handshakes);
+  // Closes a few strangers, of those that have had time to prove themselves.
+  void make_room();
 
   Executor executor;
   Poller poller{executor};
+  Poller http_poller{executor};  // For accepted connections until they are trusted.
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
   std::deque<std::shared_ptr<TcpConnection>> costly_reads;
+  std::deque<std::shared_ptr<TcpConnection>> http_reads;  // Those of `http_poller`.
   std::vector<char> read_space = std::vector<char>(256 << 10);
   std::vector<char> scratch = std::vector<char>(160 << 10);
+  std::size_t max_strangers;
   std::size_t max_unfinished_handshakes;
-  std::set<LinkId> unfinished_handshakes;  // Of accepted connections.
+  Strangers strangers;
+  Strangers unfinished_handshakes;
   Duration greeting_time{};
   HandshakePool handshake_pool;  // Last, so that its threads end before the connections do.
 };
@@ -62,8 +71,8 @@ class TcpConnection final : public Connection,
   TcpConnection& operator=(const TcpConnection&) = delete;
   ~TcpConnection() override;
 
-  // Takes a socket that does not block, for one of the next two calls.
-  void adopt(int socket) { socket_ = socket; }
+  // Takes a stranger's socket that does not block, for one of the next two calls.
+  void adopt(int socket, bool speaks_http);
   void start_accepted(const Tls& tls);
   // Speaks TLS only if the peer begins with it.
   void start_accepted_either_way(Tls tls);
@@ -72,6 +81,7 @@ class TcpConnection final : public Connection,
   void read_from_queue();
   void flush();
   void reset();
+  Time adopted() const { return adopted_; }
   Protocol& protocol() const { return *protocol_; }
   void send(Encoding encoding, Bytes&& message);
   // Kept up to date from the first call on.
@@ -88,6 +98,7 @@ class TcpConnection final : public Connection,
   void retry_evenly() override { net::retry_evenly(socket_); }
   void set_timeout(Duration timeout) override;
   void clear_timeout() override { timer_.reset(); }
+  void trust() override;
   void switch_to(std::unique_ptr<Protocol> protocol, Traffic& traffic) override;
   void start_tls(const Tls& tls) override;
   void finish(Duration grace, FirstToClose first) override;
@@ -103,16 +114,9 @@ class TcpConnection final : public Connection,
     kEnded
   };
 
-  struct Dial {
-    std::string host;
-    std::uint16_t port;
-    Resolver::Addresses untried;
-  };
-
   void on_ready(bool readable, bool writable) override;
   void prefetch() const override;
-  void connect_next(std::string last_failure);
-  void on_connected();
+  void on_connected(int socket, const std::string& host);
   void on_first_byte();
   std::optional<boost::asio::ip::address> remote_address() const;
   void close_socket();
@@ -122,7 +126,8 @@ class TcpConnection final : public Connection,
   void submit_handshake_step();
   void await_readable();
   void await_writable();
-  void watch() { table_.poller.watch(*this, socket_, awaiting_readable_, awaiting_writable_); }
+  Poller& poller() const { return gives_way_ ? table_.http_poller : table_.poller; }
+  void watch() { poller().watch(*this, socket_, awaiting_readable_, awaiting_writable_); }
   void queue_read();
   void read();
   void write_backlog();
@@ -138,6 +143,8 @@ class TcpConnection final : public Connection,
   bool read_queued_ = false;
   bool awaiting_writable_ = false;
   bool shut_down_when_written_ = false;
+  bool input_ended_ = false;
+  bool gives_way_ = false;  // It is an HTTP client, and not trusted yet.
   ConnectionTable& table_;
   std::unique_ptr<Protocol> protocol_;
   Traffic* traffic_;
@@ -148,10 +155,10 @@ class TcpConnection final : public Connection,
 
   int socket_ = -1;
   Tls tls_;  // Until it is used, while dialling or undecided.
-  std::unique_ptr<Dial> dial_;
+  std::shared_ptr<AddressRace> dial_;
   std::unique_ptr<TlsSession> handshake_;
   bool encrypted_ = false;
-  bool greeting_ = false;  // It was accepted, and has sent nothing yet.
+  Time adopted_;
   LinkId id_;
   bool began_plain_ = false;  // And then called start_tls.
   // Set while the pool has a step, and so the use of `handshake_` and the socket.

@@ -20,6 +20,7 @@ constexpr int kMaxUnseenFramesPerSecond = 200;
 constexpr std::size_t kMaxBacklogForPongBytes = 64 << 10;
 
 constexpr std::uint16_t kNormalClosure = 1000;
+constexpr std::uint16_t kTryAgainLater = 1013;
 
 struct Offence {
   std::string_view code;
@@ -76,6 +77,15 @@ class WebSocket : public Link {
     report_close(now);
   }
 
+  // The server closes first, so that a load generator's ports are free again at once.
+  void finish_with(std::uint16_t status) {
+    Prefix payload;
+    payload.push_big_endian(status, 2);
+    write_frame(Opcode::kClose, make_bytes(std::string(payload.view())));
+    connection().finish(kCloseGrace, side_ == WebSocketSide::kServer ? FirstToClose::kThisEnd
+                                                                     : FirstToClose::kPeer);
+  }
+
  private:
   bool is_flooding(Time now) {
     if (now - second_start_ >= 1s) {
@@ -99,15 +109,6 @@ class WebSocket : public Link {
   }
 
   void finish() override { finish_with(kNormalClosure); }
-
-  // The server closes first, so that a load generator's ports are free again at once.
-  void finish_with(std::uint16_t status) {
-    Prefix payload;
-    payload.push_big_endian(status, 2);
-    write_frame(Opcode::kClose, make_bytes(std::string(payload.view())));
-    connection().finish(kCloseGrace, side_ == WebSocketSide::kServer ? FirstToClose::kThisEnd
-                                                                     : FirstToClose::kPeer);
-  }
 
   WebSocketSide side_;
   int unseen_frames_ = 0;
@@ -138,10 +139,12 @@ class AcceptedWebSocket final : public WebSocket {
     open();
     const TokenVerdict verdict = context_.check_token(handshake->token);
     if (const auto* fault = std::get_if<TokenFault>(&verdict)) {
+      if (*fault == kCannotJudge) return finish_with(kTryAgainLater);
       ++context_.counters.rejected_peers;
       return fail(now, {"unauthorized", fault->message, 1008, fault->code});
     }
     if (handshake->first_message.size() > kMaxViewerMessageBytes) return fail(now, kTooLarge);
+    connection().trust();
     set_handler(&context_.handler);
     context_.handler.on_viewer(now, connection().id(), std::get<Grant>(verdict));
     if (handler() != nullptr && !handshake->first_message.empty()) {

@@ -103,15 +103,21 @@ TEST_F(Http, LetsOtherOriginsReadWhereAskedAndKeepsLineBreaksOutOfHeaders) {
   EXPECT_EQ(response.headers["access-control-allow-headers"], "Authorization");
 }
 
-TEST_F(Http, TimesOutAndIgnoresAReplyToAClientThatHasGone) {
+TEST_F(Http, TimesOut) {
+  answer = [](const HttpReply&) {};
+  EXPECT_THAT(fetch({.url = "http://" + address, .timeout = 30ms}).error, HasSubstr("timed out"));
+}
+
+TEST_F(Http, IgnoresAReplyToAClientThatHasGone) {
   HttpReply kept;
   answer = [&](HttpReply reply) { kept = std::move(reply); };
-  EXPECT_THAT(fetch({.url = "http://" + address, .timeout = 30ms}).error, HasSubstr("timed out"));
-  kept = nullptr;
-  RawSocket(address).send("GET /left HTTP/1.1\r\n\r\n");
-  run_until(loop, [&] {
-    return kept && requests.back().path == "/left" && loop.counters().http.connections == 0;
-  });
+  {
+    const RawSocket client(address);
+    client.send("GET /left HTTP/1.1\r\n\r\n");
+    run_until(loop, [&] { return kept != nullptr; });
+    client.abandon();
+  }
+  run_until(loop, [&] { return loop.counters().http.connections == 0; });
   kept({});
   EXPECT_EQ(loop.counters().http.bytes_sent, 0);
 }
@@ -178,6 +184,19 @@ TEST_F(Http, LeavesOptionsToTheHandlerUnlessABrowserAsksBeforeItsRequest) {
     reply(text_response(503, "draining"));
   });
   EXPECT_EQ(get({.method = "OPTIONS", .url = url + "/readyz"}).status, 503);
+}
+
+TEST_F(Http, KnowsALoopbackPeerOfIpv4AtAnIpv6Port) {
+  Recorder edge;
+  const Address both =
+      loop.listen_viewers({"[::]:0", [](std::string_view) { return Grant{"ada"}; }, handler}, edge);
+  const Address over_ipv4 = "127.0.0.1" + both.substr(both.rfind(':'));
+  get({.url = "http://" + over_ipv4});
+  EXPECT_TRUE(requests.at(0).is_confidential);
+  Recorder player;
+  loop.dial_edge(over_ipv4, "token", "", player);
+  run_until(loop, [&] { return !edge.opened.empty(); });
+  EXPECT_EQ(loop.peer_host(edge.opened.at(0)), "127.0.0.1");
 }
 
 TEST(Certificates, TellWhenTheyExpire) {
