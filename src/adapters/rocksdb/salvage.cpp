@@ -234,11 +234,13 @@ std::uint64_t copy_positions(std::list<Source>& sources, Tables& tables) {
     while (!queue.empty() && queue.top()->key() == key) {
       Source* source = queue.top();
       queue.pop();
-      newest = merged(newest, stored_value(source->value()).value_or(kAbsent));
+      const Value value = forgetting.kept(key, stored_value(source->value()).value_or(kAbsent));
+      // On one disk a later day's value includes an earlier one's, unless that had expired.
+      newest = day_of(value) == day_of(newest) ? merged(newest, value)
+                                               : std::ranges::max(newest, value, {}, day_of);
       source->next();
       if (source->at_position()) queue.push(source);
     }
-    newest = forgetting.kept(key, newest);
     if (newest == kAbsent) continue;
     tables.put(key, bytes_of(newest));
     if (is_erasure(key)) erasures[std::string(kErasurePrefix) + key] = newest;

@@ -125,11 +125,14 @@ Value merged(const Value& one, const Value& other) {
   return first && second ? encode_value(convoy::merged(*first, *second)) : std::max(one, other);
 }
 
+std::uint16_t day_of(const Value& value) {
+  return decode_value(value).value_or(PositionRecord()).day;
+}
+
 bool is_proposal(const Value& value) { return value[kOriginAt] == kProposed; }
 
 bool honours(const Value& answer, const Value& sent) {
-  return is_proposal(sent) || decode_value(sent).value_or(PositionRecord()).day != 0 ||
-         includes(answer, sent);
+  return is_proposal(sent) || day_of(sent) != 0 || includes(answer, sent);
 }
 
 Value value_at(std::string_view values, std::size_t index) {

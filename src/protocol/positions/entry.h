@@ -43,6 +43,8 @@ std::optional<PositionRecord> decode_value(const Value& value);
 std::optional<Value> parse_value(std::string_view bytes);
 Value merged(const Value& one, const Value& other);
 inline bool includes(const Value& whole, const Value& part) { return merged(whole, part) == whole; }
+// That of its last write, or 0.
+std::uint16_t day_of(const Value& value);
 bool is_proposal(const Value& value);
 // Whether a replica may answer a write of `sent` with `answer`. It may turn down a proposal, and
 // one that names its day can be too old to keep.

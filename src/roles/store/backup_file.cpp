@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <boost/endian/buffers.hpp>
 #include <cstring>
+#include <random>
 
 #include "protocol/positions/entry.h"
 
@@ -39,7 +39,7 @@ fs::path require_unused(fs::path path) {
 
 BackupFileWriter::BackupFileWriter(fs::path path)
     : path_(require_unused(std::move(path))),
-      partial_path_(fmt::format("{}.{}.partial", path_.string(), getpid())),
+      partial_path_(fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()())),
       file_(partial_path_, O_WRONLY | O_CREAT | O_EXCL) {
   // It says who watched what.
   fs::permissions(partial_path_, fs::perms::owner_read | fs::perms::owner_write);

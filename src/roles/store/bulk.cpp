@@ -10,8 +10,16 @@ namespace {
 constexpr Duration kRetryPause = 100ms;
 constexpr std::size_t kMaxWritesUnderWay = 2048;
 
+// A replica that lags may hold an expired record, whose epoch says nothing against a later one's.
+Value newest_of(const Value& one, const Value& other, Day first_day_kept) {
+  const auto [earlier, later] = std::ranges::minmax(one, other, {}, day_of);
+  const bool replaced =
+      day_of(earlier) != 0 && day_of(earlier) < first_day_kept && day_of(later) >= first_day_kept;
+  return replaced ? later : merged(one, other);
+}
+
 // The newest of each key, as far as both pages reach.
-Page combine(const Page& first, const Page& second) {
+Page combine(const Page& first, const Page& second, Day first_day_kept) {
   const std::vector<Entry> left = unpack_trusted(first.entries);
   const std::vector<Entry> right = unpack_trusted(second.entries);
   std::vector<Entry> all;
@@ -19,7 +27,7 @@ Page combine(const Page& first, const Page& second) {
   Page combined{.end = std::min(first.end, second.end)};
   for (std::size_t i = 0; i < all.size() && all[i].key < combined.end; ++i) {
     if (i + 1 < all.size() && all[i + 1].key == all[i].key) {
-      all[i + 1].value = merged(all[i].value, all[i + 1].value);
+      all[i + 1].value = newest_of(all[i].value, all[i + 1].value, first_day_kept);
     } else {
       append_entry(combined.entries, all[i].key, all[i].value);
     }
@@ -39,6 +47,7 @@ Slot count_slots(const Ranges& ranges) {
 struct BulkReader::Attempt {
   OnPage done;  // Empty once the attempt is over.
   std::optional<Page> first;
+  Day first_day_kept = 0;
   std::size_t failures = 0;
 };
 
@@ -48,6 +57,10 @@ BulkReader::BulkReader(Session& session, const std::vector<KeyRange>& ranges)
 int BulkReader::percent_done() const { return 100 - 100 * count_slots(ranges_) / slots_; }
 
 void BulkReader::next(Time now, OnPage done) {
+  const bool slot_is_read =
+      !held_.empty() &&
+      (ranges_.empty() || held_.front().end <= slot_boundary(slot_of(ranges_.front().from)));
+  if (slot_is_read) return hand_over(now, done);
   if (ranges_.empty()) return done(now, std::nullopt);
   const Layout& layout = session_.layout();
   const KeyRange& range = ranges_.front();
@@ -67,6 +80,16 @@ void BulkReader::next(Time now, OnPage done) {
   }
 }
 
+void BulkReader::hand_over(Time now, const OnPage& done) {
+  std::string entries;
+  for (const auto& [key, value] : unpack_trusted(held_.front().entries)) {
+    if (const Value left = forgetting_.kept(key, value); left != kAbsent)
+      append_entry(entries, key, left);
+  }
+  held_.pop_front();
+  done(now, std::move(entries));
+}
+
 void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply) {
   if (!attempt.done) return;
   if (reply == nullptr || !is_page(*reply, ranges_.front().from)) {
@@ -75,15 +98,21 @@ void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply)
                                               Time then) { next(then, done); });
   }
   Page page{reply->entries(), reply->end()};
+  attempt.first_day_kept =
+      std::max(attempt.first_day_kept, static_cast<Day>(reply->first_day_kept()));
   if (!attempt.first) {
     attempt.first = std::move(page);
     return;
   }
-  page = combine(*attempt.first, page);
+  page = combine(*attempt.first, page, attempt.first_day_kept);
+  for (const auto& [key, value] : unpack_trusted(page.entries)) {
+    if (is_erasure(key)) forgetting_.note_erasure(key, value);
+  }
   ranges_.front().from = page.end;
   if (ranges_.front().empty()) ranges_.pop_front();
   session_.note_progress(now);
-  std::exchange(attempt.done, nullptr)(now, std::move(page.entries));
+  held_.push_back(std::move(page));
+  next(now, std::exchange(attempt.done, nullptr));
 }
 
 BulkWriter::BulkWriter(Session& session)

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "protocol/positions/forgetting.h"
 #include "roles/store/session.h"
 
 // Positions in bulk, for backups, restores and moves between shards.
@@ -10,7 +11,8 @@
 namespace convoy::store {
 
 // Reads ranges page by page, each from two serving replicas, so it sees every write that was
-// acknowledged before it began. It carries on through changes of the layout.
+// acknowledged before it began. It leaves out what was erased by then, and carries on through
+// changes of the layout.
 class BulkReader {
  public:
   // Packed entries, or nothing after the last page.
@@ -25,11 +27,15 @@ class BulkReader {
  private:
   struct Attempt;
 
+  void hand_over(Time now, const OnPage& done);
   void count_reply(Time now, Attempt& attempt, const pb::Reply* reply);
 
   Session& session_;
   std::deque<KeyRange> ranges_;
   Slot slots_;
+  // A page waits until its last slot is read, with that slot's erasures.
+  std::deque<Page> held_;
+  Forgetting forgetting_;
 };
 
 // Takes each entry through a step. Few are under way at once, which leaves the replicas free for

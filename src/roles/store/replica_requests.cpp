@@ -117,7 +117,8 @@ void Replica::fetch(const Ticket& ticket, pb::Fetch request) {
 
 void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
   if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) ||
-      scans_ >= kMaxScans || request.seat() >= kReplicas || !peers_[request.seat()]) {
+      scans_ >= kMaxScans || request.seat() >= kReplicas || !peers_[request.seat()] ||
+      !retention_.knows_what_has_expired()) {
     return answer(ticket, {});
   }
   ++scans_;

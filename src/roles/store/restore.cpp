@@ -115,7 +115,7 @@ void Restore::write_page(Time now) {
 
 void Restore::restore(Time now, const Entry& entry, const Done& done) {
   PositionKey key = decode_key(entry.key);
-  // One of the two replicas that gave the backup may not have heard of an erasure.
+  // An earlier release's backup may hold what a lagging replica had yet to erase.
   const std::optional<PositionRecord> record =
       decode_value(backup_.forgetting.kept(entry.key, entry.value));
   // An erasure holds only a hash of the id, which may be another student's here.

@@ -18,6 +18,11 @@ Day Retention::today() const {
   return static_cast<Day>(std::min<std::int64_t>(settings_.today(), latest));
 }
 
+bool Retention::knows_what_has_expired() const {
+  return wanted() == 0 || in_force() ||
+         std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+}
+
 void Retention::tell(pb::Reply& reply) const {
   reply.set_first_day_wanted(wanted());
   reply.set_first_day_kept(expiry_.hide_before);

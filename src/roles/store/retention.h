@@ -22,6 +22,8 @@ class Retention {
   Retention(Disk& disk, RetentionSettings settings) : disk_(disk), settings_(std::move(settings)) {}
 
   bool in_force() const { return expiry_.hide_before != 0; }
+  // Until then its changes are not for a peer, which could merge an expired record over a new one.
+  bool knows_what_has_expired() const;
   void tell(pb::Reply& reply) const;
   // Call it before merging anything that the peer has sent.
   void hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply);

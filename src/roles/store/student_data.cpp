@@ -69,13 +69,9 @@ void StudentData::take(const std::string& entries) {
 }
 
 std::map<LectureId, PositionRecord> StudentData::remaining() const {
-  Forgetting forgetting;
-  for (const auto& [key, value] : records_) {
-    if (is_erasure(key)) forgetting.note_erasure(key, value);
-  }
   std::map<LectureId, PositionRecord> left;
   for (const auto& [key, value] : records_) {
-    const std::optional<PositionRecord> record = decode_value(forgetting.kept(key, value));
+    const std::optional<PositionRecord> record = decode_value(value);
     if (record && lecture_of(key) < kErasures) left.emplace(lecture_of(key), *record);
   }
   return left;

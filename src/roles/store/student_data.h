@@ -26,7 +26,6 @@ class StudentData {
   void read(Time now);
   void act(Time now);
   void take(const std::string& entries);
-  // By lecture, less what an earlier erasure covers and one replica has yet to delete.
   std::map<LectureId, PositionRecord> remaining() const;
   std::string describe() const;
   void erase(Time now);

@@ -138,6 +138,16 @@ TEST_F(Erasure, TravelsInABackupAndSparesWhatCameAfterIt) {
   }
 }
 
+TEST_F(Erasure, LeavesNothingForABackupThatALaggingReplicaHelpsToGive) {
+  const auto before = store.node("c0").disk().contents.entries;
+  for (const char* peer : {"a0", "b0"}) store.world.cut(peer, "c0");
+  store.erase();
+  store.world.run_for(1s);
+  store.node("c0").disk().contents.entries = before;
+  store.world.cut("operator", "a0");
+  for (const std::string& page : store.back_up()) EXPECT_EQ(page.find("ada"), page.npos);
+}
+
 TEST_F(Erasure, CoversAViewingThatBeginsWhileItRuns) {
   const testing::Operator<StudentData> job(store.world.host("operator"), store.seeds(),
                                            StudentData::Action::kErase, "ada",
@@ -248,6 +258,49 @@ TEST_F(RetentionPeriod, AnExpiredPositionOnAReplicaThatLagsNeverDisplacesANewOne
   EXPECT_EQ(store.place(), 30);
 }
 
+// With no clock behind its ticket, the new save has the lower epoch.
+class SavedAfterExpiry : public RetentionPeriod {
+ protected:
+  SavedAfterExpiry() {
+    keep_30_days(store.seeds());
+    old = store.node("c0").disk().contents;
+    set_day(20'031);
+  }
+
+  SimulatedDisk::Contents old;
+};
+
+TEST_F(SavedAfterExpiry, ABackupHasTheNewPlaceThoughALaggingReplicaHoldsTheOld) {
+  for (const char* other : {"client", "a0", "b0"}) store.world.cut(other, "c0");
+  store.play_to(30);
+  store.world.cut("operator", "a0");
+  Store fresh;
+  fresh.restore(store.back_up());
+  EXPECT_EQ(fresh.place(), 30);
+}
+
+TEST_F(SavedAfterExpiry, ReplacingAReplicaThatAPowerCutKilledRevivesTheShard) {
+  store.play_to(30);
+  for (auto& [name, node] : store.nodes) node.stop();
+  store.node("new").retention_days = 30;
+  for (const char* name : {"a0", "b0", "new"}) store.node(name).start();
+  set_day(20'031);
+  store.run<LayoutChange>(Replacement{"c0", "new", /*accept_loss=*/true}, 1);
+  EXPECT_EQ(store.place(), 30);
+}
+
+TEST_F(SavedAfterExpiry, AnOldDiskAfterAPowerCutDoesNotReviveTheOldPlace) {
+  store.play_to(30);
+  for (auto& [name, node] : store.nodes) node.stop();
+  store.node("c0").disk().contents = old;
+  for (const char* name : {"a0", "c0", "b0"}) {
+    store.node(name).start();
+    store.world.run_for(3s);
+  }
+  ASSERT_TRUE(store.run_until_ready(store.seeds()));
+  EXPECT_EQ(store.place(), 30);
+}
+
 TEST_F(RetentionPeriod, ALongerOneTakesEffectOnceAllThreeHaveRestarted) {
   const auto backup = store.back_up();
   set_day(20'010);
@@ -346,6 +399,22 @@ TEST_F(ErasureOnDisk, TakesWithItTheFilesThatASalvageKept) {
   std::ofstream(folder.path() / "damaged" / "000008.sst") << kName;
   ASSERT_TRUE(merge(erasure));
   EXPECT_FALSE(std::filesystem::exists(folder.path() / "damaged"));
+}
+
+TEST_F(ErasureOnDisk, ASalvageDoesNotPutAnExpiredPlaceOverANewOne) {
+  const PositionKey student{std::string(kName), 7};
+  PositionRecord expired = saved_at(50, 1000);
+  expired.day = 100;
+  ASSERT_TRUE(merge(packed(student, expired)));
+  open();
+  disk->set_expiry({101, 101, 131});
+  ASSERT_TRUE(merge(packed(student, saved_at(1, 30))));
+  disk.reset();
+  std::filesystem::remove(folder.path() / "CURRENT");
+  open();
+  EXPECT_EQ(
+      decode_value(unpack_trusted(scan(kEverything, 1000).entries).at(0).value).value().place(),
+      30);
 }
 
 TEST_F(ErasureOnDisk, ASweepDeletesWhatHasExpired) {

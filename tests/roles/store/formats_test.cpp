@@ -150,6 +150,12 @@ TEST_F(BackupFile, EveryCutAndEveryChangedByteIsRefused) {
               ThrowsMessage<std::runtime_error>(HasSubstr("this version cannot read")));
 }
 
+// In a container the next has the same process id.
+TEST_F(BackupFile, WhatAKilledOneLeftDoesNotStopTheNext) {
+  const BackupFileWriter killed(folder.path() / "nightly");
+  EXPECT_NO_THROW(BackupFileWriter(folder.path() / "nightly").finish());
+}
+
 TEST_F(BackupFile, NeverReplacesAFileOrLeavesHalfOfOne) {
   EXPECT_THROW(BackupFileWriter{path}, std::runtime_error);
   BackupFileWriter(folder.path() / "unfinished").append(some_entries(0));
