@@ -1,5 +1,7 @@
 // Processors and links that run short, as in the table of docs/admission.md.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/harness/random_run.h"
 #include "simulation/scenario.h"
 
@@ -174,6 +176,25 @@ TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, Unstated, ::testing::Values(kHiddenEdgeLink, kHiddenServerLink));
+
+// As many come in each second as the link holds.
+TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
+  Crowded crowded(kHiddenEdgeLink, 1, 30);
+  crowded.simulation.finish();
+  const check::Verdict early = crowded.simulation.verdict(crowded.early);
+  EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
+}
+
+TEST(KnownBug, AHalvedLinkOrCoreCostsThoseWhoStayTheRate) {
+  for (const Limit& limit : {kEdgeLink, kEdgeCore}) {
+    Crowded crowded(limit, 1);
+    crowded.leave(crowded.busiest(limit.role), 0.5);
+    crowded.simulation.finish();
+    const check::Verdict early = crowded.simulation.verdict(crowded.early);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
+  }
+}
 
 // Half of the edge's viewers are in one hall, whose link fails.
 TEST(Shortage, ViewersWhoseOwnLinkIsDownCloseNoEdge) {

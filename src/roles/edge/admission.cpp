@@ -6,9 +6,8 @@
 namespace convoy {
 namespace {
 
-// A player's machine may delay an acknowledgement by the first time.
-constexpr LinkWatch::Tolerance kTolerance{
-    .least_links = 8, .delay = 45ms, .round_trip = 10ms, .backlog = 25ms};
+// A transit is known only to the nearest look, and a rise is two of those.
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms, .backlog = 25ms};
 // One in this many is enough to say that frames are late, or that victims are rushing in.
 constexpr int kTelling = 10;
 // The share of the streams that may go in small messages falls to nothing in this many reviews,

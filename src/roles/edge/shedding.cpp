@@ -75,14 +75,21 @@ void Shedding::shed(Time now) {
   // With nowhere to go, their retries would only take what they have left to the others.
   soonest_retry_ =
       (directory_.others_have_room() ? 0 : std::ssize(newest)) * edge_rules::kBetweenRetries;
-  std::map<StreamId, std::vector<Viewer*>> by_stream;  // 0 for those who are not on one yet.
-  for (Viewer* viewer : newest) {
+  // By whether they may move, and by stream: 0 for those who are not on one yet.
+  std::map<std::pair<bool, StreamId>, std::vector<Viewer*>> parties;
+  // A backlog would go on growing while they move. The newer half ends that, and the rest are
+  // margin.
+  const std::size_t at_once = admission_.room().overfilled() ? newest.size() / 2 : 0;
+  for (std::size_t index = 0; index < newest.size(); ++index) {
+    Viewer* viewer = newest[index];
+    const bool moves = may_move && index >= at_once;
     const bool member = viewer->state() == Viewer::State::kMember;
-    by_stream[member ? viewer->seat.stream()->id() : 0].push_back(viewer);
+    parties[{moves, member ? viewer->seat.stream()->id() : 0}].push_back(viewer);
   }
-  for (const auto& [id, viewers] : by_stream) {
-    if (may_move && (id == 0 ? directory_.others_have_room()
-                             : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
+  for (const auto& [party, viewers] : parties) {
+    const auto [moves, id] = party;
+    if (moves && (id == 0 ? directory_.others_have_room()
+                          : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
       began_ = began;
       next_shed_ = now + kTimeToMove;
       continue;

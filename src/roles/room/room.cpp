@@ -59,7 +59,11 @@ double Room::link_rate() const {
   return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
-Shortage Room::guard() const { return trouble_ >= kBrief ? short_of_ : Shortage::kNone; }
+Shortage Room::guard() const {
+  if (trouble_ >= kBrief) return short_of_;
+  // A link that was full a moment ago is more likely to be full again than to have grown longer.
+  return links_.delayed() && link_.being_tested() ? Shortage::kLink : Shortage::kNone;
+}
 
 bool Room::look(Time now, const Carried& carried) {
   if (!totals_) totals_ = at_reading_ = before_trouble_ = {.time = now};
@@ -71,20 +75,21 @@ bool Room::look(Time now, const Carried& carried) {
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
   // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
-  if (links_.queueing()) queue_matters_until_ = now + kLasting;
+  if (links_.delayed()) queue_matters_until_ = now + promise::kRecovery;
   const bool troubled =
       links_.queueing() || (carried.late && (usage_.saturated || now < queue_matters_until_));
-  if (troubled) {
-    short_of_ = usage_.saturated ? Shortage::kProcessor : Shortage::kLink;
-    congested_until_ = now + promise::kRecovery;
-  }
+  if (troubled) short_of_ = usage_.saturated ? Shortage::kProcessor : Shortage::kLink;
+  // Peers must hear of it before they give this node up, and a false alarm costs next to nothing.
+  if (troubled || links_.delayed()) congested_until_ = now + promise::kRecovery;
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
-  if (trouble_ == 0s)
+  // A delay is no trouble, but what gets through is measured from its start, in case it grows.
+  const bool calm = trouble_ == 0s && !links_.delayed();
+  if (calm)
     calm_frames_ = std::lerp(calm_frames_, carried.flowing.frames,
                              to_seconds(step) / to_seconds(promise::kRecovery));
-  if (trouble_ == 0s || now < patient_until_) start_afresh();
+  if (calm || now < patient_until_) start_afresh();
   return troubled && judge_trouble(carried);
 }
 
@@ -112,6 +117,8 @@ void Room::expect_victims(Time now) {
   if (trouble_ == 0s) patient_until_ = now + promise::kRecovery;
 }
 
+void Room::forget_link() { link_ = Capacity(kUsableLink); }
+
 void Room::start_afresh() {
   before_trouble_ = *totals_;
   most_behind_ = 0;
@@ -120,7 +127,7 @@ void Room::start_afresh() {
 
 bool Room::judge_trouble(const Carried& carried) {
   const Duration lasted = totals_->time - before_trouble_.time;
-  if (std::min(lasted, trouble_) < 2 * kBrief) return false;
+  if (lasted < 2 * kBrief) return false;
   const double sent = totals_->bytes.sent - before_trouble_.bytes.sent;
   const double delivered = totals_->bytes.delivered - before_trouble_.bytes.delivered;
   const Work expected = (totals_->expected - before_trouble_.expected) * (1 / to_seconds(lasted));
@@ -136,15 +143,16 @@ bool Room::judge_trouble(const Carried& carried) {
   most_behind_ = behind;
 
   const bool by_link = short_of_ == Shortage::kLink;
-  const bool outlasted =
-      trouble_ == kLasting && (!by_link || lasted >= kHiccup || through < kHiccupCarries);
+  const bool outlasted = std::min(lasted, trouble_) == kLasting &&
+                         (!by_link || lasted >= kHiccup || through < kHiccupCarries);
   const bool proven = outlasted && behind > to_seconds(promise::kCoveredDelay);
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
   const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
-  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) &&
-                          (rushed || outlasted || link_.being_tested());
+  const bool overfilled =
+      by_link && behind > to_seconds(tolerated_backlog_) && (rushed || link_.being_tested());
   if (!proven && !overfilled) return false;
+  overfilled_ = overfilled;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
   by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, proven ? kDegradation : 0s)

@@ -44,6 +44,8 @@ class Room {
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
 
+  // The last verdict was that it had admitted too many, and not that it had lost capacity.
+  bool overfilled() const { return overfilled_; }
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }
   // In the bytes of Work. Infinite until it is stated or found.
@@ -53,6 +55,8 @@ class Room {
   const LinkWatch& links() const { return links_; }
   // Their handshakes are a burst that will pass, so trouble that follows gets more time.
   void expect_victims(Time now);
+  // Ends what trouble has found out about the link.
+  void forget_link();
   // Call it every few tens of milliseconds. True if the node must now shed its overload.
   bool look(Time now, const Carried& carried);
 
@@ -84,6 +88,7 @@ class Room {
   double most_behind_ = 0;  // In seconds of work, during it.
   Work fits_;               // What got through, in each second.
   double calm_frames_ = 0;  // What flowed in the last few seconds before it.
+  bool overfilled_ = false;
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();

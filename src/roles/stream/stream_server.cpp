@@ -25,12 +25,14 @@ constexpr int kClockDriftOneIn = 1000;
 // A delivery leaves once it has this much, so that both ends copy and encrypt it inside the
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
-// An edge may delay its acknowledgements by 40 ms, and holds frames in hand that cover the rest.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 1,
-                                          .delay = kTick - 5ms,
-                                          .round_trip = 2 * kTick,
-                                          .backlog = 2 * kTick,
-                                          .share_of_bytes = 0.25};
+// A transit is known only to the nearest tick. An edge holds frames in hand that cover the backlog.
+constexpr LinkWatch::Tolerance kTolerance{
+    .least_links = 1, .delay = kTick * 3 / 2, .backlog = 2 * kTick};
+
+// The share of `work` that must go, once the room has found that some must.
+double excess(const Room& room, const Work& work) {
+  return std::max(1 - 1 / room.overload(work).share(), 0.0);
+}
 
 }  // namespace
 
@@ -47,7 +49,7 @@ double StreamServer::stream_seconds_of(LectureId lecture) const {
 void StreamServer::on_open(Time now, LinkId link) {
   drop_edges_after_stall(now);
   if (edges_.empty()) next_tick_ = now + kTick;
-  edges_[link].heard = now;
+  edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first->second.heard = now;
   stats_.edges = edges_.size();
   send_delivery(now, link);
 }
@@ -73,7 +75,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   edge.promised_millislots = orders_.promised_millislots();
   edge.congested = orders_.congested();
   for (const StreamId id : orders_.close()) {
-    if (auto closed = edge.streams.extract(id)) release(closed.mapped());
+    if (auto closed = edge.streams.extract(id)) release(edge, closed.mapped());
   }
   for (const Open& request : orders_.open()) open(now, edge, request);
   for (const Pace& pace : orders_.pace()) {
@@ -90,13 +92,13 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     const auto stream = edge.streams.find(request.stream());
     if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, link);
     if (stream != edge.streams.end())
-      append_due_frames(now, stream->first, stream->second, kMostAtOnce);
+      edge.frames += append_due_frames(now, stream->first, stream->second, kMostAtOnce);
   }
   send_delivery(now, link);
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
     if (stream == edge.streams.end() || ++opened_this_tick_ > kWholeLeadsATick) continue;
-    append_due_frames(now, stream->first, stream->second, kLead);
+    edge.frames += append_due_frames(now, stream->first, stream->second, kLead);
     if (delivery_bytes_ > 0) send_delivery(now, link);
   }
 }
@@ -122,7 +124,7 @@ Time StreamServer::poll(Time now) {
     }
     for (auto& [id, stream] : edge->second.streams) {
       if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, edge->first);
-      append_due_frames(now, id, stream, kMostAtOnce);
+      edge->second.frames += append_due_frames(now, id, stream, kMostAtOnce);
     }
     send_delivery(now, edge->first);
     ++edge;
@@ -132,21 +134,32 @@ Time StreamServer::poll(Time now) {
 
 void StreamServer::review_room(Time now) {
   if (now >= kept_until_) kept_millislots_ = 0;
-  for (const auto& [link, edge] : edges_) {
+  for (auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
-    if (edge.congested || edge.streams.empty()) {
-      room_.links().drop(link);
-    } else {
-      room_.links().offer(now, link);
-    }
+    const bool telling = !edge.congested && !edge.streams.empty();
+    telling ? room_.links().offer(now, link) : room_.links().drop(link);
+    // Trouble that every edge shares is judged once, as the server's.
+    telling&& room_.guard() == Shortage::kNone ? edge.way.links().offer(now, link)
+                                               : edge.way.links().drop(link);
+    if (!edge.way.look(now, {edge.work, edge.frames})) continue;
+    edge.shed_share = excess(edge.way, edge.work);
+    // A way that has shrunk may recover at any time, and until then its edge's newcomers would be
+    // told to wait although other edges have room.
+    if (!edge.way.overfilled()) edge.way.forget_link();
+    spdlog::warn("the way to one edge cannot carry its {} streams: shedding {:.0f}% of them",
+                 edge.streams.size(), 100 * edge.shed_share);
   }
   if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
-  const Room::Load overload = room_.overload(work_);
-  if (overload.share() <= 1) return;
-  const double share = 1 - 1 / overload.share();
+  const double share = excess(room_, work_);
+  if (share == 0) return;
   spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
-               wire::name_of(overload.tightest()), stats_.streams, 100 * share);
+               wire::name_of(room_.overload(work_).tightest()), stats_.streams, 100 * share);
   for (auto& [link, edge] : edges_) edge.shed_share = share;
+}
+
+Shortage StreamServer::guard(const EdgeLink& edge) const {
+  if (room_.guard() != Shortage::kNone) return room_.guard();
+  return edge.way.overload(edge.work).share() >= 1 ? Shortage::kLink : edge.way.guard();
 }
 
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
@@ -162,7 +175,7 @@ void StreamServer::drop_edges_after_stall(Time now) {
 StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge) {
   network_.close(edge->first);
   const std::uint64_t used = stats_.used_millislots;
-  for (const auto& [id, stream] : edge->second.streams) release(stream);
+  for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);
   // Its viewers will ask other edges for these.
   kept_millislots_ += used - stats_.used_millislots + edge->second.promised_millislots;
   kept_until_ = now + promise::kRecovery;
@@ -195,12 +208,13 @@ NodeLoad StreamServer::report() const {
           .tightest = tightest()};
 }
 
-bool StreamServer::has_room(std::uint64_t millislots, const Open& request) const {
+bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
+                            const Open& request) const {
   const Demand demand = request.has_newcomer_level() ? Demand::kNew : Demand::kOwed;
   const std::uint64_t room = room_millislots(demand);
   if (stats_.used_millislots + millislots > room) return false;
   return demand == Demand::kOwed ||
-         (room_.guard() == Shortage::kNone &&
+         (guard(edge) == Shortage::kNone &&
           fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
                              request.newcomer_level()));
 }
@@ -214,7 +228,7 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const bool valid = held && request.first() < lecture->frames &&
                      is_offered_speed(request.speed()) && !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
-  if (!valid || !has_room(millislots, request)) {
+  if (!valid || !has_room(edge, millislots, request)) {
     ++stats_.refused;
     delivery_.add_refused(request.stream());
     return;
@@ -239,18 +253,20 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
                                     .end = lecture->frames};
   stats_.used_millislots += millislots;
   work_ += work;
+  edge.work += work;
   if (!request.has_newcomer_level()) kept_millislots_ -= std::min(kept_millislots_, millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
   ++stats_.opened;
 }
 
-void StreamServer::release(const Stream& stream) {
+void StreamServer::release(EdgeLink& edge, const Stream& stream) {
+  edge.work -= stream.work;
   stats_.used_millislots -= stream.millislots;
   work_ -= stream.work;
   if (--stats_.streams == 0) work_ = {};  // Rounding errors end here.
 }
 
-void StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
+int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
   double horizon =
       stream.anchor_position + stream.rate * to_seconds(now + kLead - stream.anchor_time);
   const double needed = horizon;
@@ -283,6 +299,7 @@ void StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Dura
   stats_.frames += count;
   stats_.stream_seconds += count / stream.rate;
   *stream.lecture_seconds += count / stream.rate;
+  return count;
 }
 
 void StreamServer::send_delivery(Time now, LinkId link) {
@@ -294,8 +311,8 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery_.set_promised_millislots(promised_millislots());
   delivery_.set_tightest(
-      static_cast<std::uint32_t>(room_.guard() != Shortage::kNone ? room_.guard() : tightest()));
-  delivery_.set_congested(room_.congested(now));
+      static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : tightest()));
+  delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
   Bytes message = make_bytes(delivery_.SerializeAsString());
   stats_.message_bytes += message->size();

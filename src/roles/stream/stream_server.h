@@ -63,6 +63,11 @@ class StreamServer : public LinkHandler, public Actor {
     Time behind_since = kNever;  // Its reader has not had a frame that was due.
   };
   struct EdgeLink {
+    explicit EdgeLink(Room way) : way(std::move(way)) {}
+
+    Room way;  // Judged apart, so that trouble on the way to one edge costs no other.
+    Work work;
+    std::uint64_t frames = 0;
     std::map<StreamId, Stream> streams;
     Time heard;
     std::int64_t sent_micros = 0;
@@ -77,10 +82,13 @@ class StreamServer : public LinkHandler, public Actor {
   Edges::iterator drop_edge(Time now, Edges::iterator edge);
   Shortage tightest() const;
   void review_room(Time now);
-  bool has_room(std::uint64_t millislots, const stream_link::Open& request) const;
+  Shortage guard(const EdgeLink& edge) const;
+  bool has_room(const EdgeLink& edge, std::uint64_t millislots,
+                const stream_link::Open& request) const;
   void open(Time now, EdgeLink& edge, const stream_link::Open& request);
-  void release(const Stream& stream);
-  void append_due_frames(Time now, StreamId id, Stream& stream, Duration most);
+  void release(EdgeLink& edge, const Stream& stream);
+  // Returns how many.
+  int append_due_frames(Time now, StreamId id, Stream& stream, Duration most);
   void send_delivery(Time now, LinkId link);
 
   Network& network_;

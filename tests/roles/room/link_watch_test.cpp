@@ -2,47 +2,70 @@
 
 #include <gtest/gtest.h>
 
-namespace convoy {
+#include "roles/room/paths.h"
+
+namespace convoy::testing {
 namespace {
 
-// A stream server's links to three edges, of which the first carries half.
-class Trunks : public ::testing::Test, public Network {
- public:
-  LinkId dial_node(const Address&, LinkHandler&) override { return 0; }
-  LinkId dial_edge(const Address&, const std::string&, const std::string&, LinkHandler&) override {
-    return 0;
-  }
-  void send(LinkId, Encoding, Bytes) override {}
-  std::size_t backlog_bytes(LinkId) const override { return 0; }
-  void close(LinkId) override {}
-  std::optional<PathState> path(LinkId link) const override { return paths.at(link); }
+// A stream server's links to three edges, which have been well for a while.
+class Trunks : public ::testing::Test {
+ protected:
+  Trunks() { queues_within(5s); }
 
-  // For a second, `held` delivers only this share of what it is given.
-  bool queues(LinkId held, double share) {
-    LinkWatch watch(*this,
-                    {.least_links = 1, .delay = 35ms, .round_trip = 80ms, .share_of_bytes = 0.25});
-    for (Time now; now < Time{} + 1s; now += 40ms) {
-      for (auto& [link, path] : paths) {
-        watch.offer(now, link);
-        const std::size_t given = link == 1 ? 200'000 : 100'000;
-        const auto delivered =
-            static_cast<std::size_t>((link == held ? share : 1) * static_cast<double>(given));
-        path.acknowledged_bytes += delivered;
-        path.undelivered_bytes += given - delivered;
-      }
-      watch.look(now);
+  bool queues_within(Duration length) {
+    bool ever = false;
+    for (const Time end = paths.now + length; paths.now < end;) {
+      for (const auto& [link, way] : paths.ways) watch.offer(paths.now, link);
+      paths.step();
+      watch.look(paths.now);
+      ever = ever || watch.queueing();
     }
-    return watch.queueing();
+    return ever;
   }
 
-  std::map<LinkId, PathState> paths{{1, {}}, {2, {}}, {3, {}}};
+  Paths paths{3};
+  LinkWatch watch{paths, {.least_links = 1, .delay = 60ms}};
 };
 
-TEST_F(Trunks, ABottleneckShowsOnTheLargestFlowAlone) { EXPECT_TRUE(queues(1, 0.6)); }
+TEST_F(Trunks, BacklogsThatAllKeepGrowingAreABottleneck) {
+  paths.set_shares(0.6);
+  EXPECT_TRUE(queues_within(1s));
+}
 
-TEST_F(Trunks, OneSmallSlowLinkIsNoBottleneck) { EXPECT_FALSE(queues(2, 0.6)); }
+TEST_F(Trunks, SoAreThoseThatGrowSlowly) {
+  paths.set_shares(0.98);
+  EXPECT_TRUE(queues_within(20s));
+}
 
-TEST_F(Trunks, NorIsAnEdgeThatIsCutOff) { EXPECT_FALSE(queues(1, 0)); }
+TEST_F(Trunks, TroubleThatOneIsSparedIsNoBottleneck) {
+  paths.ways[1].share = paths.ways[2].share = 0.6;
+  EXPECT_FALSE(queues_within(20s));
+}
+
+TEST_F(Trunks, NorIsAnEdgeThatIsCutOff) {
+  paths.ways[1].share = 0;
+  EXPECT_FALSE(queues_within(20s));
+}
+
+TEST_F(Trunks, NorIsALongerRouteToAll) {
+  for (auto& [link, way] : paths.ways) way.delay = 400ms;
+  EXPECT_FALSE(queues_within(30s));
+}
+
+TEST_F(Trunks, NorIsAnOutageOfAll) {
+  paths.set_shares(0);
+  EXPECT_FALSE(queues_within(1500ms));
+  paths.set_shares(2);
+  EXPECT_FALSE(queues_within(10s));
+}
+
+TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
+  paths.set_shares(0.6);
+  queues_within(1s);
+  paths.set_shares(1);
+  queues_within(4s);
+  EXPECT_FALSE(queues_within(30s));
+}
 
 }  // namespace
-}  // namespace convoy
+}  // namespace convoy::testing

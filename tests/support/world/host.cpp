@@ -91,7 +91,7 @@ std::optional<PathState> Host::path(LinkId link) const {
   } else {
     path.since_last_acknowledgement = world_.now() - pipe.last_acknowledged;
   }
-  path.undelivered_bytes = pipe.bytes;
+  path.undelivered_bytes = pipe.bytes + pipe.unacknowledged;
   return path;
 }
 

@@ -81,10 +81,33 @@ void World::push(LinkId sender, Packet packet) {
     if (!packet.refused)
       packet.arrival += 4 * pipe.from->distance_ + pipe.to->machine_.shake_hands(now_);
   }
+  take_way(pipe, packet, size);
   pipe.bytes += size;
   pipe.path.packets_sent += 1 + size / Machine::kPacketBytes;
   if (pipe.packets.empty()) at(packet.arrival, [this, sender] { pump(sender); });
   pipe.packets.push_back(std::move(packet));
+}
+
+void World::take_way(Pipe& pipe, Packet& packet, std::size_t size) {
+  const auto found = ways_.find({pipe.from, pipe.to});
+  if (found == ways_.end()) return;
+  Way& way = found->second;
+  packet.arrival += way.delay;
+  // A control message is answered, and the answer carries its acknowledgement.
+  if (size >= kLightMessageBytes) packet.acknowledges_after = way.acknowledges_after;
+  packet.round_trip += way.delay + packet.acknowledges_after;
+  if (way.bytes_per_second == 0) return;
+  if (way.free > packet.arrival) pipe.path.packets_resent += 1 + size / Machine::kPacketBytes;
+  packet.arrival = way.free = std::max(way.free, packet.arrival) +
+                              from_seconds(static_cast<double>(size) / way.bytes_per_second);
+}
+
+void World::acknowledge(LinkId sender, std::size_t size, Duration after) {
+  const auto found = pipes_.find(sender);
+  if (found == pipes_.end()) return;
+  if (after > 0s) return at(now_ + after, [=, this] { acknowledge(sender, size, 0s); });
+  found->second.unacknowledged -= size;
+  found->second.path.acknowledged_bytes += size;
 }
 
 // If not, the pipe is pumped again when it may be.
@@ -109,7 +132,8 @@ void World::pump(LinkId sender) {
     pipe.packets.pop_front();
     const std::size_t size = packet.bytes ? packet.bytes->size() : 0;
     pipe.bytes -= size;
-    pipe.path.acknowledged_bytes += size;
+    pipe.unacknowledged += size;
+    acknowledge(sender, size, packet.acknowledges_after);
     Duration& smoothed = pipe.path.round_trip;
     smoothed += (packet.round_trip - smoothed) / (smoothed == 0s ? 1 : 8);
     Duration& least = pipe.path.least_round_trip;

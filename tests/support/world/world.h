@@ -106,6 +106,15 @@ class World {
   void heal(const Address& from, const Address& to);
   void heal_all();
 
+  // What lies between two hosts, in one direction, beyond the sender's own link.
+  struct Way {
+    Duration delay{};
+    Duration acknowledges_after{};
+    double bytes_per_second = 0;  // 0 for no limit. A policer: what it holds up is resent.
+    Time free;
+  };
+  Way& way(const Address& from, const Address& to) { return ways_[{&host(from), &host(to)}]; }
+
   // A hash of every delivery so far. Two runs of one seed must agree on it.
   std::uint64_t fingerprint() const { return fingerprint_; }
 
@@ -118,6 +127,7 @@ class World {
     Bytes bytes;
     Time arrival;
     Duration round_trip{};
+    Duration acknowledges_after{};
     bool refused = false;  // A dial that found nobody listening, and so made no TLS handshake.
   };
   // One direction of a link, named by the sender's LinkId. The two ids differ in the lowest bit.
@@ -126,6 +136,7 @@ class World {
     Host* to = nullptr;
     std::deque<Packet> packets;
     std::size_t bytes = 0;
+    std::size_t unacknowledged = 0;  // Though delivered.
     bool closed = false;
     PathState path;
     Time last_acknowledged;
@@ -133,7 +144,9 @@ class World {
 
   LinkId dial(Host& from, const Address& to, LinkHandler& handler, Packet first);
   void push(LinkId sender, Packet packet);
+  void take_way(Pipe& pipe, Packet& packet, std::size_t size);
   void pump(LinkId sender);
+  void acknowledge(LinkId sender, std::size_t size, Duration after);
   void deliver(Host& host, LinkId link, const Packet& packet);
   bool is_ready(LinkId sender, Pipe& pipe);
   void accept(Host& host, LinkId link, const Packet& packet);
@@ -159,6 +172,7 @@ class World {
   std::unordered_map<LinkId, Pipe> pipes_;
   std::set<LinkId> held_;
   std::set<std::pair<Address, Address>> cuts_;
+  std::map<std::pair<const Host*, const Host*>, Way> ways_;
   LinkId next_link_ = 2;
   std::uint64_t fingerprint_ = 0;
 };

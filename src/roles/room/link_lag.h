@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "base/core/network.h"
+
+namespace convoy {
+
+// Times the first byte of each message on one link, from its sending to its acknowledgement. A
+// longer route, a slow acknowledgement or an outage raises that *transit* once. Only a backlog that
+// keeps growing raises it again.
+class LinkLag {
+ public:
+  // How long a rise or a loss is evidence.
+  static constexpr Duration kEvidenceLasts = 3s;
+
+  LinkLag(Time now, const PathState& path) : last_(path), heard_(now), disturbed_(now) {}
+
+  // Looks come at an even pace, which is less than `tolerance`.
+  void look(Time now, const PathState& path, Duration tolerance);
+
+  bool delayed(Time now) const { return rises_ >= 1 && now - levelled_ < kEvidenceLasts; }
+  bool falling_behind(Time now) const { return rises_ >= 2 && delayed(now); }
+  // All its bytes have lately gone through at once, so nothing on its way is full.
+  bool undisturbed(Time now) const { return now - disturbed_ > kEvidenceLasts; }
+  // For how long it has acknowledged nothing, though it had bytes to.
+  Duration silence(Time now) const { return now - heard_ - last_.least_round_trip; }
+  const PathState& last() const { return last_; }
+
+ private:
+  struct Mark {
+    std::uint64_t offset = 0;
+    Time sent;
+  };
+
+  void note_transit(Time now, Duration transit, Duration tolerance);
+
+  PathState last_;
+  Time heard_;
+  Time disturbed_;
+  std::deque<Mark> marks_;  // Not yet acknowledged.
+  int rises_ = 0;
+  std::optional<Duration> usual_;  // The least transit before the first rise,
+  Duration level_{};               // the transit at the latest,
+  Time levelled_;                  // and when that was.
+};
+
+inline std::uint64_t handed_over(const PathState& path) {
+  return path.acknowledged_bytes + path.undelivered_bytes;
+}
+
+}  // namespace convoy
