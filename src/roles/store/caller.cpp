@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kRedialPause = 50ms;
 constexpr Duration kSharePause = 100ms;
+constexpr Duration kScoutPause = 100ms;
+constexpr std::size_t kMaxScouts = 8;
 constexpr std::size_t kMaxWaiting = 8192;
 constexpr std::size_t kMaxBacklogBytes = 8 << 20;
 
@@ -39,17 +41,24 @@ bool Caller::call(Time now, const Address& address, const Message& message, Done
 }
 
 void Caller::call_all(Time now, const std::vector<Address>& addresses, const Message& message,
-                      std::function<void(Time, const Replies&)> done) {
+                      std::function<void(Time, const Replies&)> done,
+                      std::function<bool(const Replies&)> enough) {
   struct Gathering {
     Replies replies;
     std::size_t outstanding = 0;
-    std::function<void(Time, const Replies&)> done;
+    std::function<void(Time, const Replies&)> done;  // Empty once called.
+    std::function<bool(const Replies&)> enough;
   };
-  auto gathering = std::make_shared<Gathering>(Gathering{.done = std::move(done)});
+  auto gathering =
+      std::make_shared<Gathering>(Gathering{.done = std::move(done), .enough = std::move(enough)});
   for (const Address& address : addresses) {
     const auto gather = [gathering, address](Time then, const pb::Reply* reply) {
+      if (!gathering->done) return;
       if (reply != nullptr) gathering->replies.emplace(address, *reply);
-      if (--gathering->outstanding == 0) gathering->done(then, gathering->replies);
+      if (--gathering->outstanding == 0 ||
+          (gathering->enough && gathering->enough(gathering->replies))) {
+        std::exchange(gathering->done, nullptr)(then, gathering->replies);
+      }
     };
     if (call(now, address, message, gather)) ++gathering->outstanding;
   }
@@ -87,6 +96,50 @@ bool Caller::is_linked(const Address& address) const {
   return line != lines_.end() && line->second.link != 0;
 }
 
+std::optional<std::uint64_t> Caller::store_at(const Address& address) const {
+  const auto line = lines_.find(address);
+  return line != lines_.end() ? line->second.store : std::nullopt;
+}
+
+bool Caller::has_tried(const Address& address) const {
+  const auto line = lines_.find(address);
+  return line != lines_.end() && line->second.tried;
+}
+
+void Caller::insist(Time now, const Address& address) {
+  Line& line = lines_[address];
+  if (line.waiting.empty() || now < line.next_scout) return;
+  Duration silence = network_.read_until(now) - line.heard;
+  if (silence < kScoutPause) return;
+  line.next_scout = now + kScoutPause;
+  // A replica that is only slow, or sends a long answer, acknowledges what it is sent.
+  if (const std::optional<PathState> path = network_.path(line.link)) {
+    silence = std::min(silence, path->since_last_acknowledgement);
+    if (path->undelivered_bytes == 0 || silence < kScoutPause + 2 * path->round_trip) return;
+  }
+  recall_scouts(line, kMaxScouts - 1);
+  addresses_.emplace(line.scouts.emplace_back(network_.dial_node(address, *this)), address);
+}
+
+void Caller::recall_scouts(Line& line, std::size_t keep) {
+  for (; line.scouts.size() > keep; line.scouts.pop_front()) {
+    network_.close(line.scouts.front());
+    addresses_.erase(line.scouts.front());
+  }
+}
+
+void Caller::on_open(Time now, LinkId link) {
+  const Address address = addresses_.at(link);
+  Line& line = lines_.at(address);
+  std::erase(line.scouts, link);
+  recall_scouts(line);
+  if (link == line.link) return;
+  network_.reset(line.link);
+  addresses_.erase(std::exchange(line.link, link));
+  for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
+  probe(now, address);
+}
+
 Time Caller::poll(Time now) {
   for (const auto& task : std::exchange(deferred_, {})) task(now);
   if (now >= next_check_) {
@@ -108,6 +161,9 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
   const Address address = addresses_.at(link);
   pb::Reply reply;
   const bool parsed = reply.ParseFromArray(message.data(), message.size());
+  Line& line = lines_.at(address);
+  line.tried = true;
+  if (parsed) line.store = reply.layout_number() != 0 ? reply.store() : kNoStore;
   if (parsed && reply.has_newer_layout()) {
     on_layout_(now, from_message(reply.newer_layout()));
   }
@@ -116,8 +172,8 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     network_.close(link);
     return on_close(now, link);
   }
-  Line& line = lines_.at(address);
   line.heard = now;
+  recall_scouts(line);
   const auto call = line.waiting.extract(reply.id());
   if (reply.layout_number() < layout_.number &&
       (reply.layout_number() == 0 ? recruits_ : reply.store() == layout_.store)) {
@@ -128,7 +184,10 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 
 void Caller::on_close(Time now, LinkId link) {
   Line& line = lines_.at(addresses_.extract(link).mapped());
+  if (std::erase(line.scouts, link) > 0) return;
+  recall_scouts(line);
   line.link = 0;
+  line.tried = true;
   line.next_dial = now + kRedialPause;
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -22,6 +23,8 @@ class Caller final : public LinkHandler, public Actor {
   using Replies = std::map<Address, pb::Reply>;
   using OnLayout = std::function<void(Time, const Layout&)>;
 
+  static constexpr std::uint64_t kNoStore = 0;
+
   // Encoded once, and sent to each replica at most once at a time.
   struct Message {
     std::uint64_t id = 0;
@@ -40,18 +43,27 @@ class Caller final : public LinkHandler, public Actor {
   Message encode(pb::Request request);
   // False, with no callback, if the link failed a moment ago or is full.
   bool call(Time now, const Address& address, const Message& message, Done done);
-  // Calls back once, later, when each has answered or failed.
+  // Calls back once, later, when each has answered or failed, or the replies are `enough`.
   void call_all(Time now, const std::vector<Address>& addresses, const Message& message,
-                std::function<void(Time, const Replies&)> done);
+                std::function<void(Time, const Replies&)> done,
+                std::function<bool(const Replies&)> enough = nullptr);
   // Trades layouts, unless a call to that replica is under way and will do so.
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
   void probe(Time now, const Address& address);
   // When a probe last found it serving that store.
   Time last_serving(const Address& address, std::uint64_t store) const;
+  // The store that it named in its last answer, or kNoStore if its disk was new.
+  std::optional<std::uint64_t> store_at(const Address& address) const;
+  // It has answered, or a link to it has failed.
+  bool has_tried(const Address& address) const;
   bool is_linked(const Address& address) const;
+  // After an outage TCP waits for seconds before it sends again. So while nothing gets through to
+  // the replica, this dials it anew ten times a second, and the first link that opens takes over.
+  void insist(Time now, const Address& address);
 
   Time poll(Time now) override;
+  void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
   void on_close(Time now, LinkId link) override;
 
@@ -65,9 +77,14 @@ class Caller final : public LinkHandler, public Actor {
     Time last_serving = Time::min();
     std::uint64_t store_served = 0;
     bool probing = false;
+    std::optional<std::uint64_t> store;
+    bool tried = false;
+    std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.
+    Time next_scout{};
   };
 
   void share_layout(Time now, const Address& address, Line& line);
+  void recall_scouts(Line& line, std::size_t keep = 0);
 
   Network& network_;
   const Layout& layout_;

@@ -33,6 +33,7 @@ std::size_t owner(Slot slot, std::size_t shards) {
 
 std::vector<KeyRange> ranges(const Layout& layout, std::size_t shard, bool held, Slot max_slots) {
   const auto wanted = [&](Slot slot) {
+    if (layout.is_joining({shard})) return (owner(slot, shard + 1) == shard) == held;
     const Route route = layout.route(slot);
     return (route.source == shard || route.target == shard) == held;
   };
@@ -48,8 +49,28 @@ std::vector<KeyRange> ranges(const Layout& layout, std::size_t shard, bool held,
 
 bool is_well_formed(const Layout& layout) {
   const std::vector<Address> addresses = layout.addresses();
-  return layout.shards.size() >= (layout.moving ? 2 : 1) && layout.shards.size() <= kMaxShards &&
+  return layout.shards.size() >= (layout.moving ? 2 : 1) &&
+         addresses.size() <= kMaxShards * kReplicas && !(layout.moving && layout.joining) &&
          std::set(addresses.begin(), addresses.end()).size() == addresses.size();
+}
+
+using Members = google::protobuf::RepeatedPtrField<pb::Layout::Member>;
+
+void append(const Shard& shard, Members& members) {
+  for (const Member& member : shard) {
+    pb::Layout::Member& added = *members.Add();
+    added.set_address(member.address);
+    added.set_since(member.since);
+  }
+}
+
+Shard shard_at(const Members& members, int next) {
+  Shard shard;
+  for (Member& member : shard) {
+    member = {members[next].address(), members[next].since()};
+    ++next;
+  }
+  return shard;
 }
 
 }  // namespace
@@ -59,9 +80,9 @@ bool Layout::supersedes(const Layout& current) const {
 }
 
 std::optional<Seat> Layout::seat_of(const Address& address) const {
-  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+  for (std::size_t shard = 0; shard < shards.size() + (joining ? 1 : 0); ++shard) {
     for (std::size_t index = 0; index < kReplicas; ++index) {
-      if (shards[shard][index].address == address) return Seat{shard, index};
+      if (at({shard, index}).address == address) return Seat{shard, index};
     }
   }
   return std::nullopt;
@@ -72,6 +93,7 @@ std::vector<Address> Layout::addresses() const {
   for (const Shard& shard : shards) {
     for (const Member& member : shard) all.push_back(member.address);
   }
+  if (joining) std::ranges::transform(*joining, std::back_inserter(all), &Member::address);
   return all;
 }
 
@@ -115,25 +137,17 @@ void to_message(const Layout& layout, pb::Layout& message) {
   message.set_store(layout.store);
   message.set_number(layout.number);
   message.set_moving(layout.moving);
-  for (const Shard& shard : layout.shards) {
-    for (const Member& member : shard) {
-      pb::Layout::Member& added = *message.add_members();
-      added.set_address(member.address);
-      added.set_since(member.since);
-    }
-  }
+  for (const Shard& shard : layout.shards) append(shard, *message.mutable_members());
+  if (layout.joining) append(*layout.joining, *message.mutable_joining());
 }
 
 Layout from_message(const pb::Layout& message) {
   if (message.members_size() % kReplicas != 0) return {};
-  Layout layout{.store = message.store(),
-                .number = message.number(),
-                .shards = std::vector<Shard>(message.members_size() / kReplicas),
-                .moving = message.moving()};
-  for (int i = 0; i < message.members_size(); ++i) {
-    layout.shards[i / kReplicas][i % kReplicas] = {message.members(i).address(),
-                                                   message.members(i).since()};
+  Layout layout{.store = message.store(), .number = message.number(), .moving = message.moving()};
+  for (int first = 0; first < message.members_size(); first += kReplicas) {
+    layout.shards.push_back(shard_at(message.members(), first));
   }
+  if (message.joining_size() == kReplicas) layout.joining = shard_at(message.joining(), 0);
   return is_well_formed(layout) ? layout : Layout{};
 }
 

@@ -45,14 +45,20 @@ struct Layout {
   std::uint64_t number = 0;  // 0 while no layout is known.
   std::vector<Shard> shards;
   bool moving = false;  // The last shard is still receiving its keys.
+  // Seated after the last shard, and with no keys yet. They begin to move once all three serve.
+  std::optional<Shard> joining;
   bool operator==(const Layout&) const = default;
 
   bool known() const { return number != 0; }
   // Whether `this` should take the place of `current`.
   bool supersedes(const Layout& current) const;
-  const Member& at(Seat seat) const { return shards[seat.shard][seat.index]; }
+  // These three, and the ranges, include the shard that is joining.
+  const Member& at(Seat seat) const {
+    return (joining && is_joining(seat) ? *joining : shards[seat.shard])[seat.index];
+  }
   std::optional<Seat> seat_of(const Address& address) const;
   std::vector<Address> addresses() const;
+  bool is_joining(Seat seat) const { return seat.shard == shards.size(); }
   bool has_two_in_every_shard(const std::function<bool(const Address&)>& counts) const;
 
   Route route(Slot slot) const;

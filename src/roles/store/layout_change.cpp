@@ -2,30 +2,27 @@
 
 #include <fmt/format.h>
 
-#include "roles/store/planted_bugs.h"
-
 namespace convoy::store {
 
 LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std::uint32_t seed)
-    : LayoutChange(session, {replacement.joining}, seed, [this, replacement](const auto& replies) {
-        return plan_replacement(session_.layout(), replies, replacement);
-      }) {
-  leaving_ = replacement.leaving;
-}
+    : LayoutChange(session, {replacement.joining}, seed, replacement.accept_loss,
+                   [this, replacement](const auto& replies) {
+                     return plan_replacement(session_.layout(), replies, replacement);
+                   }) {}
 
 LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
                            std::uint32_t seed)
-    : LayoutChange(session, new_shard, seed, [this](const auto& replies) {
+    : LayoutChange(session, new_shard, seed, /*accept_loss=*/false, [this](const auto& replies) {
         return plan_new_shard(session_.layout(), replies, newcomers_, copied_);
       }) {}
 
 LayoutChange::LayoutChange(Session& session, std::vector<Address> newcomers, std::uint32_t seed,
-                           Plan plan)
+                           bool accept_loss, Plan plan)
     : session_(session),
       newcomers_(std::move(newcomers)),
       plan_(std::move(plan)),
       random_(seed),
-      seed_(seed),
+      vote_(session.caller(), session.layout(), seed, accept_loss),
       writer_(session) {
   session_.at({}, [this](Time now) { look(now); });
 }
@@ -43,13 +40,15 @@ void LayoutChange::look_again(Time now) {
 }
 
 void LayoutChange::take(Time now, const Step& step) {
-  if (steps_seen_.insert(step.text).second) session_.note_progress(now);
-  session_.set_activity(step.text);
+  const bool first_time = steps_seen_.insert(step.text).second;
+  if (first_time) session_.note_progress(now);
+  // A vote that fails says why.
+  if (step.kind != Step::Kind::kPropose || first_time) session_.set_activity(step.text);
   switch (step.kind) {
     case Step::Kind::kWait:
       return look_again(now);
     case Step::Kind::kPropose:
-      return prepare(now, step.next);
+      return propose(now, step.next);
     case Step::Kind::kCopy:
       reader_ = std::make_unique<BulkReader>(
           session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
@@ -60,62 +59,26 @@ void LayoutChange::take(Time now, const Step& step) {
   }
 }
 
-void LayoutChange::prepare(Time now, const Layout& wanted) {
-  highest_ballot_ = ((highest_ballot_ >> 32) + 1) << 32 | seed_;
-  pb::Request request;
-  request.set_prepare(highest_ballot_);
-  put_to_vote(now, std::move(request),
-              [this, wanted, ballot = highest_ballot_](Time then, const Caller::Replies& replies) {
-                pb::Proposal proposal;
-                to_message(wanted, *proposal.mutable_layout());
-                for (const auto& [address, reply] : replies) {
-                  if (planted(Bug::kIgnoreRivalProposals)) break;
-                  if (reply.accepted().ballot() > proposal.ballot()) proposal = reply.accepted();
-                }
-                proposal.set_ballot(ballot);
-                accept(then, proposal);
-              });
-}
-
-void LayoutChange::accept(Time now, const pb::Proposal& proposal) {
-  pb::Request request;
-  *request.mutable_accept() = proposal;
-  put_to_vote(now, std::move(request), [this, proposal](Time then, const Caller::Replies&) {
-    session_.adopt(from_message(proposal.layout()));
-    if (leaving_) session_.caller().greet(then, *leaving_);  // No survey would tell it.
+void LayoutChange::propose(Time now, const Layout& wanted) {
+  vote_.hold(now, wanted, [this, wanted](Time then, const LayoutVote::Result& result) {
+    if (!result.agreed) {
+      session_.set_activity(
+          result.proposed == wanted
+              ? "waiting for two replicas of every shard to agree on the new layout"
+              : fmt::format("finishing an earlier command, whose layout ({}) would leave a shard "
+                            "with no quorum now. Bring its replicas back, or run replace with "
+                            "--accept-loss",
+                            fmt::join(result.proposed.addresses(), " ")));
+      return look_again(then);
+    }
+    const Layout before = session_.layout();
+    session_.adopt(result.proposed);
+    // No survey would tell a node that leaves.
+    for (const Address& address : before.addresses()) {
+      if (!result.proposed.seat_of(address)) session_.caller().probe(then, address);
+    }
     look(then);
   });
-}
-
-// A replica that is catching up may have forgotten a vote, so it has none. A replacement cannot
-// wait for that, as it is what revives a stopped shard. It hears both replicas that stay instead,
-// and trusts their disks with votes as it does with positions.
-bool LayoutChange::has_quorum(const Shard& shard, const Caller::Replies& replies) const {
-  Votes votes;
-  for (std::size_t index = 0; index < kReplicas; ++index) {
-    const auto found = replies.find(shard[index].address);
-    if (found == replies.end()) continue;
-    const auto& [address, reply] = *found;
-    if (leaving_ ? address != *leaving_ : reply.status().phase() == pb::SERVING)
-      votes[index] = vote_in(reply);
-  }
-  return find_quorum(votes).has_value();
-}
-
-void LayoutChange::put_to_vote(Time now, pb::Request request, Session::Surveyed carried) {
-  const auto count = [this, layout = session_.layout(), carried = std::move(carried)](
-                         Time then, const Caller::Replies& replies) {
-    for (const auto& [address, reply] : replies) {
-      highest_ballot_ = std::max(highest_ballot_, reply.promised_ballot());
-    }
-    const bool consented = std::ranges::all_of(
-        layout.shards, [&](const Shard& shard) { return has_quorum(shard, replies); });
-    if (consented && session_.layout() == layout) return carried(then, replies);
-    session_.set_activity("waiting for two replicas of every shard to agree on the new layout");
-    look_again(then);
-  };
-  Caller& caller = session_.caller();
-  caller.call_all(now, session_.layout().addresses(), caller.encode(std::move(request)), count);
 }
 
 // Writes since the move began reach both shards by themselves. This brings the earlier ones.

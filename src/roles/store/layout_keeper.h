@@ -47,6 +47,9 @@ class LayoutKeeper {
   void note_served_as(const Member& member);
   // A prepare or an accept for the layout after the current one. Answers once its word is synced.
   void vote(const pb::Request& request, std::function<void(bool consented)> answer);
+  // Unknown unless it has accepted a proposal for the next layout.
+  Layout accepted() const { return from_message(state_.accepted().layout()); }
+  std::uint64_t promised_ballot() const { return state_.promised_ballot(); }
   // Votes are lost with a disk just as positions are, so they too are taken back from the peers.
   void report_votes(pb::Reply& reply) const;
   void recover_votes(const pb::Reply& peer);

@@ -64,8 +64,44 @@ Layout successor(Layout layout) {
   return layout;
 }
 
+Step call_off_new_shard(const Layout& layout) {
+  Layout next = successor(layout);
+  next.joining.reset();
+  return {kPropose, "agreeing to call off the shard that an earlier command began to add", next};
+}
+
+// A key that moves needs a quorum of the new shard, which forms only if all three have run and
+// reached each other.
+Step begin_move(const Layout& layout, const Shard& joining, const Caller::Replies& replies) {
+  std::vector<Address> missing;
+  for (const Member& member : joining) {
+    const pb::Status* status = status_under(layout, replies, member.address);
+    if (status == nullptr || status->phase() != pb::SERVING) missing.push_back(member.address);
+  }
+  if (!missing.empty()) {
+    return {kWait, fmt::format("waiting for {} to serve, for which the new nodes must all run and "
+                               "reach each other; no position has moved",
+                               fmt::join(missing, ", "))};
+  }
+  Layout next = successor(layout);
+  next.shards.push_back(joining);
+  next.joining.reset();
+  next.moving = true;
+  return {kPropose, "agreeing that the move begins", next};
+}
+
+// Not together with another member of its shard, as at the store's founding or by add-shard.
+bool came_as_replacement(const Layout& layout, Seat seat) {
+  return layout.at(seat).since > 1 &&
+         std::ranges::count(layout.shards[seat.shard], layout.at(seat).since, &Member::since) == 1;
+}
+
 Step seat_new_shard(const Layout& layout, const Caller::Replies& replies,
                     const std::vector<Address>& addresses) {
+  if (layout.joining) {
+    const bool same = std::ranges::is_permutation(*layout.joining, addresses, {}, &Member::address);
+    return same ? begin_move(layout, *layout.joining, replies) : call_off_new_shard(layout);
+  }
   if (layout.moving) {
     const Shard& last = layout.shards.back();
     return {kRefuse, fmt::format("keys are still moving to another shard: first run "
@@ -76,11 +112,10 @@ Step seat_new_shard(const Layout& layout, const Caller::Replies& replies,
     return {kRefuse, fmt::format("a store has at most {} shards", kMaxShards)};
   }
   Layout next = successor(layout);
-  next.moving = true;
-  next.shards.emplace_back();
+  Shard& joining = next.joining.emplace();
   for (std::size_t index = 0; index < kReplicas; ++index) {
     if (auto obstacle = check_spare(layout, replies, addresses[index])) return *obstacle;
-    next.shards.back()[index] = {addresses[index], next.number};
+    joining[index] = {addresses[index], next.number};
   }
   return {kPropose, "agreeing on a layout with the new shard", next};
 }
@@ -102,11 +137,21 @@ Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
   if (seat && replacement.leaving == replacement.joining) {
     return {kRefuse, "to keep the address, just start the node with an empty data folder"};
   }
-  if (layout.seat_of(replacement.joining)) {
-    if (seat) return {kRefuse, fmt::format("{} is a replica already", replacement.joining)};
-    return await_serving(layout, replies, replacement.joining);
+  const std::optional<Seat> taken = layout.seat_of(replacement.joining);
+  if (taken && !layout.is_joining(*taken)) {
+    if (!seat && came_as_replacement(layout, *taken)) {
+      return await_serving(layout, replies, replacement.joining);
+    }
+    return {kRefuse, fmt::format("{} is a replica already: name first the node that leaves",
+                                 replacement.joining)};
   }
   if (!seat) return {kRefuse, fmt::format("{} is not a replica", replacement.leaving)};
+  if (layout.is_joining(*seat)) {
+    return {kRefuse, fmt::format("{} holds no positions yet: run add-shard again, with {} in its "
+                                 "place",
+                                 replacement.leaving, replacement.joining)};
+  }
+  if (taken) return call_off_new_shard(layout);
   if (auto obstacle = check_spare(layout, replies, replacement.joining)) return *obstacle;
   for (const Member& member : layout.shards[seat->shard]) {
     if (member.address == replacement.leaving) continue;
@@ -127,7 +172,8 @@ Step plan_new_shard(const Layout& layout, const Caller::Replies& replies,
   }
   std::multiset<std::size_t> seated;
   for (const Address& address : addresses) {
-    if (const auto seat = layout.seat_of(address)) seated.insert(seat->shard);
+    const std::optional<Seat> seat = layout.seat_of(address);
+    if (seat && !layout.is_joining(*seat)) seated.insert(seat->shard);
   }
   if (seated.empty()) return seat_new_shard(layout, replies, addresses);
 

@@ -10,10 +10,11 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 constexpr Duration kContactPeriod = 1s;
-constexpr Duration kSeekPeriod = 100ms;
-// Time for any replica of an earlier store to find a node, as it looks for one in every period.
-constexpr int kRoundsBeforeFounding = 3;
-constexpr Duration kComplaintPeriod = 10s;
+// A node need not be able to reach its own address.
+constexpr Duration kTimeToCheckAddress = 200ms;
+// In contact periods.
+constexpr int kRoundsOfAHungDisk = 2;
+constexpr int kRoundsOfAnAbandonedVote = 2;
 constexpr Slot kSlotsPerPiece = kSlots / 8;
 
 }  // namespace
@@ -32,17 +33,25 @@ Replica::Replica(Network& network, Disk& disk, ReplicaSettings settings, std::ui
       keeper_(disk, settings_.self, [this](Time now, bool saved) { on_saved(now, saved); }),
       retention_(disk, settings_.retention),
       caller_(
-          network, keeper_.layout(), [this](Time, const Layout& newer) { keeper_.adopt(newer); },
+          network, keeper_.layout(), [this](Time now, const Layout& newer) { hear_of(now, newer); },
           kPatience),
-      surroundings_{caller_,        disk,
-                    settings_.pull, [this](Time now) { on_disk_error(now); },
-                    stats_,         [this](const pb::Reply& reply) { hear_retention(reply); }} {}
+      surroundings_{caller_,
+                    disk,
+                    settings_.pull,
+                    [this](Time now) { on_disk_error(now); },
+                    stats_,
+                    [this](const pb::Reply& reply) {
+                      hear_retention(reply);
+                      check_incarnation(reply);
+                    }},
+      vote_(caller_, keeper_.layout(), static_cast<std::uint32_t>(random_())) {}
 
 ReplicaStats Replica::stats() const {
   ReplicaStats stats = stats_;
-  stats.phase = phase();
+  stats.phase = reported_phase();
   stats.layout_number = layout().number;
-  if (const auto seat = layout().seat_of(settings_.self)) stats.shard = seat->shard + 1;
+  const std::optional<Seat> seat = layout().seat_of(settings_.self);
+  if (seat && !layout().is_joining(*seat)) stats.shard = seat->shard + 1;
   stats.shards = layout().shards.size();
   return stats;
 }
@@ -54,7 +63,14 @@ Phase Replica::phase() const {
   return caught_up_ ? Phase::kServing : Phase::kCatchingUp;
 }
 
+// A disk that hangs has lost nothing, so the replica keeps its seat and is back once it answers.
+Phase Replica::reported_phase() const {
+  const bool hung = phase() == Phase::kServing && rounds_of_chores_ >= kRoundsOfAHungDisk;
+  return hung ? Phase::kDiskFailed : phase();
+}
+
 Time Replica::poll(Time now) {
+  if (keeper_.is_new()) join_store(now);
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
   if (seat_ && now >= next_search_) look_for_members(now);
@@ -72,10 +88,14 @@ void Replica::on_disk_error(Time now) {
   if (disk_failed_) return;
   spdlog::error("store: the disk failed; this replica is out of quorums until it takes writes");
   disk_failed_ = true;
+  leave_seat();
+  next_contact_ = now + kContactPeriod;
+}
+
+void Replica::leave_seat() {
   seat_.reset();
   peers_ = {};
   layout_seen_ = 0;
-  next_contact_ = now + kContactPeriod;
 }
 
 void Replica::take_seat(Time now) {
@@ -83,7 +103,7 @@ void Replica::take_seat(Time now) {
   if (keeper_.notice_salvage()) ++stats_.salvages;
   layout_seen_ = layout().number;
   const std::optional<Seat> seat = layout().seat_of(settings_.self);
-  caller_.set_recruiting(seat.has_value());
+  caller_.set_recruiting(seat && !layout().is_joining(*seat));
   if (!seat) {
     spdlog::info("store: layout {} does not list {}: a spare", layout_seen_, settings_.self);
     seat_.reset();
@@ -91,7 +111,7 @@ void Replica::take_seat(Time now) {
     return;
   }
   spdlog::info("store: layout {}, shard {} of {}", layout_seen_, seat->shard + 1,
-               layout().shards.size());
+               layout().addresses().size() / kReplicas);
   if (seat != seat_ || layout().at(*seat) != member_) {
     seat_ = seat;
     member_ = layout().at(*seat);
@@ -101,6 +121,8 @@ void Replica::take_seat(Time now) {
     seated_at_ = now;
     next_sweep_ = incarnation_ % kSlots;
     next_complaint_ = now + kComplaintPeriod;
+    first_hello_ = now + kTimeToCheckAddress;
+    check_address(now);
   }
   const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
   for (std::size_t index = 0; index < kReplicas; ++index) {
@@ -114,6 +136,29 @@ void Replica::take_seat(Time now) {
   }
 }
 
+// A machine whose address has gone to another can still dial out, and would displace its successor.
+void Replica::check_address(Time now) {
+  const auto done = [this, asked_as = incarnation_](Time then, const pb::Reply* reply) {
+    if (asked_as != incarnation_) return;
+    const bool taken = reply != nullptr && reply->incarnation() != incarnation_;
+    if (taken && first_hello_ != kNever) {
+      spdlog::error("store: another process answers at {}, so this one stays out", settings_.self);
+    }
+    first_hello_ = taken ? kNever : std::min(first_hello_, then);
+  };
+  caller_.call(now, settings_.self, caller_.encode({}), done);
+}
+
+// If it was displaced all the same, the other process may have voted. So this is a new start.
+void Replica::check_incarnation(const pb::Reply& reply) {
+  if (!seat_ || reply.crash_vector_size() != kReplicas ||
+      reply.crash_vector(static_cast<int>(seat_->index)) == incarnation_) {
+    return;
+  }
+  spdlog::warn("store: another process has told {} that it is {}", reply.address(), settings_.self);
+  leave_seat();
+}
+
 std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) const {
   std::vector<KeyRange> ranges = layout().ranges_held(own.shard, kSlotsPerPiece);
   // The two pulls start from opposite ends, so that what one fetches the other finds in place.
@@ -122,6 +167,7 @@ std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) co
 }
 
 Time Replica::advance_peers(Time now, Seat own) {
+  if (now < first_hello_) return first_hello_;
   const bool scrub = caught_up_ && now >= next_scrub_;
   if (scrub) next_scrub_ = now + settings_.scrub_period;
   const bool complain = !caught_up_ && now >= next_complaint_;
@@ -204,6 +250,10 @@ void Replica::keep_in_touch(Time now) {
     });
   }
   if (!layout().known()) return seek_layout(now);
+  rounds_of_chores_ = chores_ > 0 ? rounds_of_chores_ + 1 : 0;
+  if (rounds_of_chores_ == kRoundsOfAHungDisk) spdlog::error("store: the disk does not answer");
+  if (first_hello_ == kNever) check_address(now);
+  finish_vote(now);
   if (phase() == Phase::kServing && !keeper_.saving()) save_cursors();
   if (layout_seen_ == layout().number) tidy_disk();
   for (const Address& address : layout().addresses()) {
@@ -216,41 +266,24 @@ void Replica::look_for_members(Time now) {
   next_search_ = now + kSeekPeriod;
   for (const Shard& shard : layout().shards) {
     for (const Member& member : shard) {
-      if (member != member_ && !caller_.is_linked(member.address))
-        caller_.greet(now, member.address);
+      if (member == member_) continue;
+      if (!caller_.is_linked(member.address)) caller_.greet(now, member.address);
+      caller_.insist(now, member.address);
     }
   }
 }
 
-// A node that has a layout sends it with its answer. If every node of the config is new and has the
-// same config, the first of them founds a store. Its name is random, so that nothing which is left
-// of an earlier store at these addresses is taken for part of it.
-void Replica::seek_layout(Time now) {
-  next_contact_ = now + kSeekPeriod;
-  if (std::exchange(seeking_, true)) return;
-  if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
-  std::vector<Address> others = settings_.first_layout.addresses();
-  const bool founder = others.front() == settings_.self;
-  std::erase(others, settings_.self);
-  caller_.call_all(now, others, caller_.encode({}), [=, this](Time then, const auto& replies) {
-    seeking_ = false;
-    if (layout().known()) return;
-    std::vector<Address> missing = others;
-    std::erase_if(missing, [&](const Address& address) {
-      const auto reply = replies.find(address);
-      return reply != replies.end() && reply->second.layout_number() == 0 &&
-             reply->second.status().configured_shards() == settings_.first_layout.store;
-    });
-    rounds_all_new_ = missing.empty() ? rounds_all_new_ + 1 : 0;
-    if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
-      Layout founded = settings_.first_layout;
-      founded.store = random_();
-      return keeper_.adopt(founded);
-    }
-    if (missing.empty() || then < next_complaint_) return;
-    next_complaint_ = then + kComplaintPeriod;
-    spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
-                 fmt::join(missing, ", "));
+// An interrupted command's proposal may have been agreed, so it cannot be dropped. Left alone, it
+// would take effect with the next command, when the shard may no longer be able to afford it.
+void Replica::finish_vote(Time now) {
+  const Layout accepted = keeper_.accepted();
+  rounds_undecided_ = accepted.known() && phase() == Phase::kServing ? rounds_undecided_ + 1 : 0;
+  if (rounds_undecided_ < kRoundsOfAnAbandonedVote || std::exchange(voting_, true)) return;
+  vote_.outbid(keeper_.promised_ballot());
+  vote_.hold(now, accepted, [this](Time, const LayoutVote::Result& result) {
+    voting_ = false;
+    rounds_undecided_ = 0;
+    if (result.agreed) keeper_.adopt(result.proposed);
   });
 }
 

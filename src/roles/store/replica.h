@@ -8,9 +8,11 @@
 #include "protocol/positions/disk.h"
 #include "roles/store/caller.h"
 #include "roles/store/layout_keeper.h"
+#include "roles/store/layout_vote.h"
 #include "roles/store/peer.h"
 #include "roles/store/replica_stats.h"
 #include "roles/store/retention.h"
+#include "roles/store/store_choice.h"
 
 namespace convoy::store {
 
@@ -38,6 +40,9 @@ class Replica final : public LinkHandler, public Actor {
   void on_close(Time /*now*/, LinkId /*link*/) override {}
 
  private:
+  static constexpr Duration kSeekPeriod = 100ms;
+  static constexpr Duration kComplaintPeriod = 10s;
+
   // A request that awaits its answer, with the circumstances of its arrival.
   struct Ticket {
     LinkId link = 0;
@@ -62,17 +67,26 @@ class Replica final : public LinkHandler, public Actor {
   // Its own life: replica.cpp.
   const Layout& layout() const { return keeper_.layout(); }
   Phase phase() const;
+  Phase reported_phase() const;
   void on_saved(Time now, bool saved);
   void on_disk_error(Time now);
+  void leave_seat();
   void take_seat(Time now);
+  void check_address(Time now);
+  void check_incarnation(const pb::Reply& reply);
   std::vector<KeyRange> ranges_to_compare(Seat own, std::size_t index) const;
   void save_cursors();
   void tidy_disk();
   void hear_retention(const pb::Reply& reply);
   void keep_in_touch(Time now);
   void look_for_members(Time now);
-  void seek_layout(Time now);
+  void finish_vote(Time now);
   Time advance_peers(Time now, Seat own);
+
+  // Finding a store with a new disk: replica_joining.cpp.
+  void hear_of(Time now, const Layout& layout);
+  void seek_layout(Time now);
+  void join_store(Time now);
 
   Network& network_;
   Disk& disk_;
@@ -83,6 +97,8 @@ class Replica final : public LinkHandler, public Actor {
   Retention retention_;
   Caller caller_;
   Pull::Surroundings surroundings_;
+  StoreChoice offers_{caller_};  // While its disk is new.
+  LayoutVote vote_;
 
   // Set while it is a member with a working disk.
   std::optional<Seat> seat_;
@@ -91,11 +107,15 @@ class Replica final : public LinkHandler, public Actor {
   std::array<std::shared_ptr<Peer>, kReplicas> peers_;  // Null at its own seat.
   bool caught_up_ = false;
   Time seated_at_{};
+  Time first_hello_{};  // kNever while another process answers at its address.
 
   std::uint64_t layout_seen_ = 0;
   bool disk_failed_ = false;
   bool probing_disk_ = false;
   int chores_ = 0;
+  int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
+  int rounds_undecided_ = 0;
+  bool voting_ = false;
   Slot next_sweep_ = 0;
   bool seeking_ = false;
   int rounds_all_new_ = 0;

@@ -39,7 +39,7 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
     case pb::Request::kAccept:
       return vote(ticket, request);
     case pb::Request::kShare:
-      keeper_.adopt(from_message(request.share()));
+      hear_of(now, from_message(request.share()));
       return report_status(ticket);
     case pb::Request::BODY_NOT_SET:
       return report_status(ticket);
@@ -131,7 +131,8 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
         if (!changes || !can_honour(ticket) || !peer) return answer(ticket, {});
         invariant(changes->reached.offset <= changes->head.offset, "a log ends at its head");
         peer->needs_changes_from = changes->gap ? changes->head.offset : request.keep_from();
-        pb::Reply reply;
+        // Until it serves, it may not have heard the follower's name.
+        pb::Reply reply = ticket.serving ? reply_with_crash_vector() : pb::Reply();
         reply.set_ok(true);
         reply.set_entries(changes->entries);
         reply.mutable_changes()->set_gap(changes->gap);
@@ -167,8 +168,10 @@ void Replica::report_status(const Ticket& ticket) {
   pb::Reply reply;
   reply.set_ok(true);
   pb::Status& status = *reply.mutable_status();
-  status.set_phase(static_cast<pb::Phase>(phase()));
-  if (keeper_.is_new()) status.set_configured_shards(settings_.first_layout.store);
+  status.set_phase(static_cast<pb::Phase>(reported_phase()));
+  if (keeper_.is_new() && !offers_.heard_of_any()) {
+    status.set_configured_shards(settings_.first_layout.store);
+  }
   status.set_disk_has_served(seat_ && keeper_.has_served_as(member_));
   double pulled = 0;
   for (const auto& peer : peers_) pulled += peer ? peer->follower().share_done() : 0;

@@ -12,14 +12,21 @@ constexpr Duration kPatience = 1s;
 Session::Session(Network& network, std::vector<Address> seeds, Time now)
     : seeds_(std::move(seeds)),
       caller_(
-          network, layout_, [this](Time, const Layout& newer) { adopt(newer); }, kPatience),
+          network, layout_, [this](Time then, const Layout& newer) { hear(then, newer); },
+          kPatience),
       client_(network, seeds_),
       stall_deadline_(now + kStallLimit) {
   caller_.set_recruiting(true);
 }
 
 void Session::adopt(const Layout& layout) {
-  if (layout.supersedes(layout_)) layout_ = layout;
+  if (!layout.supersedes(layout_)) return;
+  layout_ = layout;
+  client_.keep_to(layout);
+}
+
+void Session::hear(Time now, const Layout& layout) {
+  layout_.known() ? adopt(layout) : choice_.hear(now, layout);
 }
 
 void Session::survey(Time now, const std::vector<Address>& others, Surveyed done) {
@@ -30,6 +37,8 @@ void Session::survey(Time now, const std::vector<Address>& others, Surveyed done
   caller_.call_all(now, {addresses.begin(), addresses.end()}, caller_.encode({}),
                    [this, others, done = std::move(done), asked_under = layout_.number](
                        Time then, const Caller::Replies& replies) {
+                     const Layout* chosen = choice_.choose(then, seeds_);
+                     if (chosen != nullptr) adopt(*chosen);
                      if (layout_.number != asked_under) return survey(then, others, done);
                      done(then, replies);
                    });
@@ -52,6 +61,9 @@ Time Session::poll(Time now) {
   if (now >= stall_deadline_) {
     end(false, fmt::format("gave up after {:.0f} s without progress while {}",
                            to_seconds(kStallLimit), activity_));
+  }
+  if (layout_.known() && client_.layout().store != layout_.store) {
+    end(false, "another store has taken the place of the one that this command began with");
   }
   if (outcome_) return kNever;
   while (!timers_.empty() && timers_.begin()->first <= now) {

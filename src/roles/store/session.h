@@ -49,9 +49,12 @@ class Session final : public Actor {
   Time poll(Time now) override;
 
  private:
+  void hear(Time now, const Layout& layout);
+
   std::vector<Address> seeds_;
   Layout layout_;
   Caller caller_;
+  StoreChoice choice_{caller_};
   StoreClient client_;
   std::multimap<Time, Task> timers_;
   Time stall_deadline_;

@@ -47,6 +47,10 @@ Json describe_status(const Layout& layout, const Caller::Replies& replies) {
     if (!layout.seat_of(address))
       report["others"][address] = describe_node(layout, replies, address);
   }
+  for (std::size_t index = 0; layout.joining && index < kReplicas; ++index) {
+    const Address& address = (*layout.joining)[index].address;
+    report["others"][address] = describe_node(layout, replies, address) + ", awaits add-shard";
+  }
   return report;
 }
 

@@ -20,6 +20,7 @@ constexpr Duration kDeadlineGrain = 4ms;
 // Keeps the links warm and the layout fresh, and shows which replicas are in reach.
 constexpr Duration kGreetingPeriod = 500ms;
 constexpr Duration kOutOfReach = 2 * kGreetingPeriod;
+constexpr Duration kLongWait = 100ms;
 constexpr Duration kPatience = 2s;
 
 // A replica stops itself before it gives an answer that fails this. Should one come all the same,
@@ -39,7 +40,8 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
     : network_(network),
       seeds_(std::move(seeds)),
       caller_(
-          network, layout_, [this](Time, const Layout& layout) { hear(layout); }, kPatience) {}
+          network, layout_, [this](Time now, const Layout& layout) { hear(now, layout); },
+          kPatience) {}
 
 void StoreClient::read(Time now, const PositionKey& key, Time deadline, Callback done) {
   submit(now, key, {.deadline = deadline, .done = std::move(done), .is_read = true});
@@ -64,7 +66,7 @@ Time StoreClient::hasty_deadline(Time now, const PositionKey& key) const {
   const Time latest = now + kWriteDeadline;
   if (!layout_.known() || key.student.size() > kMaxStudentBytes) return latest;
   const Shard& shard = layout_.shards[layout_.route(slot_of(encode_key(key))).source];
-  const Time reached = std::max(last_quorum(layout_, shard), last_without_layout_);
+  const Time reached = std::max(last_quorum(shard), last_without_layout_);
   const Duration missed_for = network_.read_until(now) - (reached + kGreetingPeriod);
   return std::clamp(latest - missed_for, now + promise::kLongestAnswer, latest);
 }
@@ -82,6 +84,7 @@ void StoreClient::submit(Time now, const PositionKey& key, Operation operation) 
 Time StoreClient::poll(Time now) {
   const std::uint64_t failures = stats_.failures;
   caller_.poll(now);
+  if (!layout_.known() || now >= next_greeting_) choose_store(now);
   if (now >= next_greeting_) greet(now);
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
@@ -97,56 +100,68 @@ Time StoreClient::poll(Time now) {
 
 std::uint64_t StoreClient::shards_reached(Time now) const {
   static_assert(kMaxShards <= 64);
-  const Time since = network_.read_until(now) - kOutOfReach;
   std::uint64_t reached = 0;
   for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
-    if (last_quorum(layout_, layout_.shards[shard]) >= since) reached |= std::uint64_t{1} << shard;
+    if (reaches(now, layout_.shards[shard])) reached |= std::uint64_t{1} << shard;
   }
   return reached;
 }
 
 std::optional<Time> StoreClient::last_reached() const {
-  const Time reached = last_quorum(layout_);
+  Time reached = layout_.known() ? kNever : Time::min();
+  for (const Shard& shard : layout_.shards) reached = std::min(reached, last_quorum(shard));
   return reached == Time::min() ? std::nullopt : std::optional(reached);
 }
 
-Time StoreClient::last_quorum(const Layout& layout) const {
-  Time earliest = layout.known() ? kNever : Time::min();
-  for (const Shard& shard : layout.shards)
-    earliest = std::min(earliest, last_quorum(layout, shard));
-  return earliest;
+bool StoreClient::reaches(Time now, const Shard& shard) const {
+  return last_quorum(shard) >= network_.read_until(now) - kOutOfReach;
 }
 
-Time StoreClient::last_quorum(const Layout& layout, const Shard& shard) const {
+Time StoreClient::last_quorum(const Shard& shard) const {
   std::array<Time, kReplicas> times;
   std::ranges::transform(shard, times.begin(), [&](const Member& member) {
-    return caller_.last_serving(member.address, layout.store);
+    return caller_.last_serving(member.address, layout_.store);
   });
   std::ranges::sort(times, std::greater());
   return times[1];
 }
 
-// What is left of a lost store may still answer, but never with a quorum in every shard. So the
-// client changes to a store that has that, from one that lacks it.
 void StoreClient::greet(Time now) {
-  const Time lately = network_.read_until(now) - kOutOfReach;
-  if (last_quorum(other_) >= lately && last_quorum(layout_) < lately) {
-    spdlog::warn("store: changing to another store, which serves at {}", other_.at({}).address);
-    adopt(std::exchange(other_, {}));
-  }
   if (!layout_.known()) last_without_layout_ = now;
   next_greeting_ = now + (layout_.known() ? kGreetingPeriod : 5 * kRetryPeriod);
-  for (const auto& addresses : {layout_.addresses(), seeds_, other_.addresses()}) {
+  for (const auto& addresses : {layout_.addresses(), seeds_}) {
     for (const Address& address : addresses) caller_.probe(now, address);
   }
 }
 
-void StoreClient::hear(const Layout& layout) {
-  if (layout.supersedes(layout_)) return adopt(layout);
-  if (layout.store != layout_.store &&
-      (layout.store != other_.store || layout.supersedes(other_))) {
-    other_ = layout;
+void StoreClient::hear(Time now, const Layout& layout) {
+  choice_.hear(now, layout);
+  if (layout_.known() && layout.supersedes(layout_)) adopt(layout);
+}
+
+// The seeds may have left the store long ago. So once the client is bound, only the store's own
+// members can say that it is lost, and a shard that is silent may still hold its positions.
+void StoreClient::choose_store(Time now) {
+  bound_ = bound_ || shards_reached(now) != 0;
+  const std::size_t left = bound_ ? choice_.shards_left(layout_) : 0;
+  const bool news = std::exchange(shards_left_, left) < left;
+  if (bound_ && left < layout_.shards.size()) {
+    if (!news) return;
+    return spdlog::error(
+        "store: another store has taken over {} of {} shards. If the rest are lost for good, "
+        "restart this node",
+        left, layout_.shards.size());
   }
+  const Layout* chosen = choice_.choose(now, bound_ ? layout_.addresses() : seeds_);
+  if (chosen == nullptr || chosen->store == layout_.store) return;
+  if (layout_.known()) {
+    spdlog::warn("store: changing to another store, which is at {}", chosen->at({}).address);
+  }
+  adopt(*chosen);
+}
+
+void StoreClient::keep_to(const Layout& layout) {
+  if (!std::exchange(bound_, true) && layout.store != layout_.store) adopt(layout);
 }
 
 void StoreClient::adopt(const Layout& layout) {
@@ -211,6 +226,15 @@ void StoreClient::ask(Time now, Batch& batch) {
   }
 }
 
+// Not while the others answer, or every edge would keep dialling a replica that is down.
+void StoreClient::insist(Time now, const Batch& batch) {
+  for (const ShardVotes& voted : batch.shards) {
+    const Shard& shard = layout_.shards[voted.shard];
+    if (reaches(now, shard) && now - batch.started < kLongWait) continue;
+    for (const Member& member : shard) caller_.insist(now, member.address);
+  }
+}
+
 void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply) {
   const auto found = batches_.find(id);
   if (found == batches_.end()) return;
@@ -230,6 +254,7 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
     if (!pair) return;
     quorum.insert(quorum.end(), pair->begin(), pair->end());
   }
+  bound_ = true;
   conclude(now, batch, quorum);
   batches_.erase(found);
   wake_one(now, seat.shard);
@@ -287,6 +312,7 @@ void StoreClient::review(Time now) {
     if (batch.deadline == kNever) {
       batches_.erase(current);
     } else if (retry && now >= batch.rests_until) {
+      insist(now, batch);
       ask(now, batch);
     }
   }

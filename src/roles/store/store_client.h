@@ -7,6 +7,7 @@
 #include "protocol/positions/position_store.h"
 #include "roles/store/caller.h"
 #include "roles/store/quorum.h"
+#include "roles/store/store_choice.h"
 
 namespace convoy::store {
 
@@ -32,7 +33,8 @@ class StoreClient final : public PositionStore, public Actor {
   // it. A write after a pause, a read or a burst leaves at once.
   static constexpr Duration kGatherTime = 10ms;
 
-  // The layout is learnt from the seeds, so one live replica among them is enough.
+  // The layout is learnt from the seeds, so one live replica among them is enough. Once it has
+  // found a quorum it keeps to that store, unless every shard's members answer for another.
   StoreClient(Network& network, std::vector<Address> seeds);
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
@@ -48,6 +50,8 @@ class StoreClient final : public PositionStore, public Actor {
   std::optional<Time> last_reached() const;
   // Asks them at the next poll, instead of within half a second.
   void probe_soon() { next_greeting_ = {}; }
+  // Takes that store, unless it has found a quorum of another.
+  void keep_to(const Layout& layout);
   const Layout& layout() const { return layout_; }
   const ClientStats& stats() const { return stats_; }
 
@@ -78,15 +82,17 @@ class StoreClient final : public PositionStore, public Actor {
 
   Time hasty_deadline(Time now, const PositionKey& key) const;
   void submit(Time now, const PositionKey& key, Operation operation);
-  void hear(const Layout& layout);
+  void hear(Time now, const Layout& layout);
+  void choose_store(Time now);
   void adopt(const Layout& layout);
   void greet(Time now);
   void send_queued(Time now);
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
-  Time last_quorum(const Layout& layout, const Shard& shard) const;
-  Time last_quorum(const Layout& layout) const;
+  Time last_quorum(const Shard& shard) const;
+  bool reaches(Time now, const Shard& shard) const;
+  void insist(Time now, const Batch& batch);
   void wake_one(Time now, std::size_t shard);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
@@ -97,8 +103,10 @@ class StoreClient final : public PositionStore, public Actor {
   Network& network_;
   std::vector<Address> seeds_;
   Layout layout_;
-  Layout other_;  // Of another store, if a node has named one.
   Caller caller_;
+  StoreChoice choice_{caller_};
+  bool bound_ = false;  // To the store of `layout_`.
+  std::size_t shards_left_ = 0;
   std::vector<Operation> queued_;
   std::vector<Operation> failed_;
   std::map<std::uint64_t, Batch> batches_;

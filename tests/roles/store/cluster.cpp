@@ -57,6 +57,13 @@ bool StoreCluster::run_until_ready(const std::vector<Address>& addresses, Durati
   return run_until([&] { return std::ranges::all_of(addresses, ready); }, limit);
 }
 
+void StoreCluster::restart_client() {
+  client_host.kill();
+  std::destroy_at(&client);
+  std::construct_at(&client, client_host, seeds());
+  client_host.add_actor(client);
+}
+
 void StoreCluster::await(const std::function<void(Time)>& submit) {
   client_host.post({}, submit);
   world.run_for(1us);

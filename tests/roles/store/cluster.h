@@ -27,6 +27,8 @@ class StoreCluster {
   bool run_until(const std::function<bool()>& holds, Duration limit = 10s);
   bool run_until_ready(const std::vector<Address>& addresses, Duration limit = 10s);
 
+  // As when an edge restarts, and knows only its config.
+  void restart_client();
   // Runs `submit` in the client's process, and the world until nothing is pending.
   void await(const std::function<void(Time)>& submit);
   // Each runs the world until the answer.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "roles/store/backup.h"
 #include "roles/store/cluster.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operator.h"
@@ -50,6 +51,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Identity, ::testing::Range(0U, 5U));
 TEST_P(Identity, RunningClientsFollowTheStoreThatIsFoundedAfterEveryDiskIsLost) {
   wipe(lost.addresses());
   start_first_shard();
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
+  cluster.world.run_for(2s);
   EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
   EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
   EXPECT_NE(cluster.client.layout().store, lost.store);
@@ -60,6 +63,7 @@ TEST_P(Identity, ASpareThatOutlivesTheStoreDoesNotBringItsLayoutBack) {
   cluster.world.run_for(1s);
   wipe(lost.addresses());
   start_first_shard();
+  cluster.restart_client();
   EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
 }
 
@@ -67,6 +71,7 @@ TEST_P(Identity, AShardOfTheLostStoreThatReturnsLaterChangesNothing) {
   for (const Address& address : StoreCluster::shard(1)) cluster.node(address).stop();
   wipe(kFirstShard);
   start_first_shard();
+  cluster.restart_client();
   ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);
   for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
   cluster.world.run_for(5s);
@@ -88,6 +93,8 @@ TEST_P(Identity, AClientThatFirstHearsAnOldDiskStillFindsTheStore) {
   const auto old = cluster.node("a0").disk().contents;
   wipe(lost.addresses());
   start_first_shard();
+  cluster.restart_client();
+  ASSERT_TRUE(cluster.read(key(1)).quorum);
   const store::Layout founded = cluster.client.layout();
   wipe({"a0"});
   cluster.node("a0").disk().contents = old;
@@ -101,6 +108,79 @@ TEST_P(Identity, AClientThatFirstHearsAnOldDiskStillFindsTheStore) {
   EXPECT_TRUE(cluster.run_until([&] { return late.layout() == founded; }));
   EXPECT_EQ(cluster.client.layout(), founded);
   host.kill();
+}
+
+TEST_P(Identity, AShardWhoseMachinesWereOffRejoinsTheOneThatRuns) {
+  for (const Address& address : kFirstShard) cluster.world.isolate(address);
+  wipe(kFirstShard);
+  cluster.world.run_for(random_between(cluster.world.random(), 5s, 8s));
+  cluster.world.heal_all_with_backoff(2s);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.node("a0").stats().shards, 2);
+}
+
+TEST_P(Identity, AClientKeepsToAStoreOfWhichAShardIsOnlySilent) {
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).host().freeze();
+  wipe(kFirstShard);
+  start_first_shard();
+  EXPECT_FALSE(cluster.read(key(1)).quorum);
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).host().wake();
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.read_many(kKeys), cluster.node("a1").disk().contents.entries.size());
+}
+
+TEST_P(Identity, AShardOfTheLostStoreCannotRecruitAnEmptyNodeOfTheNewOne) {
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).stop();
+  wipe(kFirstShard);
+  start_first_shard();
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
+  wipe({"a0"});
+  for (const Address peer : {"b0", "c0"}) cluster.node(peer).host().freeze();
+  cluster.node("a0").start();
+  cluster.world.run_for(GetParam() * 2s + 300ms);
+  for (const Address peer : {"b0", "c0"}) cluster.node(peer).host().wake();
+  EXPECT_TRUE(cluster.run_until_ready({"a0"}));
+  EXPECT_EQ(cluster.node("a0").stats().shards, 1);
+}
+
+TEST_P(Identity, ACommandThatFirstHearsAnOldDiskStillFindsTheStore) {
+  const auto old = cluster.node("a0").disk().contents;
+  wipe(lost.addresses());
+  start_first_shard();
+  wipe({"a0"});
+  cluster.node("a0").disk().contents = old;
+  cluster.node("a0").start();
+  for (const Address other : {"b0", "c0"}) cluster.node(other).host().set_distance(20ms);
+  const Operator<store::Backup> job(cluster.world.host("operator"), kFirstShard,
+                                    [](const std::string&) {});
+  ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
+  EXPECT_NE(job.session().layout().store, lost.store);
+  EXPECT_TRUE(job.session().outcome().value().success);
+}
+
+TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
+  StoreCluster cluster;
+  ASSERT_EQ(cluster.write_many(kKeys), kKeys);
+  for (const Address& leaving : kFirstShard) {
+    cluster.node("new-" + leaving);
+    const Operator<store::LayoutChange> job(cluster.world.host("operator"), kFirstShard,
+                                            store::Replacement{leaving, "new-" + leaving}, 1);
+    ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
+  }
+  cluster.world.run_for(1s);
+  for (const Address& address : kFirstShard) {
+    cluster.node(address).stop();
+    cluster.node(address).disk().contents = {};
+  }
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  ASSERT_TRUE(cluster.run_until_ready(kFirstShard));
+  for (const Address& address : kFirstShard) cluster.node("new-" + address).host().freeze();
+  cluster.world.run_for(30s);
+  EXPECT_FALSE(cluster.read(key(1)).quorum);
+  for (const Address& address : kFirstShard) cluster.node("new-" + address).host().wake();
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.read_many(kKeys), kKeys);
 }
 
 }  // namespace

@@ -181,6 +181,7 @@ TEST_F(Operations, MistakesAreRefusedAndChangeNothing) {
   const std::vector<std::pair<Session::Outcome, std::string>> cases{
       {replace({"nobody", "new"}), "nobody is not a replica"},
       {replace({"a0", "b0"}), "b0 is a replica already"},
+      {replace({"spare", "b0"}), "name first the node that leaves"},
       {replace({"a0", "a0"}), "empty data folder"},
       {replace({"a0", "absent"}), "advertises absent"},
       {replace({"a0", foreign[0]}), "another store"},
@@ -200,7 +201,7 @@ TEST_F(Operations, AddedShardsTakeTheirShareAndTheOldOnesLetGo) {
   EXPECT_EQ(held_by("a0") + held_by("a1") + held_by("a2"), kKeys);
   EXPECT_NEAR(held_by("a2"), kKeys / 3.0, kKeys / 10.0);
   EXPECT_TRUE(add_shard(StoreCluster::shard(1)).success);
-  EXPECT_EQ(cluster.node("a0").stats().layout_number, 5);
+  EXPECT_EQ(cluster.node("a0").stats().layout_number, 7);
 }
 
 TEST_F(Operations, AnInterruptedMoveServesBacksUpAndResumes) {
@@ -238,7 +239,7 @@ TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
     other.write_many(1);
     const store::Layout first = other.client.layout();
     store::Layout agreed = first;
-    agreed.shards[0][2] = {"new", ++agreed.number};
+    agreed.shards[0][0] = {"new", ++agreed.number};
     run<StalledOperator>(other, first, agreed);
     other.node("b0").stop();
     other.node("b0").disk().contents = {};

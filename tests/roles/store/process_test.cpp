@@ -137,7 +137,7 @@ TEST_F(StoreProcesses, AddingAShardAndReplacingAReplicaLoseNothing) {
               HasSubstr("shard 2 of 2 holds its keys"));
   kill("store-1");
   EXPECT_THAT(positions({"replace", cluster.probe().address_of("store-1"), start_spare()}),
-              HasSubstr("is serving under layout 4"));
+              HasSubstr("is serving under layout 5"));
   kill("store-2");
   expect_nothing_lost();
   EXPECT_THAT(positions({"status", "--json"}), HasSubstr("\"available\":true"));

@@ -119,12 +119,15 @@ TEST(Replication, OneFaultyReplicaCausesNoPause) {
   for (const auto& fault : faults) {
     StoreCluster cluster;
     cluster.write(key(1), record(1));
+    // With no pause a write takes two messages and two syncs at most: the one under way, and its
+    // own.
+    for (const Address& address : cluster.seeds()) cluster.node(address).disk().latency = 1ms;
     fault(cluster.node("a0"));
     for (std::uint64_t sequence = 2; sequence < 2000; ++sequence) {
       cluster.world.run_for(store::StoreClient::kGatherTime);
       const Time start = cluster.world.now();
       ASSERT_TRUE(cluster.write(key(1), record(sequence)).quorum);
-      ASSERT_LT(cluster.world.now() - start, 6ms);
+      ASSERT_LT(cluster.world.now() - start, 5ms);
     }
   }
 }

@@ -46,6 +46,15 @@ void World::heal_all() {
   retry_held();
 }
 
+void World::heal_all_with_backoff(Duration backoff) {
+  for (const LinkId sender : held_) {
+    const auto pipe = pipes_.find(sender);
+    if (pipe == pipes_.end()) continue;
+    for (Packet& packet : pipe->second.packets) packet.arrival = now_ + backoff;
+  }
+  heal_all();
+}
+
 bool World::is_cut(const Host& from, const Host& to) const {
   return std::ranges::any_of(cuts_, [&](const auto& cut) {
     return (cut.first == "*" || cut.first == from.address()) &&

@@ -105,6 +105,8 @@ class World {
   void isolate(const Address& address);
   void heal(const Address& from, const Address& to);
   void heal_all();
+  // Ends every cut. What they held back waits that much longer, as TCP waits to send it again.
+  void heal_all_with_backoff(Duration backoff);
 
   // What lies between two hosts, in one direction, beyond the sender's own link.
   struct Way {

@@ -1,0 +1,73 @@
+#include <spdlog/spdlog.h>
+
+#include "roles/store/replica.h"
+
+namespace convoy::store {
+namespace {
+
+// Time for any replica of an earlier store to find a node, as it looks for one in every period.
+constexpr int kRoundsBeforeFounding = 4;
+
+std::vector<Address> others_in_config(const ReplicaSettings& settings) {
+  std::vector<Address> others = settings.first_layout.addresses();
+  std::erase(others, settings.self);
+  return others;
+}
+
+}  // namespace
+
+void Replica::hear_of(Time now, const Layout& layout) {
+  keeper_.is_new() ? offers_.hear(now, layout) : keeper_.adopt(layout);
+}
+
+// What is left of a lost store looks for its members too. So a seat is taken only once a peer in
+// that shard has answered, and not for another store. It could not serve any sooner.
+void Replica::join_store(Time now) {
+  const Layout* chosen = offers_.choose(now, others_in_config(settings_));
+  if (chosen == nullptr) return;
+  const std::optional<Seat> seat = chosen->seat_of(settings_.self);
+  const bool ask = now >= next_search_;
+  if (ask) next_search_ = now + kSeekPeriod;
+  bool confirmed = !seat;
+  for (std::size_t index = 0; seat && index < kReplicas; ++index) {
+    if (index == seat->index) continue;
+    const Address& peer = chosen->at({seat->shard, index}).address;
+    const std::optional<std::uint64_t> store = caller_.store_at(peer);
+    confirmed = confirmed || store == chosen->store || store == Caller::kNoStore;
+    if (ask) caller_.greet(now, peer);
+  }
+  if (confirmed) keeper_.adopt(*chosen);
+}
+
+// A node that has a layout sends it with its answer. If every node of the config is new and has the
+// same config, the first of them founds a store. Its name is random, so that nothing which is left
+// of an earlier store at these addresses is taken for part of it.
+void Replica::seek_layout(Time now) {
+  next_contact_ = now + kSeekPeriod;
+  if (std::exchange(seeking_, true)) return;
+  if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
+  std::vector<Address> others = others_in_config(settings_);
+  const bool founder = settings_.first_layout.at({}).address == settings_.self;
+  caller_.call_all(now, others, caller_.encode({}), [=, this](Time then, const auto& replies) {
+    seeking_ = false;
+    if (!keeper_.is_new()) return;
+    std::vector<Address> missing = others;
+    std::erase_if(missing, [&](const Address& address) {
+      const auto reply = replies.find(address);
+      return reply != replies.end() && reply->second.layout_number() == 0 &&
+             reply->second.status().configured_shards() == settings_.first_layout.store;
+    });
+    rounds_all_new_ = missing.empty() && !offers_.heard_of_any() ? rounds_all_new_ + 1 : 0;
+    if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
+      Layout founded = settings_.first_layout;
+      founded.store = random_();
+      return keeper_.adopt(founded);
+    }
+    if (missing.empty() || then < next_complaint_) return;
+    next_complaint_ = then + kComplaintPeriod;
+    spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
+                 fmt::join(missing, ", "));
+  });
+}
+
+}  // namespace convoy::store

@@ -1,0 +1,51 @@
+#include "roles/store/store_choice.h"
+
+namespace convoy::store {
+namespace {
+
+// A start must not wait long for nodes that are gone for good.
+constexpr Duration kTimeForWitnesses = 200ms;
+
+}  // namespace
+
+void StoreChoice::hear(Time now, const Layout& layout) {
+  if (!layout.known()) return;
+  first_heard_ = std::min(first_heard_, now);
+  Layout& known = layouts_[layout.store];
+  if (layout.supersedes(known)) known = layout;
+}
+
+const Layout* StoreChoice::choose(Time now, const std::vector<Address>& witnesses) const {
+  const Layout* best = nullptr;
+  std::pair<bool, std::size_t> best_rank;
+  bool tied = false;
+  for (const auto& [store, layout] : layouts_) {
+    const std::pair<bool, std::size_t> rank(
+        shards_left(layout) == 0,
+        std::ranges::count_if(witnesses, [this, store = store](const Address& witness) {
+          return caller_.store_at(witness) == store;
+        }));
+    if (best != nullptr && rank < best_rank) continue;
+    tied = best != nullptr && rank == best_rank;
+    best = &layout;
+    best_rank = rank;
+  }
+  if (best == nullptr || tied) return nullptr;
+  const auto has_tried = [this](const Address& witness) { return caller_.has_tried(witness); };
+  const bool settled = 2 * best_rank.second > witnesses.size() ||
+                       std::ranges::all_of(witnesses, has_tried) ||
+                       now >= first_heard_ + kTimeForWitnesses;
+  return settled ? best : nullptr;
+}
+
+std::size_t StoreChoice::shards_left(const Layout& layout) const {
+  const auto has_left = [&](const Member& member) {
+    const std::uint64_t store = caller_.store_at(member.address).value_or(Caller::kNoStore);
+    return store != Caller::kNoStore && store != layout.store;
+  };
+  return std::ranges::count_if(layout.shards, [&](const Shard& shard) {
+    return std::ranges::count_if(shard, has_left) >= 2;
+  });
+}
+
+}  // namespace convoy::store
