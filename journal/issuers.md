@@ -1,5 +1,7 @@
 # The first issuer keeps the plain ids
 
+[Four bugs](bugs/lost-shard-flips-issuer.md) later gave each shard a copy of the record, and made the choice by consensus.
+
 ## The problem
 
 Positions were stored under a token's `sub` alone. Moodle numbers its users, so after a change of platform the new student 17 got the old one's

@@ -9,6 +9,8 @@ namespace {
 
 // Only a rival's ticket makes an attempt fail, and each of the rival's saves takes a bounded few.
 constexpr int kMostTickets = 16;
+// An older ticket is renewed, so that a restore can take its time for that of its saves.
+constexpr Duration kTicketLife = 10min;
 
 // A player keeps its highest epoch, so a new ticket must be above even a void one. One that is made
 // up must still leave room for the tickets that follow.
@@ -64,6 +66,8 @@ void PositionWriter::write(Time now) {
 void PositionWriter::judge_write(Time now, const PositionRecord& written) {
   if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
       stored_.version >= written.version) {
+    const bool stale = written.version.epoch + kTicketLife / 1us < store_.epoch_by_the_clock();
+    if (stale && !in_haste_) return take_ticket(now, &PositionWriter::judge_renewal);
     const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
     return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
   }

@@ -30,15 +30,15 @@ std::uint64_t rank_of(const PositionRecord& record) {
 
 // `erasure` is the student's in the same backup, which this record has outlived. A lecture that was
 // only opened gets a save of no position, below any other.
-PositionRecord as_restored(const PositionRecord& record,
-                           const std::optional<PositionRecord>& erasure) {
+PositionRecord as_restored(const PositionRecord& record, const PositionRecord* erasure) {
   PositionRecord restored{{0, 0, 1}, record.position, Origin::kRestored, {}, record.day};
   if (record.place()) {
     restored.version = {rank_of(record), record.version.viewing, record.version.sequence};
   } else {
     restored.position = kNoPosition;
   }
-  if (erasure) restored.version.epoch = std::max(restored.version.epoch, rank_of(*erasure));
+  if (erasure != nullptr)
+    restored.version.epoch = std::max(restored.version.epoch, rank_of(*erasure));
   return restored;
 }
 
@@ -153,11 +153,10 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
     return comparable && was_lost(backed_up, stored) ? std::optional(later) : std::nullopt;
   }
   const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
-  const auto erasure =
-      found == backup_.erasures.end() ? std::nullopt : std::optional(found->second);
+  const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
   // Earlier releases restored a counted epoch as it was, and left no trace of its origin.
   if (stored.version.epoch < kCountedEpochs && stored.version >= backed_up.version) {
-    const bool outlived = erasure && erasure->version >= stored.version;
+    const bool outlived = erasure != nullptr && erasure->version >= stored.version;
     if (stored.place() ? stored.day >= backed_up.day : is_tombstone(stored) && !outlived) {
       return std::nullopt;
     }

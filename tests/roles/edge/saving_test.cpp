@@ -405,6 +405,17 @@ TEST_F(Saving, ASaveUnderATicketThatAnotherHasPassedIsNotStored) {
   EXPECT_EQ(continues_at(), 900U);
 }
 
+TEST_F(Saving, ATicketTellsTheTimeOfItsSavesToTenMinutes) {
+  store.clock = 1000h;
+  Client& client = watch_and_save(100);
+  for (const auto& [passed, taken] : {std::pair(9min, 0min), {11min, 11min}, {-60min, 11min}}) {
+    store.clock = 1000h + passed;
+    save(client, 200);
+    EXPECT_EQ(client.told<wire::Saved>().back().epoch, (1000h + taken) / 1us);
+  }
+  EXPECT_EQ(client.told<wire::Saved>().size(), 4U);
+}
+
 TEST_F(Saving, AStartCostsATicketAndEachSaveOneWrite) {
   const int& operations = store.operations[{"ana", 7}];
   Client& client = watch_and_save(100);
