@@ -1,5 +1,7 @@
 // Edges that are cut off from the position store.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -108,6 +110,44 @@ TEST(Stranded, NoEdgeIsDrainedWhenTheStoreGoesOrComesBackForAll) {
     for (const EdgeNode& edge : cluster.edges) ASSERT_FALSE(edge->member.draining()) << tenth;
   }
   finish_with_no_harm_to(simulation, {audience});
+}
+
+// Cuts the busiest edge off from the store, which the others still reach.
+bool viewers_are_saved_after_a_cut(Simulation& simulation) {
+  EdgeNode& edge = simulation.cluster().busiest_edge();
+  EXPECT_GT(edge.load(), 0);
+  cut_from_two_replicas(simulation.cluster(), edge);
+  simulation.run_until(simulation.cluster().elapsed() + 10s);
+  const std::uint64_t writes = edge->store.stats().writes;
+  simulation.run_until(simulation.cluster().elapsed() + 10s);
+  return edge.load() == 0 || edge->store.stats().writes > writes;
+}
+
+TEST(KnownBug, AnEdgeThatCannotSaveKeepsItsViewersWhileThereIsNoDirector) {
+  for (const bool directors : {true, false}) {
+    Simulation simulation(kSeed, {});
+    add_cohort(simulation, "c", 30, 40s, 0s);
+    simulation.run_until(7s);
+    for (DirectorNode& director : simulation.cluster().directors) {
+      if (!directors) simulation.cluster().kill(director);
+    }
+    const bool saved = viewers_are_saved_after_a_cut(simulation);
+    if (directors) {
+      EXPECT_TRUE(saved);
+    } else {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved) << "they go unsaved", "they go unsaved");
+    }
+  }
+}
+
+TEST(KnownBug, AnEdgeThatCannotSaveKeepsItsViewersWhileTheOthersLackRoom) {
+  Simulation simulation(kSeed, {.edges = 2, .edge = {.capacity = 40}});
+  TraceBuilder builder(kSeed, "l");
+  builder.add_loners(50, 1s, 3s, 100);
+  simulation.add({builder.build(), 40s});
+  simulation.run_until(7s);
+  const bool saved = viewers_are_saved_after_a_cut(simulation);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved) << "they go unsaved", "they go unsaved");
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ inline constexpr std::string_view kIdentityKey = "\xff/identity";
 inline constexpr std::string_view kSealPrefix = "\xff/seal/";
 // Each erasure is also under this prefix, so that opening need not look in every slot.
 inline constexpr std::string_view kErasurePrefix = "\xff/erased/";
+// Present while deleted students' bytes may still be in the files.
+inline constexpr std::string_view kPurgeKey = "\xff/purge";
 
 inline constexpr std::string_view kFormat = "convoy-positions-2";
 bool is_known_format(std::string_view format);

@@ -6,16 +6,32 @@
 
 namespace convoy::store {
 
-void Purger::note(Slot slot, std::uint64_t log_offset) {
-  const Due before = due_.value_or(Due{slot, slot});
-  due_ = {std::min(before.first, slot), std::max(before.last, slot),
-          std::max(before.log_offset, log_offset)};
+rocksdb::Status Purger::load(rocksdb::DB& database, std::uint64_t log_offset) {
+  std::string value;
+  const rocksdb::Status status = database.Get({}, kPurgeKey, &value);
+  noted_on_disk_ = status.ok();
+  due_.reset();
+  if (noted_on_disk_) add({0, kSlots - 1, log_offset});
+  return status.IsNotFound() ? rocksdb::Status::OK() : status;
 }
 
-void Purger::start_if_due(rocksdb::DB& database, std::uint64_t log_forgotten_before) {
+void Purger::note(rocksdb::WriteBatch& batch, Slot first, Slot last, std::uint64_t log_offset) {
+  if (!std::exchange(noted_on_disk_, true)) batch.Put(kPurgeKey, "");
+  add({first, last, log_offset});
+}
+
+void Purger::add(Due more) {
+  const Due before = due_.value_or(more);
+  due_ = {std::min(before.first, more.first), std::max(before.last, more.last),
+          std::max(before.log_offset, more.log_offset)};
+}
+
+void Purger::advance(rocksdb::DB& database, rocksdb::WriteBatch& batch,
+                     std::uint64_t log_forgotten_before) {
   using namespace std::chrono_literals;
   if (running_.valid() && running_.wait_for(0s) != std::future_status::ready) return;
   stop();
+  if (!due_ && std::exchange(noted_on_disk_, false)) batch.Delete(kPurgeKey);
   if (!due_ || due_->log_offset > log_forgotten_before) return;
   begun_ = std::exchange(due_, std::nullopt);
   cancelled_ = false;
@@ -39,8 +55,7 @@ void Purger::start_if_due(rocksdb::DB& database, std::uint64_t log_forgotten_bef
 void Purger::stop() {
   cancelled_ = true;
   if (!running_.valid() || running_.get() || !begun_) return;
-  note(begun_->first, 0);
-  note(begun_->last, 0);
+  add(*begun_);
 }
 
 }  // namespace convoy::store

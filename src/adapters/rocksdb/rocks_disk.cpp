@@ -34,14 +34,21 @@ std::filesystem::path made(std::filesystem::path folder) {
   return folder;
 }
 
+bool knows_erasure(rocksdb::DB& database) {
+  const std::unique_ptr<rocksdb::Iterator> cursor(database.NewIterator({}));
+  cursor->Seek(kErasurePrefix);
+  return cursor->Valid() && cursor->key().starts_with(kErasurePrefix);
+}
+
 bool is_of_positions(const KeyRange& range) { return range.to <= slot_boundary(kSlots); }
 
 }  // namespace
 
-RocksDisk::RocksDisk(std::filesystem::path folder, net::EventLoop& loop)
+RocksDisk::RocksDisk(std::filesystem::path folder, net::EventLoop& loop, Duration flush_period)
     : folder_(made(std::move(folder))),
       lock_(folder_ / "LOCK", O_RDWR | O_CREAT),
       loop_(loop),
+      flush_period_(flush_period),
       recent_(kRecentKeys) {
   const rocksdb::Status status = lock_.lock(LOCK_EX | LOCK_NB)
                                      ? open()
@@ -86,6 +93,8 @@ rocksdb::Status RocksDisk::open() {
     damaged_ = !status.ok();
     if (status.ok()) status = attempt();
   }
+  // Old files still show the students whom it has erased.
+  if (status.ok() && knows_erasure(*database_)) discard_damaged_files(folder_);
   if (!status.ok()) database_.reset();
   return status;
 }
@@ -123,7 +132,7 @@ rocksdb::Status RocksDisk::inspect() {
     head = cursor->value().ToString();
   }
   log_.load(head);
-  return cursor->status();
+  return cursor->status().ok() ? purger_.load(*database_, log_.head().offset) : cursor->status();
 }
 
 // Missing writes show as a seal that they should have deleted. A salvaged database has none, nor
@@ -304,9 +313,11 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
         for (const KeyRange& range : discard) {
           const std::optional<Page> first = read_page(range, 1);
           if (!first) return rocksdb::Status::IOError("a slot cannot be read");
-          // These students' erasures will go to another shard.
-          if (!first->entries.empty()) discard_damaged_files(folder_);
           batch.DeleteRange(range.from, range.to);
+          if (first->entries.empty()) continue;
+          // These students' erasures will go to another shard.
+          discard_damaged_files(folder_);
+          purger_.note(batch, slot_of(range.from), slot_of(range.to) - 1, log_.head().offset);
         }
         return rocksdb::Status::OK();
       },
@@ -316,11 +327,24 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
 void RocksDisk::forget_changes(std::uint64_t before_offset, Saved done) {
   write_in_turn(
       [=, this](rocksdb::WriteBatch& batch) {
-        purger_.start_if_due(*database_, log_.trimmed());
+        purger_.advance(*database_, batch, log_.trimmed());
         log_.trim(batch, before_offset);
-        return rocksdb::Status::OK();
+        return flush_if_due(batch);
       },
       std::move(done));
+}
+
+// RocksDB looks for files that are due for their weekly compaction only when it has flushed, which
+// a quiet store would not do for months.
+rocksdb::Status RocksDisk::flush_if_due(rocksdb::WriteBatch& batch) {
+  const Time now = net::EventLoop::now();
+  if (now < last_flush_ + flush_period_) return {};
+  last_flush_ = now;
+  batch.Put(kFormatKey, kFormat);  // So that the next flush has something to write.
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  return database_->Flush(options);
 }
 
 void RocksDisk::set_expiry(Expiry expiry) {
@@ -343,7 +367,7 @@ rocksdb::Status RocksDisk::add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool
     if (left == value) continue;
     left == kAbsent ? batch.Delete(key) : batch.Put(key, bytes_of(left));
     recent_.set(key, left);
-    if (erased) purger_.note(slot, log_.head().offset);
+    if (erased) purger_.note(batch, slot, slot, log_.head().offset);
   }
   return rocksdb::Status::OK();
 }

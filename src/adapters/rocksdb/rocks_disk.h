@@ -28,7 +28,7 @@ class RocksDisk final : public Disk {
  public:
   // Calls back on `loop`. Throws std::runtime_error if the folder is locked, cannot be written or
   // is of an unknown format.
-  RocksDisk(std::filesystem::path folder, net::EventLoop& loop);
+  RocksDisk(std::filesystem::path folder, net::EventLoop& loop, Duration flush_period = 1h);
   // Work that has not begun is dropped.
   ~RocksDisk() override;
 
@@ -65,6 +65,7 @@ class RocksDisk final : public Disk {
   void commit(const std::shared_ptr<Group>& group);
   rocksdb::Status read_values(std::vector<Entry>& sorted);
   rocksdb::Status merge_all(std::vector<Merge>& merges);
+  rocksdb::Status flush_if_due(rocksdb::WriteBatch& batch);
   rocksdb::Status add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased);
   std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
   // Logs the error, and notes damage. For any thread.
@@ -75,6 +76,7 @@ class RocksDisk final : public Disk {
   std::filesystem::path folder_;
   File lock_;  // RocksDB's own lock lapses while the database is salvaged.
   net::EventLoop& loop_;
+  Duration flush_period_;
   std::string state_at_start_;
   std::atomic<std::uint64_t> identity_ = 0;
   std::atomic<bool> damaged_ = false;
@@ -89,6 +91,7 @@ class RocksDisk final : public Disk {
   std::string state_at_open_;
   std::uint64_t seal_ = 0;
   Time next_commit_{};
+  Time last_flush_ = net::EventLoop::now();
   Forgetting forgetting_;
   Purger purger_;
   RecentValues recent_;  // Never differs from the database.

@@ -218,7 +218,7 @@ Command::Action define(CLI::App& app) {
   replace->add_option("old", options->replacement.leaving)->required()->check(address);
   replace->add_option("new", options->replacement.joining)->required()->check(address);
   replace->add_flag("--accept-loss", options->replacement.accept_loss,
-                    "Go on although two of the shard's three disks are lost");
+                    "Go on although another of the shard's disks is new, or may be old");
   auto* add = app.add_subcommand("add-shard", "Move a share of the positions to three new nodes");
   add->add_option("nodes", options->shard)->required()->expected(kReplicas)->check(address);
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");

@@ -5,21 +5,24 @@
 namespace convoy::store {
 
 LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std::uint32_t seed)
-    : LayoutChange(session, {replacement.joining}, seed, replacement.accept_loss,
-                   [this, replacement](const auto& replies) {
-                     return plan_replacement(session_.layout(), replies, replacement);
+    : LayoutChange(session, {replacement.joining, replacement.leaving}, seed,
+                   replacement.accept_loss, [this, replacement](const auto& replies) {
+                     begun_ = begun_ || session_.layout().seat_of(replacement.leaving);
+                     // It may be silent, and would hold up each survey.
+                     if (begun_) std::erase(others_, replacement.leaving);
+                     return plan_replacement(session_.layout(), replies, replacement, begun_);
                    }) {}
 
 LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
                            std::uint32_t seed)
     : LayoutChange(session, new_shard, seed, /*accept_loss=*/false, [this](const auto& replies) {
-        return plan_new_shard(session_.layout(), replies, newcomers_, copied_);
+        return plan_new_shard(session_.layout(), replies, others_, copied_);
       }) {}
 
-LayoutChange::LayoutChange(Session& session, std::vector<Address> newcomers, std::uint32_t seed,
+LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed,
                            bool accept_loss, Plan plan)
     : session_(session),
-      newcomers_(std::move(newcomers)),
+      others_(std::move(others)),
       plan_(std::move(plan)),
       random_(seed),
       vote_(session.caller(), session.layout(), seed, accept_loss),
@@ -28,7 +31,7 @@ LayoutChange::LayoutChange(Session& session, std::vector<Address> newcomers, std
 }
 
 void LayoutChange::look(Time now) {
-  session_.survey(now, newcomers_, [this](Time then, const Caller::Replies& replies) {
+  session_.survey(now, others_, [this](Time then, const Caller::Replies& replies) {
     if (!session_.layout().known()) return look_again(then);
     take(then, plan_(replies));
   });

@@ -19,8 +19,8 @@ class LayoutChange {
  private:
   using Plan = std::function<Step(const Caller::Replies&)>;
 
-  LayoutChange(Session& session, std::vector<Address> newcomers, std::uint32_t seed,
-               bool accept_loss, Plan plan);
+  LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed, bool accept_loss,
+               Plan plan);
 
   void look(Time now);
   void look_again(Time now);
@@ -29,13 +29,14 @@ class LayoutChange {
   void copy(Time now);
 
   Session& session_;
-  std::vector<Address> newcomers_;
+  std::vector<Address> others_;  // The nodes that the command names.
   Plan plan_;
   Random random_;
   LayoutVote vote_;
   std::set<std::string> steps_seen_;
   std::unique_ptr<BulkReader> reader_;
   BulkWriter writer_;
+  bool begun_ = false;
   bool copied_ = false;
 };
 

@@ -24,6 +24,7 @@ class LayoutKeeper {
   bool is_new() const { return !newest_layout_.known(); }
   // False from the moment that a newer layout is heard of, since saving it may discard keys.
   bool is_current(std::uint64_t store, std::uint64_t number) const;
+  bool has_served() const { return state_.caught_up_since() != 0; }
   bool has_served_as(const Member& member) const {
     return state_.caught_up_since() == member.since;
   }

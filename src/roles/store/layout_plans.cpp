@@ -90,8 +90,12 @@ Step begin_move(const Layout& layout, const Shard& joining, const Caller::Replie
   return {kPropose, "agreeing that the move begins", next};
 }
 
-// Not together with another member of its shard, as at the store's founding or by add-shard.
-bool came_as_replacement(const Layout& layout, Seat seat) {
+// Whether an earlier run can have put the member at `seat` in the place of `leaving`.
+bool may_have_replaced(const Layout& layout, const Caller::Replies& replies, Seat seat,
+                       const Address& leaving) {
+  const auto reply = replies.find(leaving);
+  if (reply != replies.end() && !reply->second.status().disk_has_served()) return false;
+  // The founders of a shard are seated together.
   return layout.at(seat).since > 1 &&
          std::ranges::count(layout.shards[seat.shard], layout.at(seat).since, &Member::since) == 1;
 }
@@ -132,14 +136,14 @@ const pb::Status* status_under(const Layout& layout, const Caller::Replies& repl
 }
 
 Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
-                      const Replacement& replacement) {
+                      const Replacement& replacement, bool begun) {
   const std::optional<Seat> seat = layout.seat_of(replacement.leaving);
   if (seat && replacement.leaving == replacement.joining) {
     return {kRefuse, "to keep the address, just start the node with an empty data folder"};
   }
   const std::optional<Seat> taken = layout.seat_of(replacement.joining);
   if (taken && !layout.is_joining(*taken)) {
-    if (!seat && came_as_replacement(layout, *taken)) {
+    if (!seat && (begun || may_have_replaced(layout, replies, *taken, replacement.leaving))) {
       return await_serving(layout, replies, replacement.joining);
     }
     return {kRefuse, fmt::format("{} is a replica already: name first the node that leaves",

@@ -20,12 +20,13 @@ struct Step {
 struct Replacement {
   Address leaving;
   Address joining;
-  // Go on although a second disk of the shard is lost, and with it perhaps some positions.
+  // Go on although a second disk of the shard is new or may be old, and so may lack positions.
   bool accept_loss = false;
 };
 
+// `begun` says that this run of the command has seen the leaving node in its seat.
 Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
-                      const Replacement& replacement);
+                      const Replacement& replacement, bool begun);
 
 // `copied` says that this run of the command has copied all the new shard's keys.
 Step plan_new_shard(const Layout& layout, const Caller::Replies& replies,

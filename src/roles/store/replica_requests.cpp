@@ -172,7 +172,7 @@ void Replica::report_status(const Ticket& ticket) {
   if (keeper_.is_new() && !offers_.heard_of_any()) {
     status.set_configured_shards(settings_.first_layout.store);
   }
-  status.set_disk_has_served(seat_ && keeper_.has_served_as(member_));
+  status.set_disk_has_served(seat_ ? keeper_.has_served_as(member_) : keeper_.has_served());
   double pulled = 0;
   for (const auto& peer : peers_) pulled += peer ? peer->follower().share_done() : 0;
   status.set_percent_caught_up(100 * pulled / (kReplicas - 1));

@@ -171,6 +171,13 @@ TEST_F(Operations, ASurvivorThatHasNotCaughtUpMayHaveAnOldDisk) {
   EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
 }
 
+TEST_F(Operations, AFinishedReplacementIsToldFromOneWithItsArgumentsSwapped) {
+  for (const Address spare : {"new", "spare"}) cluster.node(spare);
+  ASSERT_TRUE(replace({"c0", "new"}).success);
+  EXPECT_TRUE(replace({"c0", "new"}).success);
+  EXPECT_THAT(replace({"spare", "new"}).message, HasSubstr("name first the node that leaves"));
+}
+
 TEST_F(Operations, MistakesAreRefusedAndChangeNothing) {
   const std::vector<Address> foreign = StoreCluster::shard(7);
   std::list<SimulatedStoreNode> other_store;
