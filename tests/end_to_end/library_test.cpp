@@ -1,5 +1,6 @@
 // Stream servers and edges whose own copy of the media folder is bad.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -99,6 +100,22 @@ TEST_F(Libraries, StreamsLeaveAHungFile) {
     ASSERT_EQ(::mkfifo((copy_ / "pipe").c_str(), 0600), 0);
     fs::rename(copy_ / "pipe", file);
   });
+}
+
+TEST_F(Libraries, AServerWithAHungFileStillExits) {
+  const media::Lecture lecture = publish();
+  const fs::path file = media::MediaFolder(cluster_.config().library.folder).path_of(lecture.id) /
+                        lecture.recording.standard().frames_file();
+  fs::remove(file);
+  ASSERT_EQ(::mkfifo(file.c_str(), 0600), 0);
+  start({.edges = 1, .stream_servers = 1});
+  const auto trace = write("trace.csv", "time,student,action,lecture,value\n0,a,play,100000,0");
+  convoy({"load", "--config", cluster_.config_file(), "--trace", trace, "--until", "1"});
+  ASSERT_GT(stat("stream-1", "opened"), 0);
+  auto exit_code = std::async(std::launch::async, [&] { return cluster_.stop("stream-1"); });
+  EXPECT_EQ(exit_code.wait_for(20s), std::future_status::ready);
+  const File release(file, O_RDWR);
+  EXPECT_EQ(exit_code.get(), 0);
 }
 
 TEST_F(Libraries, NodesWithoutTheirFolderSaySoAndOthersServeTheirViewers) {

@@ -135,6 +135,7 @@ class Meddler(http.server.ThreadingHTTPServer):
 class Meddling(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    date = None  # That the answer states, if not the present.
 
     def pass_on(self):
         store = http.client.HTTPConnection("127.0.0.1", self.server.store_port)
@@ -159,6 +160,7 @@ class Meddling(http.server.BaseHTTPRequestHandler):
             return
         self.send_response_only(status)
         self.send_header("ETag", tag)
+        self.send_header("Date", self.date_time_string(self.date))
         self.send_header("Content-Length", str(len(answer)))
         self.end_headers()
         self.wfile.write(answer)

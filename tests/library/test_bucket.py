@@ -1,11 +1,13 @@
 """Lectures in a real S3 server, from ingest to viewers. Usage: test_bucket.py CONVOY WEED"""
 
+import calendar
 import concurrent.futures
 import copy
 import json
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
@@ -32,6 +34,27 @@ def first(pattern, *faults):
             return left.pop(0)() if callable(left[0]) else left.pop(0)
 
     return fault
+
+
+def large_folder(folder):
+    """A copy of FORMAT_1 with 40 MB of frames."""
+    shutil.copytree(FORMAT_1, folder)
+    lecture = folder / "lectures/100000"
+    file = json.loads((lecture / "lecture.json").read_text())
+    fields, frames, offsets = file["lecture"], bytearray(), []
+    fields["frames"] = 1000
+    for number in range(fields["frames"]):
+        if number % 25 == 0:
+            offsets.append(len(frames))
+        payload = number.to_bytes(8) * 5000
+        checksum = zlib.crc32(struct.pack("<II", fields["salt"], number) + payload)
+        frames += struct.pack("<II", len(payload), checksum) + payload
+    fields["bytes"] = len(frames)
+    text = json.dumps(fields, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    (lecture / "lecture.json").write_text(json.dumps({**file, "checksum": zlib.crc32(text.encode())}))
+    (lecture / "frames").write_bytes(frames)
+    (lecture / "index").write_bytes(b"".join(offset.to_bytes(8, "little") for offset in [*offsets, len(frames)]))
+    return folder
 
 
 class BucketTest(unittest.TestCase):
@@ -194,9 +217,8 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.files_of(lecture), 2)
 
     def test_a_large_file_goes_in_parts(self):
-        old = shutil.copytree(FORMAT_1, self.folder / "old")
-        content = b"".join(number.to_bytes(8) * 1000 for number in range(5000))
-        (old / "lectures/100000/frames").write_bytes(content)
+        old = large_folder(self.folder / "old")
+        content = (old / "lectures/100000/frames").read_bytes()
         faults = first("partNumber=2", "drop", 503), first("POST .*uploadId", "lose")
         way = self.meddler(lambda request: 400 if len(request.body) > 20e6 else faults[0](request) or faults[1](request))
         self.cluster.run("lectures", "copy", old, via=way)
@@ -204,8 +226,7 @@ class BucketTest(unittest.TestCase):
         self.assertTrue((self.folder / "stored").read_bytes() == content)
 
     def test_an_upload_that_the_store_did_not_keep_is_not_published(self):
-        old = shutil.copytree(FORMAT_1, self.folder / "old")
-        (old / "lectures/100000/frames").write_bytes(bytes(17 << 20))
+        old = large_folder(self.folder / "old")
         self.cluster.run("lectures", "copy", old, via=self.meddler(first("POST .*uploadId", (200, b"<?xml ?>  "))))
         self.assertIn("lectures/100000/frames", self.store.keys("lectures/"))
 
@@ -320,6 +341,31 @@ class BucketTest(unittest.TestCase):
         ):
             self.assertIn(advice, self.cluster.run("lectures", *words, check=False).stderr)
         self.assertEqual(self.cluster.json("lectures"), before)
+
+    def test_a_copy_takes_no_damaged_lecture(self):
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        frames = old / "lectures/100000/frames"
+        whole = frames.read_bytes()
+        frames.write_bytes(whole[:-1])
+        self.assertIn("100000 is damaged", self.cluster.run("lectures", "copy", old, check=False).stderr)
+        frames.write_bytes(whole)
+        self.cluster.run("lectures", "copy", old)
+        self.cluster.run("lectures", "export", 100000, self.folder / "a.mp4")
+
+    def test_a_bucket_that_lacks_its_log_and_claims_loses_no_lecture(self):
+        self.cluster.run("lectures", "copy", COURSES)
+        self.store.request("DELETE", "lectures/{changed,ids/100000,ids/100001,ids/100002}")
+        self.assertEqual(self.ids(), [100000, 100001])
+        self.assertEqual(self.cluster.json("ingest", self.recording("a", 1))["id"], 100003)
+
+    def test_requests_go_by_the_stores_clock_if_it_refuses_this_machines(self):
+        def five_minutes_ahead(request):
+            request.date = time.time() + 300
+            signed = calendar.timegm(time.strptime(request.headers["x-amz-date"], "%Y%m%dT%H%M%SZ"))
+            return (403, b"<Error><Code>RequestTimeTooSkewed</Code></Error>") if request.date - signed > 100 else None
+
+        self.cluster.run("lectures", "copy", FORMAT_1, via=self.meddler(five_minutes_ahead))
+        self.assertEqual(self.ids(), [100000])
 
     def test_a_start_and_an_edit_cost_what_changed(self):
         # A bucket as release 0.3.0 left it.

@@ -29,8 +29,12 @@ const regex kMeantAsTiming(
     R"(-?\d+[:.]\d+.*-->.*|.*-->\s*\d+:\d+.*|\d+:\d+:\d+[.,]\d+.*\d:\d+:\d+.*|[\d:]+:\d+[.,]\d{3}\D{1,5}[\d:]+:\d+[.,]\d{3})");
 const regex kNumber(R"(\d+)");
 const regex kRemark(R"((NOTE|STYLE|REGION)(\s.*)?)");
-// SubRip's styling that WebVTT lacks.
-const regex kDropped(R"(</?font(\s[^<>]*)?>|\{\\[^{}]*\})", regex::icase);
+// SubRip's styling that WebVTT lacks. Any other braces are the author's, as in \frac{\pi}{2}.
+const regex kDropped(
+    R"((?i:</?font(?:\s[^<>]*)?>)|\{(?:\\(?:)"
+    R"((?:an?|[biusqk]|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?|k[fo])-?[\d.]+)"
+    R"(|(?:[1-4]?c|[1-4]a|alpha)&?H[[:xdigit:]]+&?|(?:pos|move|org|fade?|i?clip)\([-\d., ]+\))"
+    R"(|fn[A-Z][\w ]*|r))+\})");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");
@@ -56,14 +60,48 @@ std::string as_cue_text(const std::string& line) {
                               R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))", boost::format_all);
 }
 
+// A file's habits settle what a line alone does not.
+struct Habits {
+  bool numbered = false;       // Most cues have a number above their times.
+  bool double_spaced = false;  // No text is directly below its times.
+  bool subrip = false;         // It has no remarks.
+};
+
+Habits habits_of(const std::vector<std::string>& lines) {
+  Habits habits{.double_spaced = true};
+  int more_with_numbers = 0;
+  bool after_number = false;
+  bool webvtt = false;
+  for (std::size_t at = 0; at < lines.size(); ++at) {
+    if (lines[at].empty()) continue;
+    webvtt |= lines[at].starts_with("WEBVTT");
+    if (boost::regex_match(lines[at], kTiming)) {
+      more_with_numbers += after_number ? 1 : -1;
+      habits.double_spaced &= at + 1 == lines.size() || lines[at + 1].empty();
+      habits.subrip |= lines[at].find(',') < lines[at].find('>');
+    }
+    after_number = boost::regex_match(lines[at], kNumber);
+  }
+  habits.numbered = more_with_numbers > 0;
+  habits.subrip &= !webvtt;
+  return habits;
+}
+
+bool opens_remark(const std::string& line, const Cues& cues, const Habits& habits) {
+  if (line.starts_with("WEBVTT")) return true;
+  const bool text_is_due = habits.double_spaced && !cues.empty() && cues.back().text.empty();
+  return !habits.subrip && !text_is_due && boost::regex_match(line, kRemark);
+}
+
 // A cue's name stands alone above its times. SubRip's is a number, and may stand anywhere above.
-bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cues& cues) {
+bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cues& cues,
+                 const Habits& habits) {
   std::size_t next = at + 1;
   while (next < lines.size() && lines[next].empty()) ++next;
   if (next == lines.size() || !boost::regex_match(lines[next], kTiming)) return false;
   const bool alone = at == 0 || lines[at - 1].empty();
   if (alone && next == at + 1) return true;
-  return boost::regex_match(lines[at], kNumber) &&
+  return habits.numbered && boost::regex_match(lines[at], kNumber) &&
          (cues.empty() || (!cues.back().text.empty() && (alone || next == at + 1)));
 }
 
@@ -90,6 +128,7 @@ Cues parse_captions(const std::string& text) {
     boost::erase_all(line, "\xEF\xBB\xBF");  // Left where files were joined.
     boost::trim(line);
   }
+  const Habits habits = habits_of(lines);
   Cues cues;
   bool in_remark = false;
   for (std::size_t at = 0; at < lines.size(); ++at) {
@@ -103,15 +142,14 @@ Cues parse_captions(const std::string& text) {
       cues.push_back(
           {milliseconds(parts, 1, at), milliseconds(parts, 5, at), as_cue_text(parts[9])});
       if (cues.back().end_ms < cues.back().begin_ms) fail(at, "the cue ends before it begins");
-    } else if (in_remark ||
-               (opens_block && (line.starts_with("WEBVTT") || boost::regex_match(line, kRemark)))) {
+    } else if (in_remark || (opens_block && opens_remark(line, cues, habits))) {
       in_remark = true;
       if (boost::regex_match(line, kMeantAsTiming) && cues.empty() && !opens_block) {
         fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
       }
     } else if (boost::regex_match(line, kMeantAsTiming)) {
       fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
-    } else if (!cues.empty() && !names_a_cue(lines, at, cues)) {
+    } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
       const std::string words = as_cue_text(line);
       if (!words.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + words;
     }

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "adapters/media/frame_file.h"
 #include "adapters/media/in_parallel.h"
 #include "adapters/media/summary.h"
 #include "base/core/time.h"
@@ -54,6 +55,23 @@ class Damaged : public std::runtime_error {
 
   std::string tag;
 };
+
+// The folder may be retired once it is copied.
+void check_frames(const MediaFolder& folder, const Lecture& lecture) {
+  const Recording& recording = lecture.recording;
+  const auto read = [&](const auto&... range) { return folder.read(lecture.id, range...); };
+  try {
+    for (std::size_t rendition = 0; rendition < recording.renditions.size(); ++rendition) {
+      for (Frame first = 0; first < recording.frames; first += kBlockFrames) {
+        read_block(read, recording, static_cast<Rendition>(rendition), first);
+      }
+    }
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("lecture {} is damaged in the folder: {}; restore or remove it, and copy again",
+                    lecture.id, error.what()));
+  }
+}
 
 // What students and their tokens go by.
 bool described_alike(const Lecture& one, const Lecture& other) {
@@ -176,8 +194,12 @@ std::string Bucket::read(LectureId id, const std::string& file, std::uint64_t of
 }
 
 LectureId Bucket::claim_id() const {
-  const Stamps claims = by_id(writer_, kClaims);
-  LectureId id = claims.empty() ? kFirstIngestedLecture : claims.rbegin()->first + 1;
+  LectureId id = kFirstIngestedLecture;
+  // A bucket that is being restored may lack some claims.
+  for (const Stamps& taken : {by_id(writer_, kClaims), by_id(writer_, kDescriptions)}) {
+    if (!taken.empty()) id = std::max(id, taken.rbegin()->first + 1);
+  }
+  for (const auto& [source, gone] : removed()) id = std::max(id, gone + 1);
   // By this text a writer knows its own claim, if the store's answer is lost.
   const std::string claim = fmt::format("taken {:08x}{:08x}", random_number(), random_number());
   // A store that ignores the condition would let two writers have one id.
@@ -251,8 +273,12 @@ bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) 
 LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
   Lecture numbered = lecture;
   if (numbered.id == 0) numbered.id = claim_id();
-  // The id is ours, so any description there began as this one.
-  create(draft.path(), numbered);
+  // If the answer was lost, the description there may be this one after an edit.
+  if (!create(draft.path(), numbered) &&
+      !describe(numbered.id).recording.same_as(numbered.recording)) {
+    throw std::runtime_error(
+        fmt::format("the id {} is another lecture's in {}", numbered.id, name()));
+  }
   return numbered.id;
 }
 
@@ -341,8 +367,9 @@ void Bucket::copy_from(const MediaFolder& folder,
       if (!described_alike(lecture, describe(id))) {
         spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
       }
-    } else if (copy(folder.path_of(id), lecture)) {
-      copied(lecture);
+    } else {
+      check_frames(folder, lecture);
+      if (copy(folder.path_of(id), lecture)) copied(lecture);
     }
   }
   summarise();

@@ -36,29 +36,36 @@ CachedSource::~CachedSource() {
 }
 
 void CachedSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) {
-  disk_.run(delay, [=, this] {
-    if (wanter.expired()) return;
-    std::vector<Chunk> used;
-    std::vector<std::string> payloads;
-    try {
-      const bool cached = read_cached(place, used, payloads);
-      if (!cached) {
-        fetch(used.back(), true, {wanter, [=, this](bool fetched) {
-                                    fetched ? read(place, {}, wanter, done) : done({});
-                                  }});
-      }
-      fetch_ahead(place, used.back(), wanter, !cached);
-      if (!cached) return;
-    } catch (const std::exception& error) {
-      // If the damage is only in this copy, the next attempt mends it.
-      for (const Chunk& chunk : used) cache_.forget(chunk.name());
-      failures_.report(place.lecture->id, error.what());
-    }
-    done(std::move(payloads));
-  });
+  disk_.run(delay, [=, this] { attempt(place, {}, wanter, done); });
 }
 
-bool CachedSource::read_cached(const Place& place, std::vector<Chunk>& used,
+void CachedSource::attempt(const Place& place, const InHand& in_hand,
+                           const std::weak_ptr<void>& wanter, const Done& done) {
+  if (wanter.expired()) return;
+  std::vector<Chunk> used;
+  std::vector<std::string> payloads;
+  try {
+    const bool cached = read_cached(place, in_hand, used, payloads);
+    if (!cached) {
+      const auto resume = [=, this, name = used.back().name()](bool fetched, Bytes bytes) {
+        if (!fetched) return done({});
+        InHand more = in_hand;
+        if (bytes) more[name] = std::move(bytes);
+        disk_.run({}, [=, this] { attempt(place, more, wanter, done); });
+      };
+      fetch(used.back(), true, {wanter, resume});
+    }
+    fetch_ahead(place, used.back(), wanter, !cached);
+    if (!cached) return;
+  } catch (const std::exception& error) {
+    // If the damage is only in this copy, the next attempt mends it.
+    for (const Chunk& chunk : used) cache_.forget(chunk.name());
+    failures_.report(place.lecture->id, error.what());
+  }
+  done(std::move(payloads));
+}
+
+bool CachedSource::read_cached(const Place& place, const InHand& in_hand, std::vector<Chunk>& used,
                                std::vector<std::string>& payloads) {
   const Recording& recording = place.lecture->recording;
   const StoredRendition& rendition = recording.renditions.at(place.rendition);
@@ -72,8 +79,10 @@ bool CachedSource::read_cached(const Place& place, std::vector<Chunk>& used,
     while (bytes.size() < size) {
       const std::uint64_t at = offset + bytes.size();
       used.push_back({place.lecture, file, file_bytes, at / kChunkBytes});
-      const auto part = cache_.read(used.back().name(), at % kChunkBytes,
-                                    std::min(size - bytes.size(), kChunkBytes - at % kChunkBytes));
+      const std::string name = used.back().name();
+      const std::size_t length = std::min(size - bytes.size(), kChunkBytes - at % kChunkBytes);
+      const auto part = in_hand.contains(name) ? in_hand.at(name)->substr(at % kChunkBytes, length)
+                                               : cache_.read(name, at % kChunkBytes, length);
       if (!part) throw NotCached{};
       bytes += *part;
     }
@@ -129,13 +138,14 @@ void CachedSource::run_fetch(const Chunk& chunk) {
     found->second.started = true;
   }
   bool fetched = true;
+  Bytes bytes;
   try {
     if (!cache_.holds(name)) {
       const std::uint64_t offset = chunk.number * kChunkBytes;
-      const std::string bytes = storage_.read(chunk.lecture->id, chunk.file, offset,
-                                              std::min(kChunkBytes, chunk.file_bytes - offset));
-      fetched_bytes_ += bytes.size();
-      cache_.write(name, bytes);
+      bytes = std::make_shared<const std::string>(storage_.read(
+          chunk.lecture->id, chunk.file, offset, std::min(kChunkBytes, chunk.file_bytes - offset)));
+      fetched_bytes_ += bytes->size();
+      cache_.write(name, *bytes);
     }
   } catch (const s3::Unavailable& error) {
     fetched = false;
@@ -149,7 +159,7 @@ void CachedSource::run_fetch(const Chunk& chunk) {
   const std::vector<Waiter> waiters = std::move(fetches_.extract(name).mapped().waiters);
   lock.unlock();
   for (const Waiter& waiter : waiters) {
-    if (waiter.resume) waiter.resume(fetched);
+    if (waiter.resume) waiter.resume(fetched, bytes);
   }
 }
 

@@ -29,9 +29,13 @@ class CachedSource : public BlockSource {
 
     std::string name() const;
   };
+  // Null if the cache had the chunk after all.
+  using Bytes = std::shared_ptr<const std::string>;
+  // What was fetched for one read, by name. A small cache may drop one chunk to take the next.
+  using InHand = std::map<std::string, Bytes>;
   struct Waiter {
     std::weak_ptr<void> wanter;
-    std::function<void(bool fetched)> resume;
+    std::function<void(bool fetched, Bytes)> resume;
   };
   struct Fetch {
     bool started = false;
@@ -39,8 +43,10 @@ class CachedSource : public BlockSource {
     std::vector<Waiter> waiters;
   };
 
+  void attempt(const Place& place, const InHand& in_hand, const std::weak_ptr<void>& wanter,
+               const Done& done);
   // False if a chunk is missing, which is then the last of `used`.
-  bool read_cached(const Place& place, std::vector<Chunk>& used,
+  bool read_cached(const Place& place, const InHand& in_hand, std::vector<Chunk>& used,
                    std::vector<std::string>& payloads);
   void fetch_ahead(const Place& place, Chunk from, const std::weak_ptr<void>& wanter, bool cold);
   void fetch(const Chunk& chunk, bool urgent, Waiter waiter);

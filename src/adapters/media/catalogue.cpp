@@ -58,9 +58,10 @@ bool Catalogue::unsure_of(LectureId id) const {
 std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
   try {
     const std::string mark = storage_.change_mark();
-    // What is left when a file system is unmounted.
-    if (mark.empty() && !mark_.value_or("").empty()) throw std::runtime_error(kEmptied);
+    // A bucket's mark is one object, which may be lost alone.
     if (mark.empty() && !storage_.remote()) {
+      // What is left when a file system is unmounted.
+      if (!mark_.value_or("").empty()) throw std::runtime_error(kEmptied);
       if (mark_ != mark) spdlog::warn("{} is empty: nothing is ingested yet", storage_.name());
       latest_ = std::make_shared<const Catalogue>();
     } else {
@@ -101,7 +102,7 @@ void CatalogueScanner::list() {
   Storage::Stamps stamps = storage_.stamps();
   Catalogue catalogue{.listed = true};
   // The lectures may be on a disk of their own, which is not mounted.
-  if (stamps.empty() && !storage_.remote()) {
+  if (stamps.empty()) {
     std::set<LectureId> known = latest_->unreadable;
     for (const auto& [id, lecture] : latest_->lectures) known.insert(id);
     if (!all_removed(known)) throw std::runtime_error(kEmptied);

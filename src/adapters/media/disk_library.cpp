@@ -2,6 +2,7 @@
 
 #include "adapters/media/bucket.h"
 #include "adapters/media/cached_source.h"
+#include "adapters/media/kept_recordings.h"
 
 namespace convoy::media {
 namespace {
@@ -38,6 +39,7 @@ class DiskLibrary::State : public BlockSource {
     }
     if (!settings.folder.empty()) {
       source = &cached.emplace(*storage, cache.emplace(settings.folder, settings.bytes), failures);
+      kept_.emplace(settings.folder.string() + "+recordings");
     }
     catalogue = std::make_shared<const Catalogue>(
         Catalogue{.trouble = "reading the lectures in " + storage->name()});
@@ -63,11 +65,25 @@ class DiskLibrary::State : public BlockSource {
 
  private:
   void scan() {
-    catalogue = scanner_->scan();
+    const auto latest = scanner_->scan();
+    if (latest != std::exchange(scanned_, latest)) adopt(latest);
     scanning_.run(rescan_, [this] { scan(); });
   }
 
+  void adopt(const std::shared_ptr<const Catalogue>& latest) {
+    if (kept_ && !latest->listed) {
+      Catalogue recalled = kept_->recall();
+      recalled.trouble = latest->trouble;
+      catalogue = std::make_shared<const Catalogue>(std::move(recalled));
+      return;
+    }
+    catalogue = latest;
+    if (kept_ && !latest->trouble) kept_->keep(*latest);
+  }
+
   const Duration rescan_;
+  std::shared_ptr<const Catalogue> scanned_;
+  std::optional<KeptRecordings> kept_;
   std::optional<DiskSource> disk_;
   std::optional<CatalogueScanner> scanner_;
   Threads scanning_{1};
@@ -122,11 +138,13 @@ std::optional<std::string> DiskLibrary::obstacle() const {
 
 std::optional<std::string> DiskLibrary::trouble() const {
   const auto known = catalogue();
-  return known->trouble ? known->trouble : state_->failures.outage();
+  if (known->trouble) return known->trouble;
+  if (auto outage = state_->failures.outage()) return outage;
+  return state_->cache ? state_->cache->trouble() : std::nullopt;
 }
 
 DiskLibrary::Counts DiskLibrary::counts() const {
-  return {.reachable = !trouble(),
+  return {.reachable = !catalogue()->trouble && !state_->failures.outage(),
           .cached_bytes = state_->cache ? state_->cache->bytes() : 0,
           .fetched_bytes = state_->cached ? state_->cached->fetched_bytes() : 0};
 }

@@ -27,7 +27,8 @@ class DiskLibrary : public Library {
   // Every node asks this often, and stores charge for each request.
   static constexpr Duration kBucketRescan = 2s;
 
-  // For a remote storage. Without a folder, its lectures are listed but cannot be read.
+  // For a remote storage. Without a folder, its lectures are listed but cannot be read. With one, a
+  // start without the storage knows only its recordings, so it must not decide who may watch.
   struct CacheSettings {
     std::filesystem::path folder;
     std::uint64_t bytes = 0;
@@ -62,7 +63,8 @@ class DiskLibrary : public Library {
   const Storage& storage() const;
   // What keeps a node with this library from being ready, or nothing.
   std::optional<std::string> obstacle() const;
-  // Why the storage cannot be read, or nothing. A node with a cache stays ready meanwhile.
+  // Why the storage or the cache cannot be used, or nothing. A node with a cache stays ready
+  // meanwhile.
   std::optional<std::string> trouble() const;
   // Reads that met a damaged file or a failing disk, since the start.
   std::uint64_t failed_reads() const;

@@ -7,13 +7,19 @@
 namespace convoy::media {
 namespace {
 
-// The threads wait for the disk, not for a core.
+// At first. The threads wait for the disk, not for a core.
 constexpr std::size_t kDiskThreads = 12;
-// So a file that hangs takes only some of the threads, however many streams want it.
+// So a file that hangs takes only a few threads, however many streams want it.
 constexpr int kReadsPerLecture = 3;
 constexpr Duration kWaitForTurn = 2ms;
 constexpr Duration kHungAfter = 2s;
 constexpr Duration kReportEvery = 10s;
+
+bool lacks_descriptors(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  return system != nullptr && (system->code() == std::errc::too_many_files_open ||
+                               system->code() == std::errc::too_many_files_open_in_system);
+}
 
 }  // namespace
 
@@ -54,7 +60,7 @@ std::optional<std::string> Failures::outage() const {
 }
 
 DiskSource::DiskSource(const Storage& storage, Failures& failures)
-    : storage_(storage), failures_(failures), threads_(kDiskThreads) {}
+    : storage_(storage), failures_(failures), free_threads_(kDiskThreads), threads_(kDiskThreads) {}
 
 void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) {
   threads_.run(delay, [=, this] {
@@ -67,8 +73,12 @@ void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, D
           read_block([&](const auto&... range) { return storage_.read(lecture.id, range...); },
                      lecture.recording, place.rendition, place.frame);
     } catch (const std::exception& error) {
-      failures_.report_if_current(storage_, lecture,
-                                  fmt::format("{}; restore its folder", error.what()));
+      if (lacks_descriptors(error)) {
+        failures_.report_outage(fmt::format("cannot read the lectures: {}", error.what()));
+      } else {
+        failures_.report_if_current(storage_, lecture,
+                                    fmt::format("{}; restore its folder", error.what()));
+      }
     }
     end_turn(lecture.id);
     done(std::move(payloads));
@@ -84,6 +94,15 @@ bool DiskSource::take_turn(LectureId lecture) {
     reading.since = now;
   }
   if (reading.threads == kReadsPerLecture) return false;
+  if (free_threads_ == 1) {
+    try {
+      threads_.grow();
+      ++free_threads_;
+    } catch (const std::system_error& error) {
+      failures_.report_outage(fmt::format("cannot read more lectures at once: {}", error.what()));
+    }
+  }
+  --free_threads_;
   ++reading.threads;
   return true;
 }
@@ -92,6 +111,7 @@ void DiskSource::end_turn(LectureId lecture) {
   const std::scoped_lock lock(mutex_);
   Reading& reading = reading_.at(lecture);
   reading.since = std::chrono::steady_clock::now();
+  ++free_threads_;
   if (--reading.threads == 0) reading_.erase(lecture);
 }
 

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
+#include <thread>
 
 #include "adapters/media/read_ahead.h"
 #include "adapters/media/storage.h"
@@ -14,12 +15,25 @@ namespace convoy::media {
 // Threads that drop their queue when they are destroyed.
 class Threads {
  public:
-  explicit Threads(std::size_t count) : pool_(count) {}
+  // The first timer opens files, which a busy node may be unable to do later.
+  explicit Threads(std::size_t count) : pool_(count) {
+    const boost::asio::steady_timer first(pool_);
+  }
   ~Threads() { stop(); }
 
   void stop() {
     pool_.stop();
+    std::unique_lock lock(mutex_);
+    stopped_ = true;
+    lock.unlock();
+    added_.clear();
     pool_.join();
+  }
+
+  // Adds a thread, or throws if the system has no more.
+  void grow() {
+    const std::scoped_lock lock(mutex_);
+    if (!stopped_) added_.emplace_back([this] { pool_.attach(); });
   }
 
   template <typename Work>
@@ -31,6 +45,9 @@ class Threads {
 
  private:
   boost::asio::thread_pool pool_;
+  std::mutex mutex_;
+  bool stopped_ = false;
+  std::vector<std::jthread> added_;
 };
 
 // Counts failed reads, and logs few enough of them that a crowd on a damaged lecture is harmless.
@@ -54,7 +71,7 @@ class Failures {
   std::chrono::steady_clock::time_point outage_until_;
 };
 
-// Reads a storage that is a disk.
+// Reads a storage that is a disk. It keeps a thread free, so files that hang hold up no others.
 class DiskSource : public BlockSource {
  public:
   DiskSource(const Storage& storage, Failures& failures);
@@ -73,6 +90,7 @@ class DiskSource : public BlockSource {
   Failures& failures_;
   std::mutex mutex_;
   std::map<LectureId, Reading> reading_;
+  std::size_t free_threads_;
   Threads threads_;
 };
 

@@ -1,2 +1,2 @@
 find_package(CURL REQUIRED)
-convoy_library(s3 convoy_core CURL::libcurl)
+convoy_library(s3 convoy_core convoy_crypto CURL::libcurl)

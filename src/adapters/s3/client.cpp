@@ -2,7 +2,6 @@
 
 #include <curl/curl.h>
 #include <fcntl.h>
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -13,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "adapters/s3/signature.h"
 #include "base/core/file.h"
 
 namespace convoy::s3 {
@@ -84,7 +84,7 @@ int seek_bytes(void* body, curl_off_t offset, int /*from_the_start*/) {
 
 struct Client::Request {
   const char* method = "GET";
-  std::string target;  // libcurl signs a query as it is, so its names must be in order.
+  std::string target;  // A query is signed as it is, so its names must be in order.
   std::string header;
   std::optional<std::string_view> body;
   const char* result = nullptr;  // The element of XML without which status 200 is no success.
@@ -195,21 +195,18 @@ Client::Response Client::send_once(const Request& request) const {
       throw std::runtime_error("this libcurl lacks an option that S3 needs");
     }
   };
-  const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
-      curl_slist_append(nullptr, "x-amz-content-sha256: UNSIGNED-PAYLOAD"), &curl_slist_free_all);
-  if (!request.header.empty()) curl_slist_append(headers.get(), request.header.c_str());
-  if (const std::time_t skew = skew_; std::abs(skew) >= kHarmlessSkewSeconds) {
-    const std::string date =
-        fmt::format("X-Amz-Date: {:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr) + skew));
-    curl_slist_append(headers.get(), date.c_str());
-  }
+  const std::string url = settings_.bucket_url + '/' + request.target;
+  auto lines = Signer{key_id, secret, settings_.region}.headers(request.method, url,
+                                                                std::time(nullptr) + skew_);
+  if (!request.header.empty()) lines.push_back(request.header);
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr,
+                                                                      &curl_slist_free_all);
+  for (const std::string& line : lines)
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
   Response response;
-  set(CURLOPT_URL, (settings_.bucket_url + '/' + request.target).c_str());
+  set(CURLOPT_URL, url.c_str());
   set(CURLOPT_PROXY, "");
   set(CURLOPT_NOSIGNAL, 1L);
-  set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings_.region).c_str());
-  set(CURLOPT_USERNAME, key_id.c_str());
-  set(CURLOPT_PASSWORD, secret.c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method);
   set(CURLOPT_HTTPHEADER, headers.get());
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);

@@ -1,4 +1,7 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
 
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
@@ -26,6 +29,15 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   return node;
 }
 
+// A thread that waits for a lecture's file may never come back, and has nothing to save.
+void exit_soon() {
+  std::thread([log = spdlog::default_logger()] {
+    std::this_thread::sleep_for(1s);
+    log->warn("exiting without waiting for reads of the library");
+    std::_Exit(0);
+  }).detach();
+}
+
 Command::Action define_role(CLI::App& app, MakeService make_service) {
   auto name = std::make_shared<std::string>();
   auto flags = std::make_shared<NodeConfig>(NodeConfig{.role = app.get_name()});
@@ -43,7 +55,9 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
   if (flags->role == "store") app.add_option("--data", flags->data, "The folder for positions");
   return [=] {
     const Config config = read_config();
-    Node(*name, config, resolve(config, *name, *flags), make_service).run();
+    Node node(*name, config, resolve(config, *name, *flags), make_service);
+    node.run();
+    if (flags->role == "stream" || flags->role == "edge") exit_soon();
     return 0;
   };
 }

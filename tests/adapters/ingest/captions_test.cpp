@@ -67,6 +67,15 @@ TEST_F(CaptionsTest, TextStaysText) {
   EXPECT_EQ(text_of("השפה Python קלה מאוד."), "השפה Python קלה מאוד.");
 }
 
+TEST_F(CaptionsTest, NoTextIsTakenForStylingARemarkOrANumber) {
+  EXPECT_EQ(text_of(R"({\an8\pos(1,2)\c&HFF&}\frac{\pi}{2} {\sin(x)})"),
+            R"(\frac{\pi}{2} {\sin(x)})");
+  EXPECT_EQ(text_of("The answer is\n42\n00:03.000 --> 00:04.000\nNext"), "The answer is\n42");
+  EXPECT_EQ(text_of("\nNOTE the sign"), "NOTE the sign");
+  EXPECT_EQ(parse_captions("1\n00:00:01,000 --> 00:00:02,000\nOne\n\nNOTE two").at(0).text,
+            "One\nNOTE two");
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},

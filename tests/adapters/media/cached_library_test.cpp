@@ -1,6 +1,10 @@
 // The cache, in front of a folder that stands in for a store and can be stopped at will.
 // tests/library has the same against a real S3 server.
 
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "adapters/media/cached_source.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/media/scratch.h"
@@ -54,10 +58,10 @@ class CachedLibraryTest : public ScratchTest {
         draft, {.id = id, .recording = {.frames = frames, .renditions = {writer.finish()}}});
   }
 
-  void start() {
+  void start(std::uint64_t cache_bytes = kCacheBytes) {
     library.reset();
     library.emplace(store, SyntheticLibrary(), 5ms,
-                    DiskLibrary::CacheSettings{scratch / "cache", kCacheBytes});
+                    DiskLibrary::CacheSettings{scratch / "cache", cache_bytes});
     ASSERT_TRUE(eventually([&] { return !library->obstacle(); }));
   }
 
@@ -175,6 +179,65 @@ TEST_F(CachedLibraryTest, ADamagedChunkIsFetchedAgain) {
   expect_frames(id, 0, 200);
   for (const auto& file : fs::directory_iterator(scratch / "cache")) fs::resize_file(file, 0);
   expect_frames(id, 0, 200);
+}
+
+TEST_F(CachedLibraryTest, ACacheThatCannotHoldOneReadStillPlays) {
+  const LectureId id = add(300);
+  start(CachedSource::kChunkBytes);
+  expect_frames(id, 0, 300);
+}
+
+TEST_F(CachedLibraryTest, ADiskThatTakesNothingStopsNoStreamAndIsUsedAgainLater) {
+  const std::array ids{add(300), add(300)};
+  start();
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit nothing{0, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &nothing);
+  expect_frames(ids[0], 0, 300);
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_EQ(store->requests, 4) << "each chunk is fetched once";
+  EXPECT_TRUE(library->trouble());
+  EXPECT_EQ(library->failed_reads(), 0);
+  expect_frames(ids[1], 0, 300);
+  EXPECT_FALSE(library->trouble());
+  EXPECT_GT(library->counts().cached_bytes, 300 * kFrameBytes);
+}
+
+TEST_F(CachedLibraryTest, ADeletedCacheIsMadeAgainAndOtherFoldersInItAreLeft) {
+  const LectureId id = add(300);
+  fs::create_directories(scratch / "cache" / "lost+found");
+  start();
+  expect_frames(id, 0, 300);
+  fs::remove_all(scratch / "cache");
+  expect_frames(id, 0, 300);
+  const int requests = store->requests;
+  start();
+  expect_frames(id, 0, 300);
+  EXPECT_EQ(store->requests, requests);
+}
+
+TEST_F(CachedLibraryTest, AServerThatRestartsWithoutTheStorePlaysItsCacheButAnEdgeWaits) {
+  const std::array ids{add(100), add(100), add(100)};
+  start();
+  for (const LectureId id : ids) expect_frames(id, 0, 100);
+  folder.remove(ids[1]);
+  ASSERT_TRUE(eventually([&] { return !library->find(ids[1]); }));
+  library.reset();
+  folder.remove(ids[2]);
+  store->absent = true;
+  start();
+  expect_frames(ids[0], 0, 100);
+  EXPECT_TRUE(library->trouble());
+  EXPECT_FALSE(library->find(ids[1]));
+  const DiskLibrary edge(store, SyntheticLibrary(), 5ms, {});
+  ASSERT_TRUE(eventually([&] { return edge.trouble()->ends_with("no answer"); }));
+  EXPECT_TRUE(edge.obstacle());
+  EXPECT_FALSE(edge.find(ids[0]));
+  store->absent = false;
+  EXPECT_TRUE(eventually([&] { return !library->find(ids[2]); }));
 }
 
 }  // namespace

@@ -276,5 +276,23 @@ TEST_F(CatalogueScannerTest, TellsAnEmptyMountPointFromALibraryWhoseLecturesWere
   EXPECT_FALSE(CatalogueScanner(folder).scan()->unsure_of(id));
 }
 
+TEST_F(DiskLibraryTest, ManyHungLecturesHoldUpNoOther) {
+  const LectureId healthy = publish_and_wait(100);
+  std::vector<fs::path> pipes;
+  std::vector<std::unique_ptr<FrameReader>> stuck;
+  while (pipes.size() < 20) {
+    const LectureId hung = publish_and_wait(10);
+    fs::remove(pipes.emplace_back(index_path(hung)));
+    ASSERT_EQ(::mkfifo(pipes.back().c_str(), 0600), 0);
+    for (int viewer = 0; viewer < 3; ++viewer) stuck.push_back(library.open(hung, 0));
+  }
+  expect_frames(*library.open(healthy, 0), 0, 100);
+  stuck.clear();
+  for (const fs::path& pipe : pipes) {
+    const File release(pipe, O_RDWR);
+    fs::remove(pipe);
+  }
+}
+
 }  // namespace
 }  // namespace convoy::media

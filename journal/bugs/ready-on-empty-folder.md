@@ -1,0 +1,18 @@
+# An edge with an empty library said that the course had no lectures
+
+**State:** fixed
+**Cost:** the list is answered with 503 until a new, empty folder has its first lecture
+
+An independent tester (a model) found it. Its library's disk was not mounted.
+
+**Cause.** The list gave 503 only for trouble, and an empty `lectures/` passed for an empty library.
+
+**Fix.** The list gives 503 until a library has been seen. A node is unready if all its lectures vanish with no note of
+removal. One that starts with claims but no lectures denies no lecture.
+
+**Test.** `CatalogueScannerTest.TellsAnEmptyMountPointFromALibraryWhoseLecturesWereRemoved`, which failed before the fix, and
+`LectureSiteTest.AnEmptyMountPointIsNoListWithoutLectures`, written after it. The script exits 0, also with
+`--lectures-only`, and so does its control.
+
+A node that starts on an empty folder is still ready, and sends viewers of ingested lectures to others. It cannot tell that
+folder from a new one, on which it must serve synthetic lectures.
