@@ -10,5 +10,5 @@ did not.
 
 **Fix.** The file is synced before its rename, and the folder after.
 
-**Test.** `ExportTest.TheFileAndThenItsNameAreOnTheDiskWhenItReturns`. It was written after the fix, and not seen to fail.
+**Test.** `ExportTest.TheFileAndThenItsNameAreOnTheDiskWhenItReturns`. It fails with the fix taken out.
 The script and its control exit 0.

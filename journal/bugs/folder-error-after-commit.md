@@ -9,5 +9,4 @@ An independent tester (a model) found it. The lecture was there, so a retry woul
 
 **Fix.** A failed sync says that the outcome is unknown, and keeps the old files. A failed deletion is a warning.
 
-**Test.** `MediaFolderTest.NoPlainFailureIsReportedForAChangeThatNodesSee`. It was written after the fix, and not seen to
-fail. The script and its control exit 0.
+**Test.** `MediaFolderTest.NoPlainFailureIsReportedForAChangeThatNodesSee`. It fails with the fix taken out. The script and its control exit 0.

@@ -15,5 +15,5 @@ or AIFF file states, or hold the file's opening bytes again.
 **Test.** `AwkwardRecordingTest.TakesWithOtherStreamNumbersFollowEachOther` and
 `AShortSecondTakeOrAStaleLengthIsNotLostUnnoticed`. Both failed before the fix. The script and its control exit 0.
 
-By reading, takes whose numbers go back to the first take's (A, B, A) are not joined: the middle one is named in a warning as
-a track that is left out. MP4 takes are refused, and AVI takes kept, as before.
+The first fix missed takes whose numbers go back to an earlier take's (A, B, A), as it knew each stream only by its first
+and last packet. The first test has that case now. MP4 takes are refused, and AVI takes kept, as before.

@@ -11,7 +11,7 @@ An independent tester (a model) found it. Its library's disk was not mounted.
 removal. One that starts with claims but no lectures denies no lecture.
 
 **Test.** `CatalogueScannerTest.TellsAnEmptyMountPointFromALibraryWhoseLecturesWereRemoved`, which failed before the fix, and
-`LectureSiteTest.AnEmptyMountPointIsNoListWithoutLectures`, written after it. The script exits 0, also with
+`LectureSiteTest.AnEmptyMountPointIsNoListWithoutLectures`, which fails with it taken out. The script exits 0, also with
 `--lectures-only`, and so does its control.
 
 A node that starts on an empty folder is still ready, and sends viewers of ingested lectures to others. It cannot tell that

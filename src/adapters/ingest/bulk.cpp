@@ -176,6 +176,8 @@ class ListRun {
       lock.unlock();
       earlier.get();
       lock.lock();
+      // Two rows may publish within one tick of a file system's clock.
+      if (traces_of(file).empty()) scanner_.distrust_mark();
     }
     if (const Traces traces = traces_of(file); repeated || !traces.empty()) {
       return settle(request, file, traces);

@@ -69,13 +69,12 @@ Scan scan_packets(Source& source) {
 struct RawPackets {
   double end_byte = 0;
   std::vector<double> restarts;  // How far a track's clock goes back, each time that it does.
-  std::vector<StreamExtent> streams;
+  std::vector<PacketPlace> places;
 };
 
 RawPackets read_raw_packets(const fs::path& file) {
   RawPackets raw;
   std::map<double, double> clocks;
-  std::map<double, StreamExtent> extents;
   ffprobe(
       file,
       {"-of", "compact=p=0", "-show_entries", "packet=codec_type,stream_index,dts_time,pos,size"},
@@ -86,8 +85,8 @@ RawPackets read_raw_packets(const fs::path& file) {
               std::max(raw.end_byte, *position + number_after(line, "size=").value_or(0));
           const bool picture = line.starts_with("codec_type=video");
           if (picture || line.starts_with("codec_type=audio")) {
-            const auto byte = static_cast<std::uint64_t>(*position);
-            extents.try_emplace(stream, StreamExtent{picture, byte}).first->second.last_byte = byte;
+            raw.places.push_back(
+                {static_cast<std::uint64_t>(*position), static_cast<int>(stream), picture});
           }
         }
         const auto time = number_after(line, "dts_time=");
@@ -97,7 +96,6 @@ RawPackets read_raw_packets(const fs::path& file) {
           raw.restarts.push_back(back);
         }
       });
-  for (const auto& [stream, extent] : extents) raw.streams.push_back(extent);
   return raw;
 }
 
@@ -281,7 +279,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
   const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(file);
   if (headers.format == "mpegts") {
-    if (const auto takes = renumber_takes(file, raw.streams, scratch)) {
+    if (const auto takes = renumber_takes(file, raw.places, scratch)) {
       return survey(*takes, choice, scratch, warnings);
     }
   }

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
+#include <utility>
 
 #include "base/core/file.h"
 
@@ -15,6 +17,44 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kReadBytes = 1 << 20;
 // How a packet with the table of programmes begins. A take opens with one.
 constexpr std::string_view kTableStart("\x47\x40\0", 3);
+
+// Tracks that play together take turns more often.
+constexpr std::size_t kFewestPacketsOfATake = 10;
+
+struct StreamExtent {
+  bool picture = false;
+  std::uint64_t first_byte = 0;
+  std::uint64_t last_byte = 0;  // Where its last packet begins.
+  std::size_t packets = 0;
+
+  void add(const PacketPlace& packet) {
+    if (packets++ == 0) first_byte = packet.byte;
+    picture = packet.picture;
+    last_byte = packet.byte;
+  }
+};
+
+// A later take may have an earlier one's numbers, so a stream counts anew after another's long run.
+std::vector<StreamExtent> extents_of(std::vector<PacketPlace> packets) {
+  std::ranges::sort(packets, {}, &PacketPlace::byte);
+  std::vector<StreamExtent> extents;
+  for (const bool picture : {true, false}) {
+    std::map<int, StreamExtent> whole;
+    std::vector<StreamExtent> runs;
+    for (int stream = -1; const PacketPlace& packet : packets) {
+      if (packet.picture != picture) continue;
+      if (std::exchange(stream, packet.stream) != packet.stream) runs.emplace_back();
+      runs.back().add(packet);
+      whole[packet.stream].add(packet);
+    }
+    if (std::ranges::any_of(runs, [](auto& run) { return run.packets < kFewestPacketsOfATake; })) {
+      for (const auto& [stream, extent] : whole) extents.push_back(extent);
+    } else {
+      extents.insert(extents.end(), runs.begin(), runs.end());
+    }
+  }
+  return extents;
+}
 
 // A take begins where a stream takes over from all the earlier ones of its kind.
 std::set<std::uint64_t> first_packets(const std::vector<StreamExtent>& streams) {
@@ -53,12 +93,11 @@ void copy_bytes(const File& from, std::uint64_t begin, std::uint64_t end, File& 
 
 }  // namespace
 
-std::optional<fs::path> renumber_takes(const fs::path& file,
-                                       const std::vector<StreamExtent>& streams,
+std::optional<fs::path> renumber_takes(const fs::path& file, std::vector<PacketPlace> packets,
                                        const fs::path& scratch) {
   const File bytes(file, O_RDONLY);
   std::set<std::uint64_t> ends{fs::file_size(file)};
-  for (const std::uint64_t packet : first_packets(streams)) {
+  for (const std::uint64_t packet : first_packets(extents_of(std::move(packets)))) {
     ends.insert(table_before(bytes, packet));
   }
   ends.erase(0);

@@ -6,17 +6,17 @@
 
 namespace convoy::media {
 
-// Where in its file a stream of picture or sound has packets.
-struct StreamExtent {
+// A packet of picture or sound.
+struct PacketPlace {
+  std::uint64_t byte = 0;
+  int stream = 0;
   bool picture = false;
-  std::uint64_t first_byte = 0;
-  std::uint64_t last_byte = 0;  // Where its last packet begins.
 };
 
 // A copy in `scratch`, in which every take has the same numbers. Nothing if that is so already.
 // Throws if the takes have different kinds of tracks.
 std::optional<std::filesystem::path> renumber_takes(const std::filesystem::path& file,
-                                                    const std::vector<StreamExtent>& streams,
+                                                    std::vector<PacketPlace> packets,
                                                     const std::filesystem::path& scratch);
 
 // The refusal of takes that cannot be joined, which differ in this way.

@@ -29,6 +29,9 @@ class CatalogueScanner {
   // Blocks. Logs what it cannot read, and never throws.
   std::shared_ptr<const Catalogue> scan();
 
+  // Makes the next scan find also what has not moved the mark.
+  void distrust_mark() { scans_until_listing_ = 0; }
+
   // How many descriptions it has read one by one.
   std::size_t reads() const { return reads_; }
 

@@ -346,6 +346,8 @@ TEST_F(AwkwardRecordingTest, TakesWithOtherStreamNumbersFollowEachOther) {
   EXPECT_NEAR(seconds, 12, 0.2);
   expect_in_step({2, 5, 8, 11}, 0.2);
   EXPECT_THAT(warnings, IsEmpty());
+  convert(join("three.ts", read_file(scratch / "two.ts"), first));
+  expect_in_step({2, 5, 8, 11, 14, 17}, 0.3);
   expect_refusal({.file = join("unlike.ts", first, read_file(talk("c.ts", 6, other)))},
                  "end to end");
 }
