@@ -5,7 +5,7 @@
 
 namespace convoy::store {
 
-void LayoutVote::hold(Time now, const Layout& wanted, Done done) {
+void LayoutVote::hold(Time now, const Layout& wanted, const Done& done) {
   highest_ballot_ = ((highest_ballot_ >> 32) + 1) << 32 | seed_;
   pb::Request prepare;
   prepare.set_prepare(highest_ballot_);

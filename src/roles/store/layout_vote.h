@@ -22,7 +22,7 @@ class LayoutVote {
 
   void outbid(std::uint64_t ballot) { highest_ballot_ = std::max(highest_ballot_, ballot); }
   // Tries once. It tells nobody the result: the owner adopts it, and its caller then does.
-  void hold(Time now, const Layout& wanted, Done done);
+  void hold(Time now, const Layout& wanted, const Done& done);
 
  private:
   using Carried = std::function<void(Time, const Caller::Replies&)>;

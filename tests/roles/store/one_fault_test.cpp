@@ -12,7 +12,6 @@ namespace convoy::testing {
 namespace {
 
 using store::LayoutChange;
-using store::Phase;
 using store::Replacement;
 using store::Session;
 using ::testing::HasSubstr;
