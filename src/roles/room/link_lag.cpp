@@ -5,6 +5,12 @@
 #include "base/core/promises.h"
 
 namespace convoy {
+namespace {
+
+// Paths of their own lose far less.
+constexpr double kLossAtBottleneck = 0.06;
+
+}  // namespace
 
 // The last byte of a message may wait for a delayed acknowledgement, or for the peer's own link to
 // carry the rest.
@@ -28,10 +34,21 @@ void LinkLag::look(Time now, const PathState& path, Duration tolerance) {
     Time sent;
     for (; arrived(); marks_.pop_front()) sent = marks_.front().sent;
     note_transit(now, now - sent, tolerance);
+    note_progress(now);
   }
   const bool overdue = !marks_.empty() && now - marks_.front().sent > level_ + tolerance;
   if (held || overdue || delayed(now) || path.packets_resent != last.packets_resent)
     disturbed_ = now;
+}
+
+void LinkLag::note_progress(Time now) {
+  if (last_.packets_resent == at_loss_.packets_resent) return;
+  const PathState before = std::exchange(at_loss_, last_);
+  const bool much =
+      static_cast<double>(last_.packets_resent - before.packets_resent) >
+      kLossAtBottleneck * static_cast<double>(last_.packets_sent - before.packets_sent);
+  losses_ = much ? losses_ + 1 : 0;
+  last_loss_ = now;
 }
 
 void LinkLag::note_transit(Time now, Duration transit, Duration tolerance) {

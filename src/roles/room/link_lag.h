@@ -14,13 +14,16 @@ class LinkLag {
   // How long a rise or a loss is evidence.
   static constexpr Duration kEvidenceLasts = 3s;
 
-  LinkLag(Time now, const PathState& path) : last_(path), heard_(now), disturbed_(now) {}
+  LinkLag(Time now, const PathState& path)
+      : last_(path), heard_(now), disturbed_(now), at_loss_(path) {}
 
   // Looks come at an even pace, which is less than `tolerance`.
   void look(Time now, const PathState& path, Duration tolerance);
 
   bool delayed(Time now) const { return rises_ >= 1 && now - levelled_ < kEvidenceLasts; }
   bool falling_behind(Time now) const { return rises_ >= 2 && delayed(now); }
+  // It has lost much, got through, and lost much again, which no one outage explains.
+  bool lossy(Time now) const { return losses_ >= 2 && now - last_loss_ < kEvidenceLasts; }
   // All its bytes have lately gone through at once, so nothing on its way is full.
   bool undisturbed(Time now) const { return now - disturbed_ > kEvidenceLasts; }
   // For how long it has acknowledged nothing, though it had bytes to.
@@ -33,12 +36,16 @@ class LinkLag {
     Time sent;
   };
 
+  void note_progress(Time now);
   void note_transit(Time now, Duration transit, Duration tolerance);
 
   PathState last_;
   Time heard_;
   Time disturbed_;
   std::deque<Mark> marks_;  // Not yet acknowledged.
+  PathState at_loss_;       // When it last got through after one.
+  int losses_ = 0;
+  Time last_loss_;
   int rises_ = 0;
   std::optional<Duration> usual_;  // The least transit before the first rise,
   Duration level_{};               // the transit at the latest,

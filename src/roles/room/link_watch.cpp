@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/core/promises.h"
 #include "protocol/routing/hashing.h"
 
 namespace convoy {
 namespace {
 
 constexpr std::size_t kSample = 64;
+
+bool is_most(std::ptrdiff_t some, std::ptrdiff_t all) { return 2 * some > all; }
 
 }  // namespace
 
@@ -23,6 +26,7 @@ void LinkWatch::drop(LinkId link) { sample_.erase(mix(link, 0)); }
 void LinkWatch::look(Time now) {
   last_look_ = now;
   bool shared = true;
+  std::ptrdiff_t delayed = 0;
   for (auto next = sample_.begin(); next != sample_.end();) {
     auto& [id, lag] = next->second;
     const std::optional<PathState> path = network_.path(id);
@@ -36,16 +40,26 @@ void LinkWatch::look(Time now) {
         static_cast<double>(path->acknowledged_bytes - lag.last().acknowledged_bytes);
     lag.look(now, *path, tolerance_.delay);
     shared = shared && !lag.undisturbed(now);
+    delayed += lag.delayed(now) ? 1 : 0;
     ++next;
   }
-  delayed_ = shared && sample_.size() >= tolerance_.least_links && most(&LinkLag::delayed);
-  queueing_ = delayed_ && most(&LinkLag::falling_behind);
+  shared = shared && sample_.size() >= tolerance_.least_links;
+  queueing_ = shared && most_fall_behind();
+  delayed_ = queueing_ || (shared && is_most(delayed, std::ssize(sample_)));
 }
 
-bool LinkWatch::most(bool (LinkLag::*are)(Time) const) const {
-  return 2 * std::ranges::count_if(
-                 sample_, [&](const auto& entry) { return (entry.second.lag.*are)(last_look_); }) >
-         std::ssize(sample_);
+// A link that overflows leaves most connections waiting to resend, and so does an outage. Those
+// that get through tell the two apart.
+bool LinkWatch::most_fall_behind() const {
+  std::ptrdiff_t behind_or_silent = 0;
+  std::size_t struggling = 0;
+  for (const auto& [key, link] : sample_) {
+    const bool silent = link.lag.silence(last_look_) > promise::kCoveredDelay;
+    const bool behind = link.lag.falling_behind(last_look_);
+    behind_or_silent += behind || silent ? 1 : 0;
+    struggling += !silent && (behind || link.lag.lossy(last_look_)) ? 1 : 0;
+  }
+  return is_most(behind_or_silent, std::ssize(sample_)) && 2 * struggling >= tolerance_.least_links;
 }
 
 double LinkWatch::share_silent_for(Duration silence) const {

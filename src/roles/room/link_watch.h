@@ -43,7 +43,7 @@ class LinkWatch {
     LinkLag lag;
   };
 
-  bool most(bool (LinkLag::*are)(Time) const) const;
+  bool most_fall_behind() const;
 
   const Network& network_;
   Tolerance tolerance_;

@@ -59,6 +59,22 @@ TEST_F(Trunks, NorIsAnOutageOfAll) {
   EXPECT_FALSE(queues_within(10s));
 }
 
+// A link that overflows loses so much that most connections stand still, waiting to resend.
+TEST_F(Trunks, ACollapseIsABottleneckThoughFewLinksDeliver) {
+  paths.ways[1].share = paths.ways[2].share = 0;
+  paths.ways[3].loses = true;
+  queues_within(20s);
+  EXPECT_TRUE(watch.queueing());
+}
+
+TEST_F(Trunks, OneThatIsBackEarlyFromAnOutageShowsNoCollapse) {
+  paths.set_shares(0);
+  paths.ways[3].loses = true;
+  queues_within(1500ms);
+  paths.ways[3] = {.share = 100, .waiting = paths.ways[3].waiting, .path = paths.ways[3].path};
+  EXPECT_FALSE(queues_within(3s));
+}
+
 TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
   paths.set_shares(0.6);
   queues_within(1s);

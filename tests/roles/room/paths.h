@@ -16,6 +16,7 @@ class Paths : public Network {
   struct Way {
     double share = 1;  // Of a message a step.
     Duration delay{};
+    bool loses = false;
     std::size_t waiting = 0;
     std::deque<std::pair<Time, std::size_t>> under_way;
     PathState path;
@@ -32,6 +33,8 @@ class Paths : public Network {
       way.path.undelivered_bytes += kMessageBytes;
       const auto sent = std::min(way.waiting, static_cast<std::size_t>(way.share * kMessageBytes));
       way.waiting -= sent;
+      ++way.path.packets_sent;
+      way.path.packets_resent += way.loses ? 1 : 0;
       way.under_way.emplace_back(now + way.delay, sent);
       for (; !way.under_way.empty() && way.under_way.front().first <= now;
            way.under_way.pop_front()) {
