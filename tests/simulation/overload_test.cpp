@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -44,6 +46,26 @@ TEST(Overload, NewcomersDoNotTakeTheSlotsOfViewersWhoRewind) {
   finish_with_no_harm_to(simulation, {early, rush});
   EXPECT_THAT(simulation.findings(early).refusals, IsEmpty());
   EXPECT_GT(simulation.findings(rush).refusals.at("no_slot"), 200);
+}
+
+// Twelve classes fill the slots. Then each student pauses for a time of their own, and goes on from
+// the buffer at double speed.
+TEST(KnownBug, ScreensStallWhenBuffersHideDemandThatHasNoSlot) {
+  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2, .slots = 20});
+  TraceBuilder builder(kSeed);
+  Random random(kSeed);
+  for (LectureId viewer = 0; viewer < 120; ++viewer) {
+    const std::uint32_t student = builder.add_student();
+    const Duration resumes = random_between(random, 14s, 28s);
+    builder.add(1s + viewer / 10 * 200ms, student, Action::kPlay, viewer / 10, 0);
+    builder.add(random_between(random, 8s, 9s), student, Action::kPause, viewer / 10);
+    builder.add(resumes - 1s, student, Action::kSpeed, viewer / 10, 200);
+    builder.add(resumes, student, Action::kResume, viewer / 10);
+  }
+  const std::size_t audience = simulation.add({builder.build(), 65s});
+  simulation.finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()),
+                          "no frame on the screen");
 }
 
 TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {

@@ -233,16 +233,19 @@ void Plays::on_running(Time now, SharedStream& stream) {
 void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
   const bool unreadable = short_of == wire::Shortage::kMedia;
   if (!unreadable) short_of_slots_until_ = now + kShortage;
+  // Then the shortage may be this edge's alone, and players should ask another.
+  const bool local = !unreadable && table_.sources().links().misses_a_server();
+  const wire::RefusalReason reason = unreadable ? wire::RefusalReason::kNoMedia
+                                     : local    ? wire::RefusalReason::kEdgeFull
+                                                : wire::RefusalReason::kNoSlot;
   table_.review(stream);
   for (Viewer* viewer : stream.take_applicants()) {
-    if (!join_passing_stream(now, *viewer)) {
-      answers_.refuse(now, *viewer,
-                      unreadable ? wire::RefusalReason::kNoMedia : wire::RefusalReason::kNoSlot,
-                      short_of);
-    }
+    if (!join_passing_stream(now, *viewer)) answers_.refuse(now, *viewer, reason, short_of);
   }
   // One delay for all, so that companions come back together and share a stream again.
-  const Duration retry = random_between(random_, 500ms, 1s);
+  const Duration retry =
+      local ? random_between(random_, promise::kVictimRetry, 2 * promise::kVictimRetry)
+            : random_between(random_, 500ms, 1s);
   for (Viewer* viewer : stream.audience()) let_go(now, *viewer, short_of, retry);
 }
 

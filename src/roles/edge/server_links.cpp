@@ -118,6 +118,12 @@ std::size_t ServerLinks::answering() const {
   return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
 }
 
+bool ServerLinks::misses_a_server() const {
+  return std::ranges::any_of(servers_, [](const auto& entry) {
+    return !entry.second.answering && !entry.second.retiring();
+  });
+}
+
 void ServerLinks::hurry(Server& server) { server.urgent = any_urgent_ = true; }
 
 void ServerLinks::drop_all(Time now) {

@@ -62,6 +62,8 @@ class ServerLinks : public LinkHandler {
   Server* pick(Time now, std::uint64_t millislots, Demand demand, const std::vector<LinkId>& except,
                std::optional<LectureId> cached);
   std::size_t answering() const;
+  // A server of the map does not answer this edge, and may have room for another.
+  bool misses_a_server() const;
   bool has_room(const Server& server, std::uint64_t millislots, Demand demand) const;
   bool has_room(std::uint64_t millislots, Demand demand) const;
   std::uint64_t free_millislots() const;

@@ -237,11 +237,6 @@ void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
   listener_.on_no_slot(now, stream, links_.tightest());
 }
 
-void SourcePool::keep_for_victims(Time now, std::uint64_t millislots) {
-  kept_millislots_ = (now < kept_until_ ? kept_millislots_ : 0) + millislots;
-  kept_until_ = now + promise::kRecovery;
-}
-
 void SourcePool::prefetch_for(const Delivery& delivery) {
   for (const Run& run : delivery.runs()) {
     const auto found = stream_of_tap_.find(run.stream());
@@ -300,8 +295,9 @@ void SourcePool::on_server_lost(Time now, const std::set<StreamId>& taps) {
 // Rate orders ride on the next message. The wait shifts the server by a few milliseconds at most,
 // and viewers follow the edge's schedule, not the server's.
 void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
-  const std::uint64_t kept = now < kept_until_ ? kept_millislots_ : 0;
-  server.orders.set_promised_millislots((promised_millislots_ + kept) / links_.answering());
+  kept_.expire(now);
+  server.orders.set_promised_millislots((promised_millislots_ + kept_.millislots()) /
+                                        links_.answering());
   std::erase_if(owed_paces_, [&](StreamId stream) {
     const auto found = sources_.find(stream);
     if (found == sources_.end() || !found->second->pace_owed) return true;

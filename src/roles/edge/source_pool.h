@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "protocol/stream_link/kept_slots.h"
 #include "roles/edge/schedule.h"
 #include "roles/edge/server_links.h"
 
@@ -53,7 +54,7 @@ class SourcePool : ServerLinks::Listener {
   void set_promised(std::uint64_t millislots) { promised_millislots_ = millislots; }
   std::uint64_t promised_millislots() const { return promised_millislots_; }
   // Streams that this edge is closing will be asked for again at other edges.
-  void keep_for_victims(Time now, std::uint64_t millislots);
+  void keep_for_victims(Time now, std::uint64_t millislots) { kept_.keep(now, millislots); }
   void set_congested(bool congested) { links_.set_congested(congested); }
   const ServerLinks& links() const { return links_; }
   void drop_links(Time now) { links_.drop_all(now); }
@@ -109,8 +110,7 @@ class SourcePool : ServerLinks::Listener {
   std::set<StreamId> opening_;
   StreamId next_tap_ = 1;
   std::uint64_t promised_millislots_ = 0;
-  std::uint64_t kept_millislots_ = 0;
-  Time kept_until_;
+  stream_link::KeptSlots kept_;
   Time next_opening_round_ = kNever;
 };
 

@@ -49,6 +49,7 @@ double StreamServer::stream_seconds_of(LectureId lecture) const {
 void StreamServer::on_open(Time now, LinkId link) {
   drop_edges_after_stall(now);
   if (edges_.empty()) next_tick_ = now + kTick;
+  kept_.expire(now);
   edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first->second.heard = now;
   stats_.edges = edges_.size();
   send_delivery(now, link);
@@ -133,7 +134,7 @@ Time StreamServer::poll(Time now) {
 }
 
 void StreamServer::review_room(Time now) {
-  if (now >= kept_until_) kept_millislots_ = 0;
+  kept_.expire(now);
   for (auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
     const bool telling = !edge.congested && !edge.streams.empty();
@@ -177,15 +178,14 @@ StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator 
   const std::uint64_t used = stats_.used_millislots;
   for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);
   // Its viewers will ask other edges for these.
-  kept_millislots_ += used - stats_.used_millislots + edge->second.promised_millislots;
-  kept_until_ = now + promise::kRecovery;
+  kept_.keep(now, used - stats_.used_millislots + edge->second.promised_millislots);
   const auto next = edges_.erase(edge);
   stats_.edges = edges_.size();
   return next;
 }
 
 std::uint64_t StreamServer::promised_millislots() const {
-  std::uint64_t sum = kept_millislots_;
+  std::uint64_t sum = kept_.millislots();
   for (const auto& [link, edge] : edges_) sum += edge.promised_millislots;
   return sum;
 }
@@ -254,7 +254,7 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   stats_.used_millislots += millislots;
   work_ += work;
   edge.work += work;
-  if (!request.has_newcomer_level()) kept_millislots_ -= std::min(kept_millislots_, millislots);
+  if (!request.has_newcomer_level()) kept_.take(millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
   ++stats_.opened;
 }

@@ -6,6 +6,7 @@
 #include "base/core/library.h"
 #include "base/core/network.h"
 #include "protocol/routing/load_report.h"
+#include "protocol/stream_link/kept_slots.h"
 #include "protocol/stream_link/link_rules.h"
 #include "roles/room/room.h"
 
@@ -94,9 +95,8 @@ class StreamServer : public LinkHandler, public Actor {
   Network& network_;
   Library& library_;
   Room room_;
-  Work work_;                          // Of all streams.
-  std::uint64_t kept_millislots_ = 0;  // For the victims of a failed edge,
-  Time kept_until_;                    // until then.
+  Work work_;  // Of all streams.
+  stream_link::KeptSlots kept_;
   Edges edges_;
   std::unordered_map<LectureId, double> seconds_by_lecture_;
   stream_link::Orders orders_;      // Reused, to keep its memory.

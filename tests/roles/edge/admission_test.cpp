@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "roles/edge/bench.h"
 
 namespace convoy::testing {
@@ -94,6 +96,18 @@ TEST_F(Admitting, NoWordOfAClientOpensTheReserve) {
     EXPECT_TRUE(client->frames.empty());
     EXPECT_EQ(client->told<wire::Refused>().size() + client->told<wire::Detached>().size(), 1U);
   }
+}
+
+using KnownBug = Admitting;
+
+TEST_F(KnownBug, APassAlsoServesTheStudentsOtherViewings) {
+  fill_up_to_the_reserve();
+  const wire::Admitted first = clients.front().told<wire::Admitted>().at(0);
+  wire::Play other = recovery(0, first.pass);
+  other.viewing = first.viewing + 1;
+  const Client& second = connect(other, "viewer0");
+  world.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.frames.empty()), "second.frames.empty()");
 }
 
 TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {

@@ -132,6 +132,26 @@ TEST_F(Failure, AnEdgeThatReachesNoServerSendsItsViewersElsewhere) {
   EXPECT_EQ(late.told<wire::Refused>().at(0).reason, wire::RefusalReason::kEdgeFull);
 }
 
+TEST_F(Failure, AnEdgeThatReachesOnlyFullServersDoesNotSpeakForTheOthers) {
+  start(3, 10);
+  for (Frame i = 0; i < 18; ++i) play(i * 4000);
+  world.run_for(1s);
+  for (const char* name : {"stream1", "stream2"}) world.cut(name, edge_host.address());
+  world.run_for(5s);
+  int detached = 0;
+  for (const Client& client : clients) {
+    for (const wire::Detached& word : client.told<wire::Detached>()) {
+      ++detached;
+      EXPECT_LE(word.retry, 2 * promise::kVictimRetry);
+    }
+  }
+  EXPECT_EQ(detached, 8);
+  const Client& late = play(89'000);
+  world.run_for(400ms);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).reason, wire::RefusalReason::kEdgeFull);
+  EXPECT_FALSE(late.told<wire::Refused>()[0].everywhere);
+}
+
 TEST_F(Failure, ASaveThatCrossesInterruptedIsNoAnswerToIt) {
   start();
   Client& client = play(0);

@@ -81,6 +81,21 @@ TEST_F(StreamServerTest, PacesAtTheOrderedRateAndCountsIt) {
   EXPECT_EQ(server.stats().payload_bytes, server.stats().frames * kSyntheticFrameBytes);
 }
 
+TEST_F(StreamServerTest, KeepsAFailedEdgesSlotsForThreeSecondsWhateverOtherLinksDrop) {
+  open(60, Demand::kNew);
+  edge_host.close(link);
+  for (int turn = 0; turn < 3; ++turn) {
+    world.run_for(10ms);
+    EXPECT_EQ(server.promised_millislots(), 60'000);
+    link = edge_host.dial_node("server", *this);
+    world.run_for(1100ms);
+    edge_host.close(link);
+  }
+  link = edge_host.dial_node("server", *this);
+  open(20, Demand::kNew);
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(StreamServerTest, AnOldStreamGoesInRunsAndNeverHasLessThanItsLead) {
   open(1, Demand::kNew);
   world.run_for(kRunsFromAge + 1s);
