@@ -217,8 +217,6 @@ export class Session implements Environment {
     const { lecture, position, options } = this;
     const frame = this.viewing?.id ? position : this.chosenFrame();
     const { speed, limits } = options;
-    // It starts at the saved position, whatever that is by now.
-    if (frame === undefined) this.otherPlace.settle();
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     this.retire();
     this.device ??= options.departures.takeDevice(this.record, options.frame === undefined);

@@ -18,6 +18,8 @@ for (const state of ["dead", "frozen"] as const) {
     page.route = routeTo("site/edges/c", "site/edges/a", "site/edges/b");
     const session = await page.watch(1000);
     page.c.state = "dead";
+    page.route = routeTo("site/edges/a", "site/edges/b");
+    session.explainStall();
     await page.run(4000);
     page.a.state = page.b.state = state;
     await page.run(60_000);
@@ -31,6 +33,10 @@ for (const state of ["dead", "frozen"] as const) {
     const session = await page.watch(1000);
     page.a.state = page.b.state = state;
     await page.run(110_000);
+    assert(
+      page.throttle.delay(page.now(), 1) < 50,
+      "the browser holds the outage against the page",
+    );
     page.a.state = page.b.state = "well";
     await timeUntilItPlays(page, session);
     await page.run(3000);

@@ -94,6 +94,16 @@ test("a play that waited for a link's lecture to load asks first", async (t) => 
   assertAsks(page, await page.watch(2075), 5000);
 });
 
+test("a script that plays and at once seeks has not passed over the saved place", async (t) => {
+  const page = new Devices(t);
+  page.phoneSaves(5000);
+  const session = await page.open();
+  session.play();
+  session.seek(2075);
+  await page.run(3000);
+  assertAsks(page, session, 5000);
+});
+
 test("a link that is opened again with no word from the store asks first", async (t) => {
   const page = new Devices(t);
   (await page.pausedAt(45_000)).close();

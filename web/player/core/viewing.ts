@@ -112,6 +112,8 @@ export class Viewing implements FeedListener {
   private interrupted = false;
   /** While interrupted, the frames before this one still come. */
   private heldUntil = 0;
+  /** An edge has not found the lecture, so no frames are asked for while the buffer plays. */
+  private missing = false;
 
   constructor(
     private readonly environment: Environment,
@@ -314,7 +316,7 @@ export class Viewing implements FeedListener {
     if (this.id === 0) this.id = this.options.device.id = admitted.viewing;
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
-    this.lost = false;
+    this.lost = this.missing = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
@@ -334,6 +336,12 @@ export class Viewing implements FeedListener {
   }
 
   onRefused(reason: Refusal, retry: number): void {
+    if (reason === "not_found" && this.playsFromBuffer()) {
+      this.halt();
+      this.missing = true;
+      this.connectAt = this.backoff.afterFailure(SAVE_INTERVAL_MS);
+      return;
+    }
     if (isFinal(reason)) {
       // The place holds for a new recording, but only an edge that has admitted it can save that.
       if (reason === "replaced" && this.feed.edge !== undefined && !this.stopped) this.stop();
@@ -477,6 +485,10 @@ export class Viewing implements FeedListener {
     return frame >= this.buffer.oldest && frame < this.buffer.end;
   }
 
+  private playsFromBuffer(): boolean {
+    return !this.paused && !this.jump && !this.place.gated && this.canShow(this.playhead.position);
+  }
+
   private move(target: number, speed: number, wasPlaying: boolean): void {
     const jump: Jump = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
     // With nothing to fall back on, this request is the victim's only way to go on.
@@ -593,6 +605,7 @@ export class Viewing implements FeedListener {
   }
 
   private keepFed(): void {
+    if (this.missing && this.playsFromBuffer()) return;
     if (this.lost) return this.feed.asking ? undefined : this.recover();
     if (this.owedPicture && this.saver.unsettled === undefined) {
       this.owedPicture = false;
