@@ -1,9 +1,9 @@
 // What a browser, a proxy and an edge allow a page.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import type { Session } from "../player/session.js";
-import { routeTo } from "./support/network.js";
+import { LECTURE, routeTo } from "./support/network.js";
 import { Page } from "./support/page.js";
 
 async function timeUntilItPlays(page: Page, session: Session): Promise<number> {
@@ -99,14 +99,47 @@ test("a page of many players keeps few connections, and each can play again", as
   assert.equal(page.openConnections.length, 2);
 });
 
-test("an edge that freezes just after it has admitted does not make the start late", async (t) => {
-  const page = new Page(t);
+/** The first edge freezes so long after the press. */
+async function timeToStart(page: Page, freezeAfter: number): Promise<number> {
   const session = await page.open(1000);
   const pressed = page.now();
   session.play();
-  await page.run(15);
+  await page.run(freezeAfter);
   page.a.state = "frozen";
   while (!session.viewing!.place.shownAny) await page.run(5);
+  return page.now() - pressed;
+}
+
+function assertOnTime(wait: number): void {
+  assert(wait <= 500, `the start took ${wait} ms`);
+}
+
+test("an edge that freezes just after it has admitted does not make the start late", async (t) => {
+  const page = new Page(t);
+  assertOnTime(await timeToStart(page, 15));
   assert.equal(page.heard.filter(({ type }) => type === "admitted").length, 2);
-  assert(page.now() - pressed <= 500, `${page.now() - pressed} ms`);
+});
+
+test("nor does a frozen edge whose rival has a slow handshake", async (t) => {
+  const page = new Page(t);
+  page.b.handshakeDelay = 160;
+  assertOnTime(await timeToStart(page, 0));
+});
+
+describe("KnownBug", () => {
+  test("a recording starts late if its edge freezes just after it has admitted", async (t) => {
+    const page = new Page(t);
+    const size = { codec: "", width: 640, height: 360, mean_kbit_s: 250, peak_kbit_s: 400 };
+    page.lecture = { ...LECTURE, renditions: [{ id: 0, ...size }] };
+    const wait = await timeToStart(page, 15);
+    assert.throws(() => assertOnTime(wait), /the start took/);
+  });
+
+  test("behind a proxy, a start that meets a frozen edge is late", async (t) => {
+    const page = new Page(t);
+    page.route = routeTo("site/edges/a", "site/edges/b");
+    page.b.handshakeDelay = 160;
+    const wait = await timeToStart(page, 0);
+    assert.throws(() => assertOnTime(wait), /the start took/);
+  });
 });

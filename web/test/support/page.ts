@@ -2,7 +2,7 @@
 
 import type { TestContext } from "node:test";
 import { setImmediate as promisesSettled } from "node:timers/promises";
-import { Api, type Credentials } from "../../player/api.js";
+import { Api, type Credentials, type Lecture } from "../../player/api.js";
 import { Departures } from "../../player/core/departures.js";
 import { DEFAULT_LIMITS } from "../../player/core/frame-buffer.js";
 import type { PlayerMessage } from "../../player/core/protocol.js";
@@ -34,7 +34,7 @@ export class Page extends Network {
   validToken = "first";
   /** The student can see the players. */
   inSight = true;
-  lecture = { ...LECTURE, title: "First" };
+  lecture: Partial<Lecture> = LECTURE;
   /** Hosts for which a proxy says 404. */
   readonly retired = new Set<string>();
   readonly throttle = new Throttle();
@@ -164,10 +164,14 @@ function partsOf(url: string): [edge: string, path: string] {
 
 /** As in a browser, a handshake that is refused or cancelled looks like any other close. */
 function socketsOf(page: Page): unknown {
+  // A browser shakes hands with one host and port in turn.
+  const turns = new Map<string, (() => void)[]>();
   return class extends EventTarget {
     readonly OPEN = 1;
     readyState = 0;
     private connection?: Connection;
+    private readonly queue: (() => void)[];
+    private readonly shake: () => void;
 
     constructor(url: string, protocols: string[]) {
       super();
@@ -176,7 +180,10 @@ function socketsOf(page: Page): unknown {
       const first = JSON.parse(new URL(url).searchParams.get("first") ?? "null") as PlayerMessage;
       const token = protocols[1]!.replace("token.", "");
       page.dialled.push({ edge, token });
-      const shake = (): void => {
+      const { host } = new URL(url);
+      this.queue = turns.get(host) ?? [];
+      turns.set(host, this.queue);
+      this.shake = () => {
         if (this.readyState !== 0) return;
         const valid = page.accepts(token);
         const connection = page.dial(edge, (valid && first) || beat, {
@@ -192,8 +199,11 @@ function socketsOf(page: Page): unknown {
       };
       const wait = page.throttle.delay(page.now(), page.random());
       page.throttle.pending++;
-      if (wait > 0) page.later(shake, wait);
-      else shake();
+      const join = (): void => {
+        if (this.readyState === 0 && this.queue.push(this.shake) === 1) this.shake();
+      };
+      if (wait > 0) page.later(join, wait);
+      else join();
     }
 
     send(text: string): void {
@@ -222,6 +232,9 @@ function socketsOf(page: Page): unknown {
     private endHandshake(opened: boolean): void {
       page.throttle.pending--;
       page.throttle.ends.push({ at: page.now(), opened });
+      const place = this.queue.indexOf(this.shake);
+      if (place >= 0) this.queue.splice(place, 1);
+      if (place === 0) this.queue[0]?.();
     }
   };
 }
