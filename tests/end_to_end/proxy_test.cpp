@@ -8,7 +8,7 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/media/frame_file.h"
 #include "adapters/media/media_folder.h"
-#include "adapters/net/http.h"
+#include "adapters/net/event_loop.h"
 #include "end_to_end/harness.h"
 
 namespace convoy::end_to_end {
@@ -124,6 +124,25 @@ TEST_P(Proxy, ViewersShareStreamsAndNoticeNoDrain) {
 TEST_P(Proxy, ViewersSurviveAKilledEdge) { expect_survival_of(SIGKILL); }
 
 TEST_P(Proxy, ViewersSurviveAFrozenEdge) { expect_survival_of(SIGSTOP); }
+
+TEST_P(Proxy, ACrowdGetsItsPagesFromTheOneEdgeThatIsLeft) {
+  net::EventLoop loop;
+  const net::HttpCall call{.url = cluster_.config().proxy.url + "/",
+                           .timeout = 30s,
+                           .tls = net::make_client_tls(cluster_.config().tls.authority)};
+  cluster_.inject("edge-1", SIGKILL);
+  cluster_.inject("edge-2", SIGKILL);
+  constexpr int kCrowd = 200;
+  std::vector<int> statuses;
+  for (int student = 0; student < kCrowd; ++student) {
+    loop.fetch(call, [&](const net::HttpResult& result) {
+      statuses.push_back(result.response ? result.response->status : 0);
+      if (statuses.size() == kCrowd) loop.stop();
+    });
+  }
+  loop.run();
+  EXPECT_EQ(std::ranges::count(statuses, 200), kCrowd);
+}
 
 TEST_P(Proxy, PostersThatNoEdgeCanReadCostNobodyElseAPage) {
   const media::MediaFolder library(cluster_.config().library.folder);

@@ -30,10 +30,12 @@ Jwt::Jwt(std::string_view token) : whole(token) {
           fault::kMalformed);
   signed_part = token.substr(0, token.rfind('.'));
   signature = token.substr(signed_part.size() + 1);
-  header = decode(signed_part.substr(0, token.find('.')));
-  claims = decode(signed_part.substr(token.find('.') + 1));
+  require(token.find('.') <= kMaxTokenBytes, fault::kTooLarge);
+  header = decode(token.substr(0, token.find('.')));
   require(!header.contains("crit"), fault::kBadAlgorithm);
 }
+
+json Jwt::read_claims() const { return decode(signed_part.substr(whole.find('.') + 1)); }
 
 void require_audience(const json& claims, std::string_view audience) {
   // Iterating a JSON string yields the string itself, so one audience and a list both work.
@@ -54,8 +56,13 @@ void require_current(const json& claims, WallTime now) {
 }
 
 bool is_valid_name(std::string_view name) {
+  // U+0080 to U+009F, in UTF-8.
+  const auto high_control = [](unsigned char first, unsigned char second) {
+    return first == 0xc2 && second < 0xa0;
+  };
   return !name.empty() && name.size() <= kMaxStudentBytes &&
-         std::ranges::none_of(name, [](unsigned char letter) { return std::iscntrl(letter); });
+         std::ranges::none_of(name, [](unsigned char letter) { return std::iscntrl(letter); }) &&
+         std::ranges::adjacent_find(name, high_control) == name.end();
 }
 
 std::string name_in(const json& value) {

@@ -16,11 +16,13 @@ namespace convoy::auth {
 struct Jwt {
   explicit Jwt(std::string_view token);
 
+  // Parsing them is dear, so check the signature first.
+  nlohmann::json read_claims() const;
+
   std::string_view whole;
   std::string_view signed_part;
   std::string_view signature;
   nlohmann::json header;
-  nlohmann::json claims;
 };
 
 inline void require(bool holds, const TokenFault& fault) {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "adapters/auth/key_folder.h"
@@ -21,6 +22,13 @@ constexpr std::size_t kIdDigits = 8;
 [[noreturn]] void throw_errno(const char* verb, const std::filesystem::path& file) {
   throw std::system_error(errno, std::generic_category(),
                           fmt::format("cannot {} {}", verb, file.string()));
+}
+
+// A key of `random_token_key`'s shape, but for its length.
+bool is_stump(const TokenKey& key) {
+  static const std::regex id(fmt::format("({})?[0-9a-f]{{{}}}", kAdminPrefix, kIdDigits));
+  return key.secret.size() < 2 * kMinSecretBytes && std::regex_match(key.id, id) &&
+         key.secret.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
 bool sync_folder_of(const std::filesystem::path& file) {
@@ -59,6 +67,11 @@ std::vector<TokenKey> read_token_keys(const std::filesystem::path& file) {
       throw std::runtime_error(
           fmt::format("{}, line {}: expected a new id and a secret of at least {} characters",
                       file.string(), number, kMinSecretBytes));
+    }
+    if (lines.eof() && is_stump(key)) {
+      throw std::runtime_error(
+          fmt::format("{}, line {}: the file ends inside a secret. If that is whole, end the line",
+                      file.string(), number));
     }
     keys.push_back(std::move(key));
   }

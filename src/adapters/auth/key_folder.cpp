@@ -1,14 +1,25 @@
 #include "adapters/auth/key_folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "adapters/auth/key_file.h"
 #include "adapters/crypto/crypto.h"
+#include "base/core/file.h"
 
 namespace convoy::auth {
+namespace {
+
+// Commands that change the folder take turns, or the last to write would undo the others.
+struct Turn : File {
+  explicit Turn(const std::filesystem::path& folder) : File(folder, O_RDONLY) { lock(LOCK_EX); }
+};
+
+}  // namespace
 
 ClusterAuthority KeyFolder::authority() const {
   return ClusterAuthority(read_cluster_secret(cluster_secret()));
@@ -17,6 +28,7 @@ ClusterAuthority KeyFolder::authority() const {
 void KeyFolder::create_missing(const std::vector<std::string>& hosts) const {
   const Certificate made = make_self_signed_certificate(hosts);
   if (create_directories(path)) permissions(path, std::filesystem::perms::owner_all);
+  const Turn turn(path);
   if (!exists(cluster_secret())) write_private_file(cluster_secret(), random_secret() + "\n");
   std::vector<TokenKey> keys;
   if (exists(token_keys())) keys = read_token_keys(token_keys());
@@ -33,6 +45,7 @@ void KeyFolder::create_missing(const std::vector<std::string>& hosts) const {
 }
 
 std::string KeyFolder::add_token_key(Audience audience) const {
+  const Turn turn(path);
   std::vector<TokenKey> keys = read_token_keys(token_keys());
   keys.push_back(random_token_key(audience));
   write_private_file(token_keys(), format_token_keys(keys));
@@ -40,6 +53,7 @@ std::string KeyFolder::add_token_key(Audience audience) const {
 }
 
 void KeyFolder::retire_token_key(const std::string& id) const {
+  const Turn turn(path);
   std::vector<TokenKey> keys = read_token_keys(token_keys());
   const TokenKey* signing = signing_key(keys, audience_of(id));
   if (signing != nullptr && signing->id == id) {
@@ -52,7 +66,7 @@ void KeyFolder::retire_token_key(const std::string& id) const {
 }
 
 std::string read_cluster_secret(const std::filesystem::path& file) {
-  std::string secret = boost::trim_copy(read_file(file));
+  std::string secret = boost::trim_copy(auth::read_file(file));
   if (secret.size() < kMinSecretBytes) {
     throw std::runtime_error(fmt::format("{} must hold a secret of at least {} characters",
                                          file.string(), kMinSecretBytes));

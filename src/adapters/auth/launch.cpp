@@ -34,7 +34,8 @@ void require_clocks_agree(const json& claims, WallTime now) {
   require(claims.contains("exp") && claims["exp"].is_number(), fault::kBadExpiry);
   const double expiry = claims["exp"];
   require(std::chrono::duration<double>(expiry - seconds) <= kLongestLifetime, fault::kBadExpiry);
-  require(seconds - tolerance < expiry && seconds + tolerance >= claims.value("nbf", 0.0),
+  require(seconds - tolerance < expiry && seconds + tolerance >= claims.value("nbf", 0.0) &&
+              std::abs(claims.value("iat", seconds) - seconds) <= tolerance,
           fault::kWrongClock);
 }
 
@@ -44,9 +45,7 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
                                                const PlatformKeys& platform,
                                                const ExpectedLaunch& expected, WallTime now) {
   return judged<Launch>([&] {
-    const Jwt token(id_token);
-    const json& claims = token.claims;
-    platform.require_signed(token);
+    const json claims = platform.signed_claims(Jwt(id_token));
     require_audience(claims, expected.client_id);
     const bool alone = claims["aud"].size() == 1;
     require(claims.value("azp", alone ? expected.client_id : "") == expected.client_id,

@@ -11,6 +11,15 @@ using nlohmann::json;
 
 constexpr std::size_t kLeastRsaBits = 2048;
 
+// All that makes a key is text. A number names it as its digits do, and null is an unset field.
+json text_fields_of(const json& entry) {
+  json fields = json::object();
+  for (const auto& [name, value] : entry.items()) {
+    if (value.is_string() || value.is_number_integer()) fields[name] = name_in(value);
+  }
+  return fields;
+}
+
 // The one algorithm that the key may be used with, or nothing.
 std::string algorithm_for(const json& entry, const cjose_jwk_t* key) {
   if (key == nullptr || entry.value("use", "sig") != "sig") return {};
@@ -31,26 +40,26 @@ bool verifies(const Jwt& token, const cjose_jwk_t* key) {
 
 PlatformKeys::PlatformKeys(std::string issuer, std::string_view key_set)
     : issuer_(std::move(issuer)) {
-  try {
-    const json document = json::parse(key_set);
-    for (const json& entry : document.at("keys")) {
-      const std::string text = entry.dump();
-      const std::shared_ptr<cjose_jwk_t> key(cjose_jwk_import(text.data(), text.size(), nullptr),
-                                             cjose_jwk_release);
-      std::string algorithm = algorithm_for(entry, key.get());
-      if (!algorithm.empty()) keys_.push_back({entry.value("kid", ""), std::move(algorithm), key});
-    }
-  } catch (const json::exception&) {
+  const json document = json::parse(key_set, nullptr, false);
+  const auto entries = document.find("keys");
+  if (entries == document.end() || !entries->is_array()) {
     throw std::runtime_error("the answer is not a JSON Web Key Set");
   }
-  if (keys_.empty())
-    throw std::runtime_error("it has no key for ES256, or for RS256 of 2,048 bits");
+  for (const json& listed : *entries) {
+    const json entry = text_fields_of(listed);
+    const std::string text = entry.dump();
+    const std::shared_ptr<cjose_jwk_t> key(cjose_jwk_import(text.data(), text.size(), nullptr),
+                                           cjose_jwk_release);
+    std::string algorithm = algorithm_for(entry, key.get());
+    if (!algorithm.empty()) keys_.push_back({entry.value("kid", ""), std::move(algorithm), key});
+  }
 }
 
-void PlatformKeys::require_signed(const Jwt& token) const {
+json PlatformKeys::signed_claims(const Jwt& token) const {
   const std::string algorithm = token.header.value("alg", "");
   require(algorithm == "RS256" || algorithm == "ES256", fault::kBadAlgorithm);
-  const std::string id = token.header.value("kid", "");
+  require(!awaited_, fault::kNoKeys);
+  const std::string id = token.header.contains("kid") ? name_in(token.header["kid"]) : "";
   const auto fits = [&](const Key& key) {
     return key.algorithm == algorithm && (id.empty() || key.id == id);
   };
@@ -58,7 +67,9 @@ void PlatformKeys::require_signed(const Jwt& token) const {
   require(std::ranges::any_of(
               keys_, [&](const Key& key) { return fits(key) && verifies(token, key.key.get()); }),
           fault::kBadSignature);
-  require(token.claims.value("iss", "") == issuer_, fault::kWrongIssuer);
+  json claims = token.read_claims();
+  require(claims.value("iss", "") == issuer_, fault::kWrongIssuer);
+  return claims;
 }
 
 }  // namespace convoy::auth

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -15,15 +16,16 @@ class PlatformKeys {
  public:
   PlatformKeys() = default;
   // For a platform whose keys have not been fetched yet.
-  explicit PlatformKeys(std::string issuer) : issuer_(std::move(issuer)) {}
-  // Takes a JSON Web Key Set, and keeps its keys for RS256 (2,048 bits or more) and ES256. Throws
-  // std::runtime_error if it has none.
+  explicit PlatformKeys(std::string issuer) : issuer_(std::move(issuer)), awaited_(true) {}
+  // Takes a JSON Web Key Set, and keeps its keys for RS256 (2,048 bits or more) and ES256, which
+  // may be none. Throws std::runtime_error if it is no key set.
   PlatformKeys(std::string issuer, std::string_view key_set);
 
   const std::string& issuer() const { return issuer_; }
+  bool awaited() const { return awaited_; }
   std::size_t size() const { return keys_.size(); }
   // Throws a TokenFault unless the platform issued and signed it.
-  void require_signed(const Jwt& token) const;
+  nlohmann::json signed_claims(const Jwt& token) const;
 
  private:
   struct Key {
@@ -33,6 +35,7 @@ class PlatformKeys {
   };
 
   std::string issuer_;
+  bool awaited_ = false;
   std::vector<Key> keys_;
 };
 

@@ -21,6 +21,9 @@ inline constexpr TokenFault kTooLarge{"too_large",
 inline constexpr TokenFault kUnknownKey{"unknown_key",
     "Your sign-in was made with a key that the video service does not know. Open the lecture "
     "again from your course page, and tell your course's support if that does not help."};
+// The edge's fault, and not the token's.
+inline constexpr TokenFault kNoKeys{"no_keys",
+    "The video service cannot reach the course platform to check your sign-in. Try again shortly."};
 inline constexpr TokenFault kBadAlgorithm{"bad_algorithm",
     "Your sign-in is signed in a way that is not accepted. Please tell your course's support."};
 inline constexpr TokenFault kBadSignature{"bad_signature",
@@ -55,6 +58,6 @@ inline constexpr TokenFault kNotALaunch{"not_a_launch",
 inline constexpr std::array kAll{
     kMissing,      kExpired,      kMalformed,     kTooLarge,   kUnknownKey,  kBadAlgorithm,
     kBadSignature, kWrongIssuer,  kWrongAudience, kBadExpiry,  kNotYetValid, kBadSubject,
-    kNoPermission, kOtherBrowser, kPlatformError, kNotALaunch, kWrongClock};
+    kNoPermission, kOtherBrowser, kPlatformError, kNotALaunch, kWrongClock,  kNoKeys};
 
 }  // namespace convoy::auth::fault

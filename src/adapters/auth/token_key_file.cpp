@@ -47,7 +47,7 @@ TokenKeys TokenKeyFile::keys(Time now) const {
   if (now < shared.next_read) return shared.keys;
   shared.next_read = now + 1s;
   try {
-    shared.keys = TokenKeys::load(shared.file);
+    shared.keys = shared.keys.load_successor(shared.file);
     shared.last_error.clear();
   } catch (const std::runtime_error& error) {
     if (shared.last_error != error.what()) {
@@ -72,7 +72,7 @@ TokenVerdict TokenKeyFile::judge_viewer(std::string_view token) const {
   TokenVerdict verdict =
       keys(monotonic_now()).verify_viewer(token, std::chrono::system_clock::now(), platform_keys());
   if (const auto* fault = std::get_if<TokenFault>(&verdict)) {
-    note_refusal(*fault, "a student's token" + describe_token(token));
+    note_refusal(*fault, "a student's token", token);
   }
   return verdict;
 }
@@ -81,19 +81,21 @@ AdminVerdict TokenKeyFile::judge_admin(std::string_view token) const {
   const AdminVerdict verdict =
       keys(monotonic_now()).verify_admin(token, std::chrono::system_clock::now());
   if (const auto* fault = std::get_if<TokenFault>(&verdict)) {
-    note_refusal(*fault, "a token for the admin port" + describe_token(token));
+    note_refusal(*fault, "a token for the admin port", token);
   }
   return verdict;
 }
 
-void TokenKeyFile::note_refusal(const TokenFault& fault, std::string_view detail) const {
+void TokenKeyFile::note_refusal(const TokenFault& fault, std::string_view detail,
+                                std::string_view token) const {
   const Time now = monotonic_now();
   const std::scoped_lock lock(shared_->mutex);
   Shared::Tally& tally = shared_->refusals.at(fault.code);
   ++tally.count;
   if (now < tally.quiet_until) return;
   tally.quiet_until = now + kLogEachReasonEvery;
-  spdlog::warn("refused as {} ({} so far): {}", fault.code, tally.count, detail);
+  spdlog::warn("refused as {} ({} so far): {}{}", fault.code, tally.count, detail,
+               describe_token(token));
 }
 
 std::map<std::string_view, std::uint64_t> TokenKeyFile::refusals() const {
@@ -117,7 +119,8 @@ std::string describe_token(std::string_view token) {
       text += fmt::format(", {} {}", name, value.substr(0, kLoggedBytesOfAField));
     };
     for (const char* name : {"alg", "kid"}) add(parts.header, name);
-    for (const char* name : {"iss", "aud", "exp", "nbf"}) add(parts.claims, name);
+    const json claims = parts.read_claims();
+    for (const char* name : {"iss", "aud", "exp", "nbf", "iat"}) add(claims, name);
     return text;
   });
   const auto* text = std::get_if<std::string>(&description);

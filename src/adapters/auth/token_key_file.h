@@ -25,8 +25,10 @@ class TokenKeyFile {
   TokenVerdict judge_viewer(std::string_view token) const;
   AdminVerdict judge_admin(std::string_view token) const;
 
-  // For a refusal that was decided elsewhere. `detail` goes to the log.
-  void note_refusal(const TokenFault& fault, std::string_view detail) const;
+  // For a refusal that was decided elsewhere. `detail` and a description of the token go to the
+  // log.
+  void note_refusal(const TokenFault& fault, std::string_view detail,
+                    std::string_view token = {}) const;
   // How many there have been, for each fault's code.
   std::map<std::string_view, std::uint64_t> refusals() const;
 

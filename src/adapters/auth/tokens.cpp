@@ -81,23 +81,37 @@ Grant read_grant(const json& claims) {
 json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys& platform,
                      Audience audience, WallTime now) {
   require(text.size() <= kMaxTokenBytes, fault::kTooLarge);
-  Jwt token(text);
+  const Jwt token(text);
+  json claims;
   if (audience == Audience::kViewer && token.header.value("alg", "") != "HS256") {
-    platform.require_signed(token);
+    claims = platform.signed_claims(token);
   } else {
     require_own_signature(token, keys, audience);
-    require(token.claims.value("launched_by", platform.issuer()) == platform.issuer(),
+    claims = token.read_claims();
+    require(claims.value("launched_by", platform.issuer()) == platform.issuer(),
             fault::kWrongIssuer);
   }
-  require_audience(token.claims, name_of(audience));
-  require_current(token.claims, now);
-  return std::move(token.claims);
+  require_audience(claims, name_of(audience));
+  require_current(claims, now);
+  return claims;
 }
 
 }  // namespace
 
 TokenKeys TokenKeys::load(const std::filesystem::path& file) {
   return TokenKeys(read_token_keys(file));
+}
+
+TokenKeys TokenKeys::load_successor(const std::filesystem::path& file) const {
+  TokenKeys next = load(file);
+  for (const TokenKey& key : next.keys_) {
+    const auto old = std::ranges::find(keys_, key.id, &TokenKey::id);
+    if (old != keys_.end() && old->secret != key.secret && old->secret.starts_with(key.secret)) {
+      throw std::runtime_error(
+          fmt::format("{}: the secret of key {} has lost its end", file.string(), key.id));
+    }
+  }
+  return next;
 }
 
 TokenKeys TokenKeys::generate() {

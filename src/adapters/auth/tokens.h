@@ -35,6 +35,8 @@ class TokenKeys {
  public:
   // Reads a file of "ID SECRET" lines. Throws std::runtime_error, naming the line.
   static TokenKeys load(const std::filesystem::path& file);
+  // The same, and throws for a secret that is only the start of one of these.
+  TokenKeys load_successor(const std::filesystem::path& file) const;
   // Random keys that exist only in memory.
   static TokenKeys generate();
 

@@ -45,16 +45,23 @@ std::string numeric_host(const sockaddr* address) {
 }
 
 std::string interface_of_default_route() {
-  std::ifstream routes("/proc/net/route");
+  std::ifstream routes("/proc/thread-self/net/route");
   for (std::string name, destination, rest; routes >> name >> destination;) {
     if (destination == "00000000") return name;
     std::getline(routes, rest);
+  }
+  std::ifstream ipv6_routes("/proc/thread-self/net/ipv6_route");
+  for (std::string destination, prefix_bits, rest;
+       ipv6_routes >> destination >> prefix_bits && std::getline(ipv6_routes, rest);) {
+    std::string name = rest.substr(rest.rfind(' ') + 1);
+    if (prefix_bits == "00" && name != "lo") return name;
   }
   return {};
 }
 
 // For a wildcard, most peers are behind the default route.
-std::string interface_for(const std::string& host) {
+std::string interface_for(std::string host) {
+  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
   addrinfo* resolved = nullptr;
   if (getaddrinfo(host.c_str(), nullptr, nullptr, &resolved) != 0) return {};
   const std::string wanted = numeric_host(resolved->ai_addr);
@@ -85,9 +92,9 @@ double mbit_s_stated_by(const std::string& interface) {
   return answered && speed != static_cast<std::uint32_t>(SPEED_UNKNOWN) ? speed : 0;
 }
 
-double bytes_sent_on(const std::string& interface) {
+std::optional<double> bytes_sent_on(const std::string& interface) {
   constexpr int kColumnsToBytesSent = 9;
-  std::ifstream table("/proc/net/dev");
+  std::ifstream table("/proc/thread-self/net/dev");
   for (std::string line; std::getline(table, line);) {
     std::istringstream columns(line);
     std::string name;
@@ -97,13 +104,14 @@ double bytes_sent_on(const std::string& interface) {
     for (int column = 0; column < kColumnsToBytesSent; ++column) columns >> value;
     return value;
   }
-  return 0;
+  return std::nullopt;
 }
 
-double idle_seconds_of_usable_cores() {
+std::optional<double> idle_seconds_of_usable_cores() {
   cpu_set_t usable;
   sched_getaffinity(0, sizeof usable, &usable);
   std::ifstream table("/proc/stat");
+  if (!table) return std::nullopt;
   double ticks = 0;
   for (std::string line; std::getline(table, line) && line.starts_with("cpu");) {
     if (line.starts_with("cpu ")) continue;
@@ -136,7 +144,7 @@ MachineGauges::Counts MachineGauges::count(Time now) const {
           .deciding = seconds_on(CLOCK_THREAD_CPUTIME_ID),
           .greeting = own.greeting_seconds,
           .idle = idle_seconds_of_usable_cores(),
-          .bytes = interface_.empty() ? own.bytes_sent : bytes_sent_on(interface_)};
+          .bytes = interface_.empty() ? std::optional(own.bytes_sent) : bytes_sent_on(interface_)};
 }
 
 Usage MachineGauges::read(Time now) {
@@ -144,12 +152,19 @@ Usage MachineGauges::read(Time now) {
   const auto rate = [&](double Counts::*field) {
     return std::max(last_.*field - before.*field, 0.0) / to_seconds(now - before.time);
   };
+  const auto update = [&](double& known, std::optional<double> Counts::*field) {
+    const std::optional<double> earlier = before.*field;
+    const std::optional<double> later = last_.*field;
+    if (earlier && later) known = std::max(*later - *earlier, 0.0) / to_seconds(now - before.time);
+  };
+  update(idle_cores_, &Counts::idle);
+  update(bytes_per_second_, &Counts::bytes);
   const double ran = rate(&Counts::ran);
   const double lasting = std::max(ran - rate(&Counts::greeting), 0.0);
   const double deciding = rate(&Counts::deciding);
   const double most =
       std::min(static_cast<double>(std::min(threads_, usable_cores())), quota_of_cores());
-  const double open = std::min(ran + rate(&Counts::idle), most);
+  const double open = std::min(ran + idle_cores_, most);
   // Beside a rival nothing is left idle, though there is more to be had.
   const double could_have = std::max(open, kFairShare * most);
   return {.processor = std::max(lasting / could_have,
@@ -157,7 +172,7 @@ Usage MachineGauges::read(Time now) {
           .greeting = (ran - lasting) / could_have,
           .saturated = deciding > kSaturated || ran > kSaturated * open,
           .cores = std::min<double>(most, kMostUsefulCores),
-          .bytes_per_second = rate(&Counts::bytes),
+          .bytes_per_second = bytes_per_second_,
           .link_bytes_per_second = link_mbit_s_ * kBytesPerMbit};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/core/gauges.h"
@@ -30,8 +31,9 @@ class MachineGauges final : public Gauges {
     double ran = 0;
     double deciding = 0;
     double greeting = 0;
-    double idle = 0;
-    double bytes = 0;
+    // Absent if Linux could not be asked.
+    std::optional<double> idle;
+    std::optional<double> bytes;
   };
 
   Counts count(Time now) const;
@@ -41,6 +43,9 @@ class MachineGauges final : public Gauges {
   double link_mbit_s_;
   std::size_t threads_;
   Counts last_;
+  // Each holds until two counts in a row have succeeded.
+  double idle_cores_ = 0;
+  double bytes_per_second_ = 0;
 };
 
 }  // namespace convoy::machine

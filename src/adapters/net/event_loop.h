@@ -82,8 +82,8 @@ struct LoopCounters {
 // HTTP requests, which anybody can send, get a short time of their own in each turn, so no link
 // waits behind them.
 //
-// A process may have many loops. Only post and stop may be called from another thread while the
-// loop runs. Handlers and actors are called only inside run, and never by the destructor.
+// A process may have many loops. Only the posts and stop may be called from another thread while
+// the loop runs. Handlers and actors are called only inside run, and never by the destructor.
 class EventLoop final : public Network {
  public:
   // Also raises the process's limit on open files as far as allowed, and ignores SIGPIPE.
@@ -101,6 +101,8 @@ class EventLoop final : public Network {
   void stop();
   // Runs `task` on the loop's thread. The actors are polled after it.
   void post(std::function<void()> task);
+  // The same for work on an HTTP request, which gives way to links.
+  void post_errand(std::function<void()> errand);
   // Calls `handler` on the loop's thread at each SIGINT or SIGTERM.
   void on_signal(std::function<void()> handler);
   void stop_on_signal() {
@@ -140,8 +142,6 @@ class EventLoop final : public Network {
   friend class SocketThreads;
   using Adopt = std::function<void(LinkId link, int socket)>;
 
-  // As post, for work on an HTTP request.
-  void post_errand(std::function<void()> errand);
   // Closes a few strangers, for the sake of their files.
   void make_room();
   // The result serves a socket that somebody has accepted on that port.

@@ -104,6 +104,9 @@ backend convoy_any_edge
   balance roundrobin
   option httpchk GET /readyz
   option redispatch 1
+  # A retry avoids only the edge that failed last, so one that refuses is left out at once.
+  default-server observe layer4 error-limit 1 on-error mark-down
+  retries {retries}
   retry-on conn-failure empty-response response-timeout 503
   http-request replace-path ^\Q{prefix}\E(/.*) \1
 {servers}
@@ -154,6 +157,7 @@ std::string for_haproxy(const Plan& plan) {
       "  http-request redirect location {0}/?%[query] code 301 if {{ path {0} }}\n", plan.prefix);
   return fmt::format(kHaproxy, "listen"_a = plan.listen, "certificate"_a = plan.certificate,
                      "redirect"_a = plan.prefix.empty() ? "" : redirect, "rules"_a = rules,
+                     "retries"_a = std::max<std::size_t>(plan.edges.size(), 3),
                      "prefix"_a = plan.prefix, "servers"_a = servers, "backends"_a = backends);
 }
 

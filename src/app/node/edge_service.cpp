@@ -1,6 +1,7 @@
 #include <random>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/auth/token_faults.h"
 #include "adapters/crypto/crypto.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/multicast/udp_sender.h"
@@ -54,6 +55,13 @@ std::unique_ptr<multicast::UdpSender> make_multicast(const Config::Multicast& co
       [&network](LinkId viewer) { return network.peer_host(viewer); });
 }
 
+TokenVerdict judge_for_socket(const auth::TokenKeyFile& tokens, std::string_view token) {
+  TokenVerdict verdict = tokens.judge_viewer(token);
+  const auto* fault = std::get_if<TokenFault>(&verdict);
+  if (fault != nullptr && *fault == auth::fault::kNoKeys) return net::kCannotJudge;
+  return verdict;
+}
+
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
@@ -74,14 +82,13 @@ class EdgeService final : public Service {
                pass_signer(context.config), multicast_.get()},
               std::random_device()()),
         api_(context.tokens, member_, library_, positions_),
-        site_(library_, context.tokens, [this](auto work) { loop_.post(std::move(work)); }),
+        site_(library_, context.tokens, [this](auto work) { loop_.post_errand(std::move(work)); }),
         platform_keys_(loop_, context.config.platform, context.tokens),
-        lti_(context.config.platform, context.tokens, platform_keys_),
+        lti_(context.config, context.tokens, platform_keys_),
         tls_(make_viewer_tls(context.config, context.addresses)) {
     loop_.listen_viewers(
         {.address = context.addresses.listen,
-         .check_token = [tokens = context.tokens](
-                            std::string_view token) { return tokens.judge_viewer(token); },
+         .check_token = std::bind_front(judge_for_socket, context.tokens),
          .http = [this](const net::HttpRequest& request,
                         const net::HttpReply& reply) { serve_viewer(request, reply); },
          .tls = tls_},
@@ -104,8 +111,9 @@ class EdgeService final : public Service {
   }
 
   void describe(Condition& condition) override {
-    condition.trouble =
-        lti_.clocks_differ() ? "refuses launches, as its clock differs from the platform's" : "";
+    condition.trouble = lti_.clocks_differ()
+                            ? "refuses launches, as its clock differs from the platform's"
+                            : platform_keys_.trouble();
   }
 
   std::uint64_t load() override { return edge_.viewers(); }

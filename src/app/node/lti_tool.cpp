@@ -42,6 +42,21 @@ std::string find_cookie(std::string_view cookies, const std::string& name) {
   return {};
 }
 
+std::int64_t seconds_since_1970() {
+  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+}
+
+// It ends in the login's time, which the nonce, and so the platform's signature, then covers.
+std::string new_secret() {
+  return fmt::format("{}.{}", auth::random_secret(), seconds_since_1970());
+}
+
+// The platform's storage, unlike a cookie, keeps a secret for as long as it likes.
+bool is_too_old(const std::string& secret) {
+  const auto made = parse_number<std::int64_t>(secret.substr(secret.find('.') + 1));
+  return made && *made < seconds_since_1970() - auth::kTimeToReturn.count();
+}
+
 // Whoever sees a launch's messages cannot work back from this to the cookie, and so cannot replay.
 std::string nonce_for(const std::string& secret) {
   return boost::algorithm::hex_lower(crypto::hmac_sha256(secret, "nonce"));
@@ -76,6 +91,21 @@ std::string new_state(const std::string& frame) {
   return state + "-" + absl::WebSafeBase64Escape(frame);
 }
 
+// It becomes part of a cookie's name.
+bool could_be_state(const std::string& text) {
+  return std::ranges::all_of(text, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+  });
+}
+
+// As a browser writes it.
+std::string origin_of_proxy(const Config& config) {
+  if (config.proxy.url.empty()) return "";
+  const Address front = proxy_address(config);
+  const std::string authority = boost::to_lower_copy(front.substr(0, front.find('/')));
+  return "https://" + (port_of(authority) == 443 ? host_of(authority) : authority);
+}
+
 // Empty if the platform offered no storage.
 std::string frame_in(const std::string& state) {
   std::string frame;
@@ -99,6 +129,12 @@ net::HttpResponse redirect(std::string location, std::string set_cookie) {
 
 }  // namespace
 
+LtiTool::LtiTool(const Config& config, auth::TokenKeyFile tokens, PlatformKeyFollower& follower)
+    : platform_(config.platform),
+      proxy_origin_(origin_of_proxy(config)),
+      tokens_(std::move(tokens)),
+      follower_(follower) {}
+
 bool LtiTool::handle(const net::HttpRequest& request, const net::HttpReply& reply) {
   if (request.path != kLoginPath && request.path != kLaunchPath) return false;
   const bool posted = request.method == "POST";
@@ -107,7 +143,7 @@ bool LtiTool::handle(const net::HttpRequest& request, const net::HttpReply& repl
   } else if (request.path == kLoginPath) {
     reply(log_in(posted ? net::parse_form(request.body) : request.query));
   } else if (posted) {
-    launch(net::parse_form(request.body), request.header("cookie"), reply);
+    launch(request, reply);
   } else {
     reply(refuse(fault::kMissing, "the launch address was opened directly"));
   }
@@ -125,7 +161,7 @@ net::HttpResponse LtiTool::log_in(net::HttpFields fields) const {
     return refuse(fault::kNotALaunch, "a login without login_hint or target_link_uri");
   }
   const std::string state = new_state(fields["lti_storage_target"]);
-  const std::string secret = auth::random_secret();
+  const std::string secret = new_secret();
   std::string url = fmt::format(
       "{}{}scope=openid&response_type=id_token&response_mode=form_post&prompt=none"
       "&client_id={}&redirect_uri={}&login_hint={}&state={}&nonce={}",
@@ -160,8 +196,17 @@ net::HttpResponse LtiTool::storage_page(const std::string& state, net::HttpField
                        "default-src 'none'; script-src 'self'; form-action 'self'"}}};
 }
 
-void LtiTool::launch(net::HttpFields fields, std::string_view cookies,
-                     const net::HttpReply& reply) {
+// Browsers that lack the first header send the second with a form. A program is nobody's browser.
+bool LtiTool::is_from_own_page(const net::HttpRequest& request) const {
+  if (const auto site = request.header("sec-fetch-site"); !site.empty())
+    return site == "same-origin";
+  const std::string_view origin = request.header("origin");
+  return origin.empty() || origin == proxy_origin_ ||
+         origin.ends_with(fmt::format("://{}", request.header("host")));
+}
+
+void LtiTool::launch(const net::HttpRequest& request, const net::HttpReply& reply) {
+  net::HttpFields fields = net::parse_form(request.body);
   if (fields.contains("error")) {
     return reply(refuse(fault::kPlatformError,
                         "a launch that the platform ended with " +
@@ -170,10 +215,17 @@ void LtiTool::launch(net::HttpFields fields, std::string_view cookies,
   if (!fields.contains("id_token")) {
     return reply(refuse(fault::kNotALaunch, "a launch with no id_token, as LTI 1.1 makes"));
   }
+  if (!could_be_state(fields["state"])) {
+    return reply(refuse(fault::kOtherBrowser, "a launch with a state that no login gave"));
+  }
   const bool asked_storage = fields.contains("secret");
-  const Return returned{
-      fields["id_token"], fields["state"],
-      asked_storage ? fields["secret"] : find_cookie(cookies, cookie_name(fields["state"]))};
+  if (asked_storage && !is_from_own_page(request)) {
+    return reply(refuse(fault::kOtherBrowser, "a launch whose secret another site posted"));
+  }
+  const Return returned{fields["id_token"], fields["state"],
+                        asked_storage
+                            ? fields["secret"]
+                            : find_cookie(request.header("cookie"), cookie_name(fields["state"]))};
   if (returned.secret.empty() && !asked_storage && !frame_in(returned.state).empty()) {
     return reply(
         storage_page(returned.state, {{"id_token", returned.id_token}, {"state", returned.state}}));
@@ -181,9 +233,13 @@ void LtiTool::launch(net::HttpFields fields, std::string_view cookies,
   if (returned.secret.empty()) {
     return reply(refuse(fault::kOtherBrowser, "a launch that came without its cookie"));
   }
+  if (is_too_old(returned.secret)) {
+    return reply(refuse(fault::kOtherBrowser, "a launch over ten minutes after its login"));
+  }
   const auto verdict = verify(returned);
   const auto* found = std::get_if<TokenFault>(&verdict);
-  if (found == nullptr || *found != fault::kUnknownKey) return reply(conclude(returned, verdict));
+  if (found == nullptr || !PlatformKeyFollower::may_mend(*found))
+    return reply(conclude(returned, verdict));
   follower_.refresh([this, returned, reply] { reply(conclude(returned, verify(returned))); });
 }
 
@@ -195,10 +251,11 @@ std::variant<auth::Launch, TokenFault> LtiTool::verify(const Return& returned) c
 }
 
 net::HttpResponse LtiTool::conclude(const Return& returned,
-                                    const std::variant<auth::Launch, TokenFault>& verdict) {
+                                    const std::variant<auth::Launch, TokenFault>& verdict) try {
   if (const auto* found = std::get_if<TokenFault>(&verdict)) {
     clocks_differ_ |= *found == fault::kWrongClock;
-    return refuse(*found, "a launch" + auth::describe_token(returned.id_token));
+    tokens_.note_refusal(*found, "a launch", returned.id_token);
+    return refuse_token(*found);
   }
   const auto& launch = std::get<auth::Launch>(verdict);
   const std::string& course = platform_.course == "label" ? launch.course_label : launch.course_id;
@@ -220,6 +277,10 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
                         platform_.issuer);
   return redirect(fmt::format("../{}#token={}", query_for(launch), token),
                   cookie(returned.state, "", 0s));
+} catch (const std::exception& error) {
+  // After a wait for the keys, nothing else stands between this and the loop.
+  failures_.warn(net::EventLoop::now(), fmt::format("cannot sign a student in: {}", error.what()));
+  return net::text_response(500, "The server failed. Its log says why.");
 }
 
 net::HttpResponse LtiTool::refuse(const TokenFault& fault, const std::string& detail) const {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "adapters/auth/launch.h"
+#include "adapters/net/throttled_log.h"
 #include "app/node/platform_key_follower.h"
 
 namespace convoy::node {
@@ -12,8 +13,7 @@ namespace convoy::node {
 // made. So does the platform's storage in the browser, where that is offered.
 class LtiTool {
  public:
-  LtiTool(Config::Platform platform, auth::TokenKeyFile tokens, PlatformKeyFollower& follower)
-      : platform_(std::move(platform)), tokens_(std::move(tokens)), follower_(follower) {}
+  LtiTool(const Config& config, auth::TokenKeyFile tokens, PlatformKeyFollower& follower);
 
   // False, with no reply, if the path is not one of its own.
   bool handle(const net::HttpRequest& request, const net::HttpReply& reply);
@@ -29,7 +29,8 @@ class LtiTool {
   };
 
   net::HttpResponse log_in(net::HttpFields fields) const;
-  void launch(net::HttpFields fields, std::string_view cookies, const net::HttpReply& reply);
+  void launch(const net::HttpRequest& request, const net::HttpReply& reply);
+  bool is_from_own_page(const net::HttpRequest& request) const;
   net::HttpResponse storage_page(const std::string& state, net::HttpFields errand) const;
   std::variant<auth::Launch, TokenFault> verify(const Return& returned) const;
   net::HttpResponse conclude(const Return& returned,
@@ -37,10 +38,12 @@ class LtiTool {
   net::HttpResponse refuse(const TokenFault& fault, const std::string& detail) const;
 
   Config::Platform platform_;
+  std::string proxy_origin_;  // Empty if there is no proxy.
   auth::TokenKeyFile tokens_;
   PlatformKeyFollower& follower_;
   std::uint64_t launches_ = 0;
   bool clocks_differ_ = false;
+  net::ThrottledLog failures_;
   std::set<std::string> logged_courses_;
 };
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/node/numbers.h"
+#include "app/site/lecture_site.h"
 #include "app/site/token_refusal.h"
 #include "protocol/routing/short_route.h"
 
@@ -46,13 +47,8 @@ bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::Htt
 
 void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                              const net::HttpRequest& request, const net::HttpReply& reply) {
+  if (auto refusal = refuse_lecture(library_, grant, lecture)) return reply(*std::move(refusal));
   const std::optional<LectureInfo> info = library_.find(lecture);
-  if (!info && library_.unsure_of(lecture)) {
-    return reply(net::text_response(503, "this edge cannot read the lectures: try another"));
-  }
-  if (!grant.allows(lecture, info.value_or(LectureInfo{}).courses)) {
-    return reply(net::text_response(403, "the token does not allow it"));
-  }
   if (!info) return reply(net::text_response(404, "there is no such lecture"));
   SpeedPercent speed = kNormalSpeed;
   if (const auto asked = request.query.find("speed"); asked != request.query.end()) {

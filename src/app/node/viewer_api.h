@@ -1,8 +1,8 @@
 #pragma once
 
 #include "adapters/auth/token_key_file.h"
+#include "adapters/media/disk_library.h"
 #include "adapters/net/http.h"
-#include "base/core/library.h"
 #include "protocol/positions/position_store.h"
 #include "protocol/routing/member.h"
 
@@ -11,7 +11,7 @@ namespace convoy::node {
 // What a page asks an edge before it connects (docs/protocol.md): the map, and a lecture's start.
 class ViewerApi {
  public:
-  ViewerApi(auth::TokenKeyFile& tokens, const Member& member, const Library& library,
+  ViewerApi(auth::TokenKeyFile& tokens, const Member& member, const media::DiskLibrary& library,
             PositionStore& store)
       : tokens_(tokens), member_(member), library_(library), store_(store) {}
 
@@ -24,7 +24,7 @@ class ViewerApi {
 
   auth::TokenKeyFile& tokens_;
   const Member& member_;
-  const Library& library_;
+  const media::DiskLibrary& library_;
   PositionStore& store_;
 };
 

@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "adapters/media/description.h"
 #include "app/site/token_refusal.h"
@@ -26,6 +27,10 @@ using nlohmann::json;
 constexpr std::string_view kLecturesPath = "/v1/lectures";
 constexpr std::size_t kPageLectures = 48;
 constexpr std::size_t kMaxWaiting = 1024;
+constexpr std::size_t kMaxListsOfAStudent = 16;
+constexpr std::size_t kMaxFilesOfAStudent = 2 * kPageLectures;
+// Room for the longest title in any Unicode form.
+constexpr std::size_t kMaxSearchBytes = 1024;
 // A page of the catalogue asks for its posters at once, and each may be a request to a store.
 constexpr std::size_t kFileThreads = 16;
 constexpr const char* kPagePolicy =
@@ -80,6 +85,10 @@ bool is_open(const Lecture& lecture, const Grant& grant) {
   return grant.preview || lecture.released();
 }
 
+bool is_listed(const Lecture& lecture, const Grant& grant) {
+  return grant.allows(lecture.id, lecture.courses) && is_open(lecture, grant);
+}
+
 // The wait is by this clock, since a student's may be wrong.
 HttpResponse not_open_yet(const Lecture& lecture) {
   const std::int64_t wait =
@@ -89,6 +98,17 @@ HttpResponse not_open_yet(const Lecture& lecture) {
   refusal.headers = {{"Retry-After", std::to_string(std::max<std::int64_t>(wait, 1))},
                      {"Access-Control-Expose-Headers", "Retry-After"}};
   return refusal;
+}
+
+std::optional<HttpResponse> refusal(const DiskLibrary& library, const Grant& grant, LectureId id,
+                                    const std::optional<Lecture>& lecture) {
+  if (!lecture && library.unsure_of(id)) return unreadable();
+  if (!grant.allows(id, lecture ? lecture->courses : std::vector<std::string>())) {
+    return net::text_response(403, "The token does not allow this lecture");
+  }
+  if (!lecture) return net::text_response(404, "There is no such lecture");
+  if (!is_open(*lecture, grant)) return not_open_yet(*lecture);
+  return std::nullopt;
 }
 
 // `course` is the one by which the viewer has it.
@@ -103,6 +123,9 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
                            const Grant& grant, net::HttpFields query) {
   const auto catalogue = library.catalogue();
   if (!catalogue->listed) return unreadable();
+  if (query["title"].size() > kMaxSearchBytes) {
+    return net::text_response(400, "A search may have 1,024 bytes");
+  }
   const media::Query words(query["title"]);
   // The best match first, and the newest among equals.
   using Place = std::pair<media::Query::Match, std::int64_t>;
@@ -115,13 +138,13 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
     const auto before = take_id(text);
     if (!before || !text.empty()) return net::text_response(400, "`before` must be a lecture's id");
     const auto last = catalogue->find(*before);
-    after = last ? place_of(*last) : Place({}, -std::int64_t{*before});
+    after = last && is_listed(*last, grant) ? place_of(*last) : Place({}, -std::int64_t{*before});
   }
   const std::string& course = query["course"];
   std::map<Place, const Lecture*> found;
   for (auto entry = catalogue->lectures.rbegin(); entry != catalogue->lectures.rend(); ++entry) {
     const Lecture& lecture = *entry->second;
-    if (!grant.allows(lecture.id, lecture.courses) || !is_open(lecture, grant)) continue;
+    if (!is_listed(lecture, grant)) continue;
     if (!course.empty() && !lecture.in_course(course)) continue;
     const Place place = place_of(lecture);
     if (place.first == media::Query::Match::kNone || place <= after) continue;
@@ -144,8 +167,8 @@ std::string captions_file(const Lecture& lecture, const std::string& language) {
   return "";
 }
 
-HttpResponse read_part(media::SmallFiles& files, const Lecture& lecture, Part part,
-                       net::HttpRequest request) {
+HttpResponse read_part(media::SmallFiles& files, SharedBodies& bodies, const Lecture& lecture,
+                       Part part, net::HttpRequest request) {
   const bool captions = part == Part::kCaptions;
   const std::string file =
       captions ? captions_file(lecture, request.query["language"]) : lecture.recording.poster_file;
@@ -159,40 +182,65 @@ HttpResponse read_part(media::SmallFiles& files, const Lecture& lecture, Part pa
   if (request.headers["if-none-match"] == tag) {
     response.status = 304;
   } else {
-    response.body = files.read(lecture.id, file);
+    response.shared_body = bodies.get(fmt::format("{}/{}", lecture.id, file),
+                                      [&] { return files.read(lecture.id, file); });
   }
   return response;
 }
 
 }  // namespace
 
+std::optional<HttpResponse> refuse_lecture(const DiskLibrary& library, const Grant& grant,
+                                           LectureId id) {
+  return refusal(library, grant, id, find_lecture(library, id));
+}
+
 class LectureSite::Worker {
  public:
-  Worker(Post post, std::size_t threads) : post_(std::move(post)), threads_(threads) {}
+  Worker(Post post, std::size_t threads, std::size_t max_of_a_student)
+      : post_(std::move(post)), max_of_a_student_(max_of_a_student), threads_(threads) {}
 
   ~Worker() {
     threads_.stop();
     threads_.join();
   }
 
-  void answer(net::HttpReply reply, std::function<HttpResponse()> make) {
-    if (waiting_ >= kMaxWaiting) return reply(net::text_response(503, "Busy: try again shortly"));
-    ++waiting_;
-    boost::asio::post(threads_, [this, reply = std::move(reply), make = std::move(make)]() mutable {
-      HttpResponse response = net::text_response(500, "The lecture's files cannot be read");
-      try {
-        response = make();
-      } catch (const std::exception& error) {
-        spdlog::error("cannot answer a browser: {}", error.what());
-      }
-      --waiting_;
-      post_([reply = std::move(reply), response = std::move(response)] { reply(response); });
-    });
+  void answer(const StudentId& student, net::HttpReply reply, std::function<HttpResponse()> make) {
+    if (auto busy = enter(student)) return reply(*std::move(busy));
+    boost::asio::post(
+        threads_, [this, student, reply = std::move(reply), make = std::move(make)]() mutable {
+          HttpResponse response = net::text_response(500, "The lecture's files cannot be read");
+          try {
+            response = make();
+          } catch (const std::exception& error) {
+            spdlog::error("cannot answer a browser: {}", error.what());
+          }
+          leave(student);
+          post_([reply = std::move(reply), response = std::move(response)] { reply(response); });
+        });
   }
 
  private:
+  std::optional<HttpResponse> enter(const StudentId& student) {
+    const std::scoped_lock lock(mutex_);
+    // Not 503, for which a proxy would pass this edge over and take the request to the next.
+    if (waiting_.count(student) >= max_of_a_student_) {
+      return net::text_response(429, "Too many requests at once: try again shortly");
+    }
+    if (waiting_.size() >= kMaxWaiting) return net::text_response(503, "Busy: try again shortly");
+    waiting_.insert(student);
+    return std::nullopt;
+  }
+
+  void leave(const StudentId& student) {
+    const std::scoped_lock lock(mutex_);
+    waiting_.erase(waiting_.find(student));
+  }
+
   Post post_;
-  std::atomic<std::size_t> waiting_ = 0;
+  std::size_t max_of_a_student_;
+  std::mutex mutex_;
+  std::multiset<StudentId> waiting_;  // Once for each request.
   boost::asio::thread_pool threads_;
 };
 
@@ -202,8 +250,8 @@ LectureSite::LectureSite(const DiskLibrary& library, auth::TokenKeyFile& tokens,
       files_([&library](LectureId id, const std::string& file) {
         return library.storage().read(id, file);
       }),
-      lister_(std::make_unique<Worker>(post, 1)),
-      reader_(std::make_unique<Worker>(std::move(post), kFileThreads)) {}
+      lister_(std::make_unique<Worker>(post, 1, kMaxListsOfAStudent)),
+      reader_(std::make_unique<Worker>(std::move(post), kFileThreads, kMaxFilesOfAStudent)) {}
 
 LectureSite::~LectureSite() = default;
 
@@ -227,25 +275,19 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
   if (grant == nullptr) {
     send(refuse_token(std::get<TokenFault>(verdict)));
   } else if (target->part == Part::kList) {
-    lister_->answer(std::move(send), [this, grant = *grant, query = request.query] {
+    lister_->answer(grant->student, std::move(send), [this, grant = *grant, query = request.query] {
       return list_lectures(library_, forms_, grant, query);
     });
   } else if (const auto lecture = find_lecture(library_, target->lecture);
-             !lecture && library_.unsure_of(target->lecture)) {
-    send(unreadable());
-  } else if (!grant->allows(target->lecture,
-                            lecture ? lecture->courses : std::vector<std::string>())) {
-    send(net::text_response(403, "The token does not allow this lecture"));
-  } else if (!lecture) {
-    send(net::text_response(404, "There is no such lecture"));
-  } else if (!is_open(*lecture, *grant)) {
-    send(not_open_yet(*lecture));
+             auto refused = refusal(library_, *grant, target->lecture, lecture)) {
+    send(*std::move(refused));
   } else if (target->part == Part::kDescription) {
     send({.body = describe_to(*grant, *lecture).dump()});
   } else {
-    reader_->answer(std::move(send), [this, lecture = *lecture, part = target->part, request] {
-      return read_part(files_, lecture, part, request);
-    });
+    reader_->answer(grant->student, std::move(send),
+                    [this, lecture = *lecture, part = target->part, request] {
+                      return read_part(files_, bodies_, lecture, part, request);
+                    });
   }
   return true;
 }

@@ -8,12 +8,14 @@
 #include "adapters/media/search.h"
 #include "adapters/media/small_files.h"
 #include "adapters/net/http.h"
+#include "app/site/shared_bodies.h"
 
 namespace convoy {
 
 // What a browser fetches from an edge besides routes: the catalogue page, the player, and each
 // lecture's description, captions and poster (docs/lectures.md). Lists and files are made on
 // threads of its own, so they never delay frames. With 1,024 of either waiting, it answers 503.
+// A student who has too many waiting gets 429.
 class LectureSite {
  public:
   // Runs a function on the thread that calls handle(). Called from another thread.
@@ -33,8 +35,13 @@ class LectureSite {
   auth::TokenKeyFile& tokens_;
   media::SearchForms forms_;  // For the lister's thread alone.
   media::SmallFiles files_;
+  SharedBodies bodies_;
   std::unique_ptr<Worker> lister_;
   std::unique_ptr<Worker> reader_;
 };
+
+// The answer to any request about that lecture, if the student may not have it now.
+std::optional<net::HttpResponse> refuse_lecture(const media::DiskLibrary& library,
+                                                const Grant& grant, LectureId id);
 
 }  // namespace convoy

@@ -1,12 +1,12 @@
 // Tokens and launches that the course platform signs with its own keys.
 
 #include <absl/strings/escaping.h>
-#include <cjose/cjose.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
 
 #include "adapters/auth/launch.h"
+#include "adapters/auth/signer.h"
 
 namespace convoy::auth {
 namespace {
@@ -17,53 +17,9 @@ using nlohmann::json;
 constexpr WallTime kNow{1'800'000'000s};
 constexpr const char* kIssuer = "https://courses.example.edu";
 
-class Signer {
- public:
-  Signer(std::string id, cjose_jwk_t* key, const char* algorithm)
-      : id_(std::move(id)), key_(key, cjose_jwk_release), algorithm_(algorithm) {}
-  static Signer rsa(const std::string& id, std::size_t bits = 2048) {
-    return {id, cjose_jwk_create_RSA_random(bits, nullptr, 0, nullptr), "RS256"};
-  }
-  static Signer curve(const std::string& id) {
-    return {id, cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr), "ES256"};
-  }
-
-  json public_key() const {
-    const std::shared_ptr<char> text(cjose_jwk_to_json(key_.get(), false, nullptr), std::free);
-    json key = json::parse(text.get());
-    key["kid"] = id_;
-    return key;
-  }
-
-  std::string sign(json claims, const json& patch) const {
-    claims.merge_patch(patch);
-    const std::string content = claims.dump();
-    const std::shared_ptr<cjose_header_t> header(cjose_header_new(nullptr), cjose_header_release);
-    cjose_header_set(header.get(), "alg", algorithm_, nullptr);
-    cjose_header_set(header.get(), "kid", id_.c_str(), nullptr);
-    const std::shared_ptr<cjose_jws_t> token(
-        cjose_jws_sign(key_.get(), header.get(),
-                       reinterpret_cast<const std::uint8_t*>(content.data()), content.size(),
-                       nullptr),
-        cjose_jws_release);
-    const char* text = nullptr;
-    cjose_jws_export(token.get(), &text, nullptr);
-    return text;
-  }
-
- private:
-  std::string id_;
-  std::shared_ptr<cjose_jwk_t> key_;
-  const char* algorithm_;
-};
-
 std::string_view outcome(const auto& verdict) {
   const auto* fault = std::get_if<TokenFault>(&verdict);
   return fault != nullptr ? fault->code : "accepted";
-}
-
-std::string lti(const char* name) {
-  return std::string("https://purl.imsglobal.org/spec/lti/claim/") + name;
 }
 
 struct Platform : testing::Test {
@@ -138,6 +94,40 @@ TEST_F(Platform, IsNotImpersonated) {
   EXPECT_EQ(outcome(own.verify_viewer(content + ".", kNow, keys)), "bad_algorithm");
 }
 
+TEST_F(Platform, MayListEntriesThatAreNotUnderstoodBesideAGoodKey) {
+  const std::string good = rsa.public_key().dump();
+  std::vector<std::string> odd{
+      "5", "null", "[]", R"({"x":)" + std::string(100'000, '[') + std::string(100'000, ']') + "}"};
+  for (const char* name : {"alg", "use", "kid", "kty", "crv"}) {
+    for (const json& value : {json(), json(5), json::object()}) {
+      json entry = curve.public_key();
+      entry[name] = value;
+      odd.push_back(entry.dump());
+    }
+  }
+  for (const std::string& entry : odd) {
+    keys = PlatformKeys(kIssuer, R"({"keys":[)" + entry + "," + good + "]}");
+    EXPECT_EQ(outcome(verify(rsa)), "accepted");
+  }
+}
+
+TEST_F(Platform, MayWriteAKeysUnsetFieldsAsNull) {
+  json entry = rsa.public_key();
+  entry["alg"] = entry["use"] = nullptr;
+  keys = PlatformKeys(kIssuer, json{{"keys", {entry}}}.dump());
+  EXPECT_EQ(outcome(verify(rsa)), "accepted");
+}
+
+TEST_F(Platform, CanWithdrawItsLastKey) {
+  for (const json& left : {json::array(), json::array({weak.public_key()})}) {
+    keys = PlatformKeys(kIssuer, json{{"keys", left}}.dump());
+    EXPECT_EQ(outcome(verify(rsa)), "unknown_key");
+  }
+  for (const char* no_set : {"<html>", "{}", R"({"keys":null})", R"({"keys":"away"})"}) {
+    EXPECT_THROW(PlatformKeys(kIssuer, no_set), std::runtime_error) << no_set;
+  }
+}
+
 TEST_F(Platform, ALaunchesTokenIsVoidUnderAnotherIssuer) {
   const std::string launched = own.issue_viewer({"17"}, kNow + 1h, kIssuer);
   EXPECT_EQ(outcome(own.verify_viewer(launched, kNow, PlatformKeys(kIssuer))), "accepted");
@@ -168,6 +158,10 @@ TEST_F(Platform, LaunchesOnlyWhatWasAskedFor) {
       {{{"exp", 1'799'999'400}}, "wrong_clock"},
       {{{"exp", 1'800'000'660}, {"nbf", 1'800'000'600}}, "accepted"},
       {{{"exp", 1'800'000'661}, {"nbf", 1'800'000'601}}, "wrong_clock"},
+      {{{"exp", 1'800'000'660}, {"iat", 1'800'000'600}}, "accepted"},
+      {{{"exp", 1'800'000'661}, {"iat", 1'800'000'601}}, "wrong_clock"},
+      {{{"exp", 1'800'003'000}, {"iat", 1'799'999'400}}, "accepted"},
+      {{{"exp", 1'800'002'999}, {"iat", 1'799'999'399}}, "wrong_clock"},
       {{{"exp", 1'799'000'000}, {"nonce", "earlier"}}, "other_browser"},
       {{{"exp", 1'800'000'060'000}}, "bad_expiry"},
       {{{"exp", nullptr}}, "bad_expiry"},

@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/token_faults.h"
@@ -131,7 +132,8 @@ TEST_F(Tokens, RefuseBadClaimsEvenIfSignedAndSayWhy) {
       {"not_yet_valid", {R"({"nbf":1800003600})", R"({"nbf":1800000000000})"}},
       {"wrong_audience", {R"({"aud":null})", R"({"aud":"lms"})"}},
       {"bad_subject",
-       {R"({"sub":null})", R"({"sub":""})", R"({"sub":7.5})", R"({"sub":"a\u0000b"})"}},
+       {R"({"sub":null})", R"({"sub":""})", R"({"sub":7.5})", R"({"sub":"a\u0000b"})",
+        R"({"sub":"a\u0085b"})"}},
       {"no_permission",
        {R"({"lectures":null})", R"({"lectures":null,"lecture":[7]})", R"({"lectures":7})",
         R"({"lectures":"7,12"})", R"({"lectures":[-1]})", R"({"lectures":[4294967303]})",
@@ -198,6 +200,49 @@ TEST_F(Tokens, SurviveARotationUntilTheirKeyIsRetired) {
   EXPECT_EQ(outcome(file.keys(Time(4s)).verify_viewer(new_token, kNow)), "accepted");
   EXPECT_THAT([&] { TokenKeys::load(folder.token_keys()); },
               ThrowsMessage<std::runtime_error>(HasSubstr("line 2")));
+}
+
+TEST_F(Tokens, HaveTheirClaimsReadOnlyOnceTheSignatureHolds) {
+  const std::string header = base64_url(json{{"alg", "HS256"}, {"kid", key.id}}.dump());
+  EXPECT_EQ(outcome(keys.verify_viewer(header + "." + base64_url("{[") + ".AAAA", kNow)),
+            "bad_signature");
+}
+
+TEST_F(Tokens, OutlastAKeyFileThatIsCutInsideASecret) {
+  const TokenKeyFile file(folder.token_keys());
+  auto after_writing = [&, seconds = 0](const std::string& content) mutable {
+    write_private_file(folder.token_keys(), content);
+    const std::string token = file.keys(Time(++seconds * 1s)).issue_viewer({"ada"}, kLater);
+    return outcome(keys.verify_viewer(token, kNow));
+  };
+  const std::string whole = read_file(folder.token_keys());
+  const std::string cut = whole.substr(0, whole.size() - 20);
+  EXPECT_EQ(after_writing(cut), "accepted");
+  EXPECT_EQ(after_writing(cut + "\n"), "accepted");
+  const TokenKey next = random_token_key(Audience::kViewer);
+  EXPECT_EQ(after_writing(whole + next.id + " " + next.secret.substr(0, 45)), "accepted");
+  // A last line with no end is no fault in itself.
+  EXPECT_EQ(after_writing(whole + next.id + " " + next.secret), "unknown_key");
+  EXPECT_EQ(after_writing(whole), "accepted");
+  EXPECT_EQ(after_writing(whole + "platform " + std::string(32, 'a')), "unknown_key");
+}
+
+TEST(KeyFolder, LosesNoChangeThatIsMadeBesideAnother) {
+  const net::TemporaryKeys folder;
+  std::vector<std::string> old_ids(8);
+  for (std::string& id : old_ids) id = folder.add_token_key();
+  folder.add_token_key();
+  const std::size_t before = read_token_keys(folder.token_keys()).size();
+  {
+    std::vector<std::jthread> commands;
+    for (const std::string& id : old_ids) {
+      commands.emplace_back([&] { folder.retire_token_key(id); });
+      commands.emplace_back([&] { folder.add_token_key(); });
+    }
+  }
+  const std::vector<TokenKey> left = read_token_keys(folder.token_keys());
+  EXPECT_EQ(left.size(), before);
+  for (const std::string& id : old_ids) EXPECT_EQ(std::ranges::count(left, id, &TokenKey::id), 0);
 }
 
 TEST(KeyFolder, IsPrivateAndNeverOverwritten) {

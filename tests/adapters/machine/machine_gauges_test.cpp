@@ -1,7 +1,10 @@
 #include "adapters/machine/machine_gauges.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/resource.h>
 
+#include <cstdlib>
 #include <thread>
 
 #include "base/core/clock.h"
@@ -17,6 +20,48 @@ TEST(MachineGauges, CountOwnBytesOnLoopback) {
   const Usage usage = gauges.read(start + 2s);
   EXPECT_DOUBLE_EQ(usage.bytes_per_second, 500'000);
   EXPECT_DOUBLE_EQ(usage.link_bytes_per_second, 1'000'000);
+}
+
+// On a thread in a network of its own, whose one interface has sent a megabyte.
+void with_an_interface(const std::function<void()>& test) {
+  std::jthread([&] {
+    if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs the right to make a network";
+    ASSERT_EQ(std::system("ip link add near type veth peer name far && ip link set far up && "
+                          "ip address add 192.0.2.1/24 dev near && ip link set near up && "
+                          "ip address add 2001:db8::1/64 dev near nodad && "
+                          "ip neighbour add 192.0.2.2 lladdr 2:0:0:0:0:2 dev near && "
+                          "ip route add default dev near && bash -c "
+                          "'for n in {1..1000}; do printf %1000s > /dev/udp/192.0.2.2/9; done'"),
+              0);
+    test();
+  }).join();
+}
+
+TEST(MachineGauges, FindTheInterfaceOfAnyKindOfAddress) {
+  with_an_interface([] {
+    for (const char* host : {"0.0.0.0", "192.0.2.1", "[::]", "[2001:db8::1]"}) {
+      const Time start = monotonic_now();
+      MachineGauges gauges(start, host, 0, 1, [] { return MachineGauges::Own(); });
+      EXPECT_GT(gauges.read(start + 1s).link_bytes_per_second, 0) << host;
+    }
+  });
+}
+
+TEST(MachineGauges, TakeAFileThatCannotBeOpenedForNoReading) {
+#ifdef CONVOY_SANITIZE
+  GTEST_SKIP() << "The sanitizer opens files of its own to check virtual calls.";
+#endif
+  with_an_interface([] {
+    const Time start = monotonic_now();
+    MachineGauges gauges(start, "192.0.2.1", 0, 1, [] { return MachineGauges::Own(); });
+    rlimit usual{};
+    getrlimit(RLIMIT_NOFILE, &usual);
+    const rlimit none{0, usual.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &none);
+    gauges.read(start + 1s);
+    setrlimit(RLIMIT_NOFILE, &usual);
+    EXPECT_LT(gauges.read(start + 2s).bytes_per_second, 100'000);
+  });
 }
 
 void run_for_200_ms() {

@@ -21,7 +21,10 @@ class LectureSiteTest : public media::ScratchTest {
     keys.create_missing();
     tokens_ = std::make_unique<auth::TokenKeyFile>(keys.token_keys());
     library_ = std::make_unique<media::DiskLibrary>(scratch / "media");
-    site_ = std::make_unique<LectureSite>(*library_, *tokens_, [](const auto& work) { work(); });
+    site_ = std::make_unique<LectureSite>(*library_, *tokens_, [this](const auto& work) {
+      held.wait();
+      work();
+    });
     sign_in({"ana"});
   }
 
@@ -31,13 +34,18 @@ class LectureSiteTest : public media::ScratchTest {
   }
 
   // Status 0 if the path is not the site's.
-  net::HttpResponse get(const std::string& path, const net::HttpFields& query = {}) {
+  std::future<net::HttpResponse> ask(const std::string& path, const net::HttpFields& query = {}) {
     auto answer = std::make_shared<std::promise<net::HttpResponse>>();
     auto response = answer->get_future();
     const bool handled =
         site_->handle({.method = "GET", .path = path, .query = query, .headers = headers},
                       [answer](net::HttpResponse given) { answer->set_value(std::move(given)); });
-    return handled ? response.get() : net::HttpResponse{.status = 0};
+    if (!handled) answer->set_value({.status = 0});
+    return response;
+  }
+
+  net::HttpResponse get(const std::string& path, const net::HttpFields& query = {}) {
+    return ask(path, query).get();
   }
 
   std::vector<LectureId> listed(const net::HttpFields& query = {}) {
@@ -50,6 +58,8 @@ class LectureSiteTest : public media::ScratchTest {
 
   net::HttpFields headers;
   bool more = false;
+  // The site's threads wait for it before they deliver an answer.
+  std::shared_future<void> held = std::async(std::launch::deferred, [] {}).share();
 
  private:
   std::unique_ptr<auth::TokenKeyFile> tokens_;
@@ -82,9 +92,12 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
       {"id": 0, "codec": "avc1.64001f", "width": 64, "height": 36, "mean_kbit_s": 512, "peak_kbit_s": 576}],
     "sound": null, "captions": {"language": "pt"},
     "caption_tracks": [{"language": "pt"}, {"language": "en-GB"}]})"_json);
-  EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "en-GB"}}).body, "WEBVTT en");
+  EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "en-GB"}}).content(), "WEBVTT en");
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "fr"}}).status, 404);
-  EXPECT_EQ(get("/v1/lectures/100000/captions").body, "WEBVTT");
+  EXPECT_EQ(get("/v1/lectures/100000/captions").content(), "WEBVTT");
+  EXPECT_EQ(get("/v1/lectures/100000/captions").content().data(),
+            get("/v1/lectures/100000/captions").content().data())
+      << "answers that wait for slow clients share one copy";
   EXPECT_EQ(json::parse(get("/v1/lectures/7").body).at("synthetic"), true);
   for (const char* missing : {"12000", "100001", "7/captions", "100000/poster"}) {
     EXPECT_EQ(get(std::string("/v1/lectures/") + missing).status, 404) << missing;
@@ -111,7 +124,8 @@ TEST_F(LectureSiteTest, OnlyTheWebFilesNeedNoToken) {
     EXPECT_EQ(response.status, 401) << path;
     EXPECT_TRUE(response.allow_any_origin) << "a course page must be able to read the refusal";
   }
-  EXPECT_THAT(get("/").body, ::testing::HasSubstr("player.js"));
+  EXPECT_THAT(get("/").content(), ::testing::HasSubstr("player.js"));
+  EXPECT_EQ(get("/player.js").content().data(), get("/player.js").content().data());
   headers["if-none-match"] = get("/player.js").headers.at("ETag");
   EXPECT_EQ(get("/player.js").status, 304);
   EXPECT_EQ(get("/sound-worklet.js").status, 200);
@@ -201,6 +215,39 @@ TEST_F(LectureSiteTest, TheBestMatchComesFirstAndPagesKeepThatOrder) {
   for (LectureId id = 100'053; id > 100'003; --id) expected.push_back(id);
   EXPECT_EQ(all, expected);
   EXPECT_FALSE(more);
+}
+
+TEST_F(LectureSiteTest, PagingTellsNothingOfAHiddenLecturesTitle) {
+  publish(1, {.title = "Trees and graphs", .courses = {"17"}});
+  publish(1, {.title = "Exam on trees", .courses = {"18"}});
+  publish(1, {.title = "Exam on trees", .courses = {"17"}, .release = 32'503'680'000});
+  start();
+  sign_in({"ana", std::vector<LectureId>(), {"17"}});
+  for (const char* word : {"trees", "graphs"}) {
+    for (const char* hidden : {"100001", "100002"}) {
+      EXPECT_EQ(listed({{"title", word}, {"before", hidden}}),
+                listed({{"title", word}, {"before", "100003"}}));
+    }
+  }
+}
+
+TEST_F(LectureSiteTest, OneStudentCannotKeepTheCatalogueFromAnother) {
+  publish(1);
+  start();
+  EXPECT_EQ(get("/v1/lectures", {{"title", std::string(1024, 'a')}}).status, 200);
+  EXPECT_EQ(get("/v1/lectures", {{"title", std::string(1025, 'a')}}).status, 400);
+  std::promise<void> go_on;
+  held = go_on.get_future().share();
+  std::vector<std::future<net::HttpResponse>> flood(2000);
+  for (auto& request : flood) request = ask("/v1/lectures");
+  sign_in({"bob"});
+  auto other = ask("/v1/lectures");
+  go_on.set_value();
+  EXPECT_EQ(other.get().status, 200);
+  EXPECT_EQ(flood.front().get().status, 200);
+  EXPECT_EQ(flood[100].get().status, 429);
+  sign_in({"ana"});
+  EXPECT_EQ(get("/v1/lectures").status, 200);
 }
 
 TEST_F(LectureSiteTest, WithoutItsFolderAnEdgeDoesNotSayThatALectureIsAbsent) {

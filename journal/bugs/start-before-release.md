@@ -1,0 +1,15 @@
+# `/start` answered before the release
+
+**State:** fixed
+
+**Cost:** Protocol: it now gives 403 with `Retry-After`.
+
+Found by an independent tester (a model).
+
+**Cause.** It had checks of its own, which left the release out.
+
+**Fix.** It shares the description's checks.
+
+**Tests.** `CoursePlatform.OnlyATeacherStartsALectureBeforeItsRelease` fails against 3915fcf.
+
+**Scripts.** Its script has not been run again.

@@ -1,0 +1,18 @@
+# A platform could not withdraw its last key
+
+**State:** fixed
+
+**Cost:** Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal.
+
+Found by an independent tester (a model). The scripts are `withdrawn-keys-still-trusted` and `withdrawn-key-still-trusted`. After
+`{"keys": []}`, tokens of the old key still worked.
+
+**Cause.** A valid set with no usable key was taken for an outage.
+
+**Fix.** Any valid set replaces the keys. An empty one is logged and shown in the status.
+
+**Tests.** `Platform.CanWithdrawItsLastKey` failed before the fix. `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt`
+covers a running edge.
+
+**Scripts.** `withdrawn-key-still-trusted` exits 2, and its control 2. The one that exits 2 stops before its trigger: it expects a
+list from an empty library, which now gives 503.
