@@ -13,4 +13,7 @@ start of its secret. A new key that is cut and followed by a line end is still t
 
 **Tests.** `Tokens.OutlastAKeyFileThatIsCutInsideASecret` failed before the fix.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `cut-key-file-taken` exits 2, and its control 2.
+
+It stops before its trigger: it expects a list from an empty library, which now gives 503. A copy that asks for `/v1/map` instead
+exits 0, and so does its control.

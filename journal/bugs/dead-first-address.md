@@ -14,3 +14,5 @@ either.
 
 **Tests.** `Dialling.PassesOverAnAddressThatRefusesAndOneThatIsSilent` tests the new class, so it was not run against the old
 code. The script exited 0 with this fix alone, while the keys still came through Convoy's own client.
+
+With the later fixes in place, each script and its control exited 0.

@@ -13,3 +13,6 @@ Found by an independent tester (a model). 179 of 180 requests followed by `shutd
 **Tests.** `Flood.AClientThatHasShutItsSendingHalfIsAnswered` failed before the fix, and the script exits 0. TCP cannot tell a
 close from half a close, so the test of a client that has gone, `Http.IgnoresAReplyToAClientThatHasGone`, now resets its
 connection.
+
+**Later,** an empty library began to answer its list with 503, so the script and its control both exit 1 for that path. A copy
+that asks for `/v1/map` instead exits 0, and so does its control.

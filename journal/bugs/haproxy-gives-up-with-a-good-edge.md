@@ -12,4 +12,4 @@ Found by an independent tester (a model). With two of three edges killed, 3 or 4
 
 **Tests.** `Proxy.ACrowdGetsItsPagesFromTheOneEdgeThatIsLeft` fails against 3915fcf with HAProxy.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `haproxy-gives-up-with-a-good-edge` exits 0, and its control 0.

@@ -15,4 +15,5 @@ without a test.
 **Tests.** `MachineGauges.FindTheInterfaceOfAnyKindOfAddress` failed before the fix. `Http.KnowsALoopbackPeerOfIpv4AtAnIpv6Port`
 was written with its fix, and not seen to fail.
 
-**Scripts.** `ipv6-listen-loses-link-rate` exits 0, and its control 0.
+**Scripts.** `ipv6-listen-loses-link-rate` exits 0, and its control 0. `dual-stack-admin-refuses-loopback` exits 0, and its
+control 0. `dual-stack-edge-sends-no-multicast` exits 0, and its control 0.

@@ -15,4 +15,4 @@ Signing the state would not have helped, since anybody can log in and get a sign
 
 **Tests.** `CoursePlatform.ALaunchNeedsARecentLoginInTheSameBrowser` fails against 3915fcf.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `launch-needs-no-login` exits 0, and its control 0.

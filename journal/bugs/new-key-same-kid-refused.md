@@ -12,4 +12,4 @@ Found by an independent tester (a model). After a rotation with no `kid`, or the
 
 **Tests.** `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt` fails against 3915fcf.
 
-**Scripts.** `new-key-same-kid-refused` exits 0.
+**Scripts.** `new-key-same-kid-refused` exits 0, and its control 0.

@@ -12,3 +12,5 @@ Found by an independent tester (a model). After seconds without descriptors, an 
 
 **Tests.** `MachineGauges.TakeAFileThatCannotBeOpenedForNoReading` failed before the fix. The script exits 0, but no longer
 reaches the gauge, as files are kept.
+
+With the later fixes in place, each script and its control exited 0.

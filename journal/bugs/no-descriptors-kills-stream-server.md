@@ -17,3 +17,5 @@ fix. The script exits 0.
 
 **A design that was dropped** before it was built closed a stranger whenever a new socket got a high number. The freed numbers are
 low, so the high ones would have filled all the same.
+
+With the later fixes in place, each script and its control exited 0.

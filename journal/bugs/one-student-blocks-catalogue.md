@@ -13,4 +13,4 @@ Found by an independent tester (a model). After 1,000 searches of 15 KB, another
 **Tests.** `LectureSiteTest.OneStudentCannotKeepTheCatalogueFromAnother` failed before the fix. The limit for files shares its
 code, and has no test of its own.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `one-student-blocks-catalogue` exits 0, and its control 0.

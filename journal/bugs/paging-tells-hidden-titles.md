@@ -13,4 +13,4 @@ permit.
 
 **Tests.** `LectureSiteTest.PagingTellsNothingOfAHiddenLecturesTitle` failed before the fix.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `paging-tells-hidden-titles` exits 0, and its control 0.

@@ -12,4 +12,4 @@ Found by an independent tester (a model). The scripts are `platform-clock-ahead-
 
 **Tests.** New cases of `Platform.LaunchesOnlyWhatWasAskedFor` failed before the fix.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `platform-clock-ahead-accepted` exits 0, and its control 0. `launch-clock-ahead-accepted` exits 0, and its control 0.

@@ -18,3 +18,5 @@ Claims are now parsed after the signature has held, and for the log only when a 
 **Tests.** `Flood.OfRequestsKeepsNoLinkWaiting`, with and without socket threads, saw a link's message wait behind all 200
 requests before the fix. `FloodOfSocketThreads.IsRefusedWhileTheirHomeHasTooManyRequestsWaiting` failed too. Both scripts exited 0
 with the queues alone, before the claims were changed.
+
+With the later fixes in place, each script and its control exited 0.

@@ -12,4 +12,4 @@ Found by an independent tester (a model). Both commands exited 0, and one key st
 
 **Tests.** `KeyFolder.LosesNoChangeThatIsMadeBesideAnother` failed before the fix.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `retired-key-comes-back` exits 0, and its control 0.

@@ -13,3 +13,5 @@ longer waits for a look-up as it ends.
 
 **Tests.** `Names.ASlowOneDelaysNoOther` and `Names.TheLastAnswerHoldsWhileANewOneIsSlow` need the new constructor, so they were
 not run against the old code. The script exited 0 with this fix alone.
+
+With the later fixes in place, each script and its control exited 0.

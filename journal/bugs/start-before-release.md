@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Tests.** `CoursePlatform.OnlyATeacherStartsALectureBeforeItsRelease` fails against 3915fcf.
 
-**Scripts.** Its script has not been run again.
+**Scripts.** `start-before-release` exits 0, and its control 0.

@@ -14,5 +14,7 @@ Found by an independent tester (a model). The scripts are `withdrawn-keys-still-
 **Tests.** `Platform.CanWithdrawItsLastKey` failed before the fix. `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt`
 covers a running edge.
 
-**Scripts.** `withdrawn-key-still-trusted` exits 2, and its control 2. The one that exits 2 stops before its trigger: it expects a
-list from an empty library, which now gives 503.
+**Scripts.** `withdrawn-keys-still-trusted` exits 0, and its control 0. `withdrawn-key-still-trusted` exits 2, and its control 2.
+The one that exits 2 stops before its trigger: it expects a list from an empty library, which now gives 503.
+
+A copy that asks for `/v1/map` instead exits 0, and so does its control.
