@@ -95,7 +95,7 @@ TEST_F(Platform, IsNotImpersonated) {
 }
 
 TEST_F(Platform, MayListEntriesThatAreNotUnderstoodBesideAGoodKey) {
-  const std::string good = rsa.public_key().dump();
+  const std::string rest = "," + rsa.public_key().dump() + "]}";
   std::vector<std::string> odd{
       "5", "null", "[]", R"({"x":)" + std::string(100'000, '[') + std::string(100'000, ']') + "}"};
   for (const char* name : {"alg", "use", "kid", "kty", "crv"}) {
@@ -106,7 +106,7 @@ TEST_F(Platform, MayListEntriesThatAreNotUnderstoodBesideAGoodKey) {
     }
   }
   for (const std::string& entry : odd) {
-    keys = PlatformKeys(kIssuer, R"({"keys":[)" + entry + "," + good + "]}");
+    keys = PlatformKeys(kIssuer, R"({"keys":[)" + (entry + rest));
     EXPECT_EQ(outcome(verify(rsa)), "accepted");
   }
 }

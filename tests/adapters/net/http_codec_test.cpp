@@ -1,5 +1,6 @@
 #include "adapters/net/http_codec.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 namespace convoy::net {
@@ -73,10 +74,12 @@ TYPED_TEST(HttpLimits, HoldForATrailerAndForAChunksLine) {
   this->expect_in_any_pieces(last_chunk + "X: short\r\n\r\n", ParseState::kDone);
   for (const std::size_t size : {20'000, 66'000}) {
     const std::string filler(size, 'a');
-    this->expect_in_any_pieces(last_chunk + "X: " + filler + "\r\n\r\n", ParseState::kTooLarge);
-    this->expect_in_any_pieces(last_chunk + filler + ": a\r\n\r\n", ParseState::kTooLarge);
-    this->expect_in_any_pieces(this->chunked + "1;" + filler + "\r\na\r\n0\r\n\r\n",
-                               ParseState::kTooLarge);
+    for (const std::string& bytes :
+         {fmt::format("{}X: {}\r\n\r\n", last_chunk, filler),
+          fmt::format("{}{}: a\r\n\r\n", last_chunk, filler),
+          fmt::format("{}1;{}\r\na\r\n0\r\n\r\n", this->chunked, filler)}) {
+      this->expect_in_any_pieces(bytes, ParseState::kTooLarge);
+    }
   }
 }
 
