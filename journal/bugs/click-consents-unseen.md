@@ -17,3 +17,7 @@ The same rule covers the button that starts, Dismiss, and "Save it here".
 
 Browser tests that answered an offer in the instant of its appearing now look at it first. The seeded test's first judge was
 wrong: it forgot a consent when the other player's place moved by a few frames, which the 3 s margin allows.
+
+The first fix added up the time between drawings, at most 250 ms each. The control of `two-elements-overwrite-place` then failed twice: its
+tab is behind another, and seems to be drawn rarely, so the offer never counted as read. The time now runs from the first drawing, unless the
+page is hidden or the player is scrolled away.

@@ -82,7 +82,7 @@ export async function convoyInChromium(origin: string, token: string): Promise<S
     page.evaluate((time) => {
       const at = performance.now();
       subject.currentTime = time;
-      if (subject.paused) subject.play();
+      if (subject.paused) void subject.play();
       return at;
     }, frame / 25);
   const edge = (): Promise<string | undefined> => page.evaluate(() => subject.diagnostics?.edge);

@@ -2,7 +2,7 @@
 
 import { Api, type Lecture } from "../player/api.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
-import { followKeptLink, keepLink, linksCanWork } from "./kept-link.js";
+import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
 import { part, Shelf } from "./shelf.js";
 import { findToken } from "./token.js";
 
@@ -49,9 +49,8 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
 async function run(token: string): Promise<void> {
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api);
-  // With a token that has run out, a link that has just been opened waits for the next launch.
-  let linkIsNew = new URLSearchParams(location.search).has("lecture");
-  const shelf = new Shelf(api, () => linkIsNew && keepLink());
+  void keepLinkIfRefused(api);
+  const shelf = new Shelf(api);
   const search = part<HTMLInputElement>("#search");
   let searchTimer = 0;
   search.oninput = () => {
@@ -64,7 +63,6 @@ async function run(token: string): Promise<void> {
   let player = showLecture(token, shelf);
   const refreshShelf = async (): Promise<void> => {
     await shelf.refresh();
-    linkIsNew = false;
     if (!player) await shelf.learnEdges();
   };
   void refreshShelf();
@@ -93,9 +91,9 @@ async function run(token: string): Promise<void> {
     const link = (event.target as Element).closest("a");
     if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
-    history.pushState(null, "", link.href);
+    history.pushState(history.state, "", link.href);
     player = showLecture(token, shelf);
-    if (player) player.play();
+    if (player) void player.play();
     else refresh();
     scrollTo(0, 0);
   };

@@ -1,6 +1,6 @@
 // A link to a moment signs nobody in. The browser that opens one keeps it for the next launch.
 
-import type { Api } from "../player/api.js";
+import { type Api, HttpError } from "../player/api.js";
 import { formatTime, parseTime } from "../player/ui/time.js";
 
 const COOKIE = "convoy-link";
@@ -25,6 +25,16 @@ export function keepLink(): string {
   return `This link leads to ${moment} of a lecture. Open the lectures from your course, which signs you in and takes you there.`;
 }
 
+/** For a tab whose sign-in has run out, or is for another course. */
+export async function keepLinkIfRefused(api: Api): Promise<void> {
+  const { search } = location;
+  const lecture = new URLSearchParams(search).get("lecture") ?? "";
+  if (!/^\d+$/.test(lecture)) return;
+  const error = await api.json(`lectures/${lecture}`).catch((failure: unknown) => failure);
+  if (!(error instanceof HttpError) || error.opensIn !== undefined) return;
+  if ([401, 403].includes(error.status) && location.search === search) keepLink();
+}
+
 /** Puts a kept link into the address, if this student may follow it and chose no other lecture. */
 export async function followKeptLink(api: Api): Promise<void> {
   const [, lecture, t] = new RegExp(`${COOKIE}=(\\d+)(?:@([\\d:]+))?`).exec(document.cookie) ?? [];
@@ -32,5 +42,5 @@ export async function followKeptLink(api: Api): Promise<void> {
   if (!lecture || (chosen ?? lecture) !== lecture) return;
   if (!chosen && !(await api.json(`lectures/${lecture}`).catch(() => undefined))) return;
   setCookie("", 0);
-  history.replaceState(null, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
+  history.replaceState(history.state, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
 }

@@ -1,4 +1,4 @@
-import { type Api, HttpError, type Lecture, type Start } from "../player/api.js";
+import { type Api, type Lecture, type Start } from "../player/api.js";
 import { messageForFinalError } from "../player/ui/messages.js";
 import { formatTime } from "../player/ui/time.js";
 
@@ -32,10 +32,7 @@ export class Shelf {
   /** Each with the description that it was made from. */
   private cards = new Map<number, { made: string; element: Element }>();
 
-  constructor(
-    private readonly api: Api,
-    private readonly onSignedOut: () => void,
-  ) {}
+  constructor(private readonly api: Api) {}
 
   search(title: string): Promise<void> {
     this.title = title;
@@ -74,7 +71,6 @@ export class Shelf {
       const final = messageForFinalError(error);
       this.outOfReach = final === undefined;
       part("#message").textContent = final ?? "Can’t reach the video service. Trying again soon…";
-      if (error instanceof HttpError && error.status === 401) this.onSignedOut();
     }
   }
 

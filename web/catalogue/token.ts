@@ -1,21 +1,36 @@
-const TOKEN = "convoy.token";
+import { expiryOf, studentOf } from "../player/claims.js";
+
+const SIGN_INS = "convoy.sign-ins";
 const TAB = "convoy.tab";
+const MOST_SIGN_INS = 20;
 // A tab in the background may be slow to wake.
 const ASK_OPENER_MS = 2000;
 
-/** The token that has arrived, or else the one that this tab has kept, and the tab's name. */
-function keep(arrived: string | null): { token: string | null; tab: string | null } {
+interface SignIn {
+  token: string;
+  /** Its name, which the tab's history and its links carry. */
+  tab: string;
+}
+
+/**
+ * The token that has arrived, or else the one under which this page of the tab's history was
+ * opened, as each course has its own. Only the latest student's are kept.
+ */
+function keep(arrived: string | null): Partial<SignIn> {
   const tab = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
-    if (arrived) {
-      sessionStorage.setItem(TOKEN, arrived);
-      sessionStorage.setItem(TAB, tab);
+    const kept = JSON.parse(sessionStorage.getItem(SIGN_INS) ?? "[]") as SignIn[];
+    if (!arrived) {
+      const own = kept.find((each) => each.tab === history.state);
+      return own && expiryOf(own.token) > Date.now() ? own : (kept[0] ?? {});
     }
-    return { token: sessionStorage.getItem(TOKEN), tab: sessionStorage.getItem(TAB) };
+    const earlier = kept.filter(({ token }) => studentOf(token) === studentOf(arrived));
+    const all = [{ token: arrived, tab }, ...earlier].slice(0, MOST_SIGN_INS);
+    sessionStorage.setItem(SIGN_INS, JSON.stringify(all));
   } catch {
     // A browser that blocks other sites' cookies denies storage to a course page's frame.
-    return { token: arrived, tab };
   }
+  return arrived ? { token: arrived, tab } : {};
 }
 
 function channelOf(tab: string): BroadcastChannel {
@@ -53,10 +68,12 @@ function serveNewTabs(tab: string, token: string): void {
  */
 export async function findToken(): Promise<string | null> {
   const fragment = new URLSearchParams(location.hash.slice(1));
-  if (location.hash) history.replaceState(null, "", location.pathname + location.search);
+  if (location.hash) history.replaceState(history.state, "", location.pathname + location.search);
   const opener = fragment.get("tab");
   const arrived = fragment.get("token") ?? (opener && (await askTab(opener)));
   const { token, tab } = keep(arrived);
-  if (tab && token) serveNewTabs(tab, token);
+  if (!tab || !token) return null;
+  history.replaceState(tab, "");
+  serveNewTabs(tab, token);
   return token;
 }

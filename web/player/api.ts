@@ -111,7 +111,7 @@ export class Api {
 
   /** Call when the page has set one. */
   keepToken(): void {
-    if (!this.studentChanged) this.ownToken = this.credentials.token;
+    if (!this.studentChanged) this.ownToken = this.credentials.token.trim();
   }
 
   /** A few of these are asked too when the server does not answer. */
@@ -122,7 +122,7 @@ export class Api {
   /** Whether the edge is there, and would take the token. */
   async reaches(edge: string, lecture: number): Promise<boolean> {
     try {
-      const response = await this.fetchFrom(edge, `lectures/${lecture}`, "no-store");
+      const response = await this.fetchFrom(edge, `lectures/${lecture}`);
       await response.text();
       return isFromAnEdge(response) && response.status !== 401;
     } catch {
@@ -155,7 +155,8 @@ export class Api {
   }
 
   private renewToken(): Promise<void> {
-    const { credentials, token: old } = this;
+    const { credentials } = this;
+    const old = credentials.token;
     if (this.studentChanged) return Promise.resolve();
     if (credentials.refreshToken && performance.now() > this.renewedAt + RENEW_AT_MOST_EVERY_MS) {
       this.renewedAt = performance.now();
@@ -211,11 +212,12 @@ export class Api {
     return response;
   }
 
-  private fetchFrom(host: string, path: string, cache?: RequestCache): Promise<Response> {
+  private fetchFrom(host: string, path: string): Promise<Response> {
     return fetch(`${this.server.protocol}//${host}/v1/${path}`, {
       headers: { Authorization: `Bearer ${this.token}` },
       signal: AbortSignal.timeout(TIMEOUT_MS),
-      cache,
+      // After Back a browser answers from its cache, with an old place. Files have their own rules.
+      cache: /\/(poster|captions)/.test(path) ? "default" : "no-store",
     });
   }
 }

@@ -4,6 +4,8 @@ import { WarmSocket } from "./warm-socket.js";
 // Chromium delays each handshake of a page by up to 5 s × 2^(n - 16), where n is about its failures
 // for each success in the last two to four minutes. This many keep that to a few milliseconds.
 const MOST_FAILURES_IN_A_ROW = 6;
+// A handshake may take this many times as long as the quickest, and more after each that has failed.
+const HANDSHAKE_SLACK = 1.5;
 const PAUSED_PLAYERS_CONNECTED = 2;
 
 /**
@@ -12,6 +14,7 @@ const PAUSED_PLAYERS_CONNECTED = 2;
  */
 export class PageSockets {
   private failuresInARow = 0;
+  private quickestHandshake?: number;
   private warm?: { owner: object; socket: WarmSocket };
   private latestUsed: object[] = [];
 
@@ -20,11 +23,23 @@ export class PageSockets {
     return this.failuresInARow >= MOST_FAILURES_IN_A_ROW;
   }
 
+  /** How long a healthy edge's handshake may take. `guess` serves until one has been timed. */
+  handshakeLimit(guess: number): number {
+    // A wary page leaves its handshakes to finish anyway.
+    const steps = this.wary ? 1 : 1 + this.failuresInARow;
+    return (this.quickestHandshake ?? guess) * HANDSHAKE_SLACK ** steps;
+  }
+
   open(api: Api, edge: string, first?: string): WebSocket {
     const socket = api.openSocket(edge, first);
+    const dialled = performance.now();
     let opened = false;
     socket.addEventListener("open", () => {
       opened = true;
+      this.quickestHandshake = Math.min(
+        this.quickestHandshake ?? Infinity,
+        performance.now() - dialled,
+      );
       this.failuresInARow = 0;
     });
     socket.addEventListener("close", () => opened || this.failuresInARow++);

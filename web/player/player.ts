@@ -8,6 +8,7 @@ import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol
 import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
 import { PageSockets } from "./page-sockets.js";
+import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
@@ -68,6 +69,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private lifetime?: AbortController;
   /** Play is wanted, and waits for the lecture or for the sound. */
   private playWhenReady = false;
+  private readonly playPromise = new PlayPromise();
   private announced = "pause";
   private animation = 0;
   private stalledSince = Infinity;
@@ -104,7 +106,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   get playbackRate(): number {
-    return (this.session?.speed ?? this.controls.preferences.speed) / 100;
+    return this.controls.preferences.speed / 100;
   }
 
   set playbackRate(rate: number) {
@@ -131,7 +133,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     };
   }
 
-  play(): void {
+  play(): Promise<void> {
+    const promise = this.playPromise.get();
+    this.startPlaying();
+    return promise;
+  }
+
+  private startPlaying(): void {
     const { session } = this;
     this.playWhenReady = !session;
     if (this.loadRefused) this.reload();
@@ -139,20 +147,30 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const began = gestureBegan();
     const sound = this.presentation?.sound;
     sound?.wake();
-    if (!sound?.mayBeBlocked) return session.play(began);
+    const play = (): void => {
+      session.play(began);
+      this.playPromise.resolve();
+    };
+    if (!sound?.mayBeBlocked) return play();
     // A lecture that ran on in silence would be saved as watched.
     this.playWhenReady = true;
     void sound.starts().then((started) => {
       if (this.session !== session || !this.playWhenReady) return;
       this.playWhenReady = false;
-      if (started) session.play(began);
-      else this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
+      if (started) return play();
+      this.playPromise.reject("NotAllowedError", MESSAGES.blocked);
+      this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
     });
   }
 
   pause(): void {
-    this.playWhenReady = false;
+    this.cancelPlay();
     this.session?.pause();
+  }
+
+  private cancelPlay(): void {
+    this.playWhenReady = false;
+    this.playPromise.reject("AbortError", "The play was interrupted.");
   }
 
   onPreferences({ muted, volume, language }: Preferences): void {
@@ -209,12 +227,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private onToken(): void {
     const { api } = this;
     if (!api) return;
-    if (api.studentChanged) this.playWhenReady = false;
+    if (api.studentChanged) this.cancelPlay();
     if (api.studentChanged || this.loadRefused) this.reload();
     else api.keepToken();
   }
 
   private onVisibilityChange(): void {
+    if (document.hidden) this.session?.onSight({});
     // A phone may discard a hidden page without another word.
     if (document.hidden) return this.session?.savePlace();
     this.session?.checkPlace();
@@ -273,7 +292,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         // The page's `refreshToken` may do better next time.
         const renewable = error instanceof HttpError && error.status === 401 && this.refreshToken;
         this.loadRefused = final !== undefined && !renewable && token === api.token;
-        if (this.loadRefused) return;
+        if (this.loadRefused) return this.playPromise.reject("NotSupportedError", final!);
         await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }
@@ -332,7 +351,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { speed } = this.controls.preferences;
     if (speed !== session.speed) void session.setSpeed(speed);
     this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
-    if (this.playWhenReady) this.play();
+    if (this.playWhenReady) this.startPlaying();
     // After any play that the page makes as soon as the lecture is ready.
     setTimeout(() => session.warmUp());
   }
@@ -346,10 +365,11 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
     if (state === this.announced) return;
+    const events = state === "ended" && this.announced === "play" ? ["pause", state] : [state];
     this.announced = state;
     if (state === "play") this.startMoment.spend(this.getAttribute("lecture")!);
     // A listener may call the player, which is in the middle of a tick.
-    queueMicrotask(() => this.dispatchEvent(new Event(state)));
+    queueMicrotask(() => events.forEach((type) => this.dispatchEvent(new Event(type))));
   }
 
   private watchForStall({ paused, playhead, feed }: Viewing): void {

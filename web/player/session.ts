@@ -3,7 +3,7 @@ import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
-import { type Offer, OtherPlace } from "./core/other-place.js";
+import { type Offer, OtherPlace, type Sight } from "./core/other-place.js";
 import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
@@ -76,7 +76,7 @@ export class Session implements Environment {
     private readonly api: Api,
     public lecture: Lecture,
     start: Start,
-    exchangeTime: number,
+    private readonly exchangeTime: number,
     private readonly options: SessionOptions,
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
@@ -105,6 +105,11 @@ export class Session implements Environment {
       window.setInterval(() => this.tick(), TICK_MS),
       window.setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS),
     ];
+  }
+
+  get handshakeTurn(): number {
+    // On an open connection the exchange was one round trip, and a handshake with TLS is three.
+    return this.options.sockets.handshakeLimit(3 * this.exchangeTime);
   }
 
   get position(): number {
@@ -140,9 +145,9 @@ export class Session implements Environment {
     if (edge && !this.viewing && !this.closed) this.options.sockets.warmUp(this, this.api, edge);
   }
 
-  /** Call at each refresh of a screen that the student can see, with what it says. */
-  onDrawn(says: "place" | "takeover"): void {
-    this.otherPlace.onDrawn(this.now(), says);
+  /** Call at each refresh of the screen, and when the page is hidden. */
+  onSight(sight: Sight): void {
+    this.otherPlace.onSight(this.now(), sight);
   }
 
   acceptOffer(): void {
@@ -193,9 +198,10 @@ export class Session implements Environment {
   }
 
   async setSpeed(speed: number): Promise<void> {
+    const actedAt = this.now();
     this.options.speed = speed;
     await Promise.race([this.fetchRoute(), delay(ROUTE_WAIT_MS)]);
-    this.act((viewing) => viewing.setSpeed(this.options.speed));
+    this.act((viewing) => viewing.setSpeed(this.options.speed, actedAt));
   }
 
   savePlace(): void {
@@ -362,7 +368,8 @@ export class Session implements Environment {
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;
       if (status === 401) this.options.onTrouble({ kind: "expired" });
-      if (status !== 404) return;
+      // To a token that names a course, a lecture that is gone is forbidden.
+      if (status !== 404 && status !== 403) return;
       this.refuseUnplayed("not_found");
       this.act((viewing) => viewing.onRefused("not_found", 0));
     } finally {

@@ -1,7 +1,7 @@
 // What a browser, a proxy and an edge allow a page.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { describe, test, type TestContext } from "node:test";
 import type { Session } from "../player/session.js";
 import { LECTURE, routeTo } from "./support/network.js";
 import { Page } from "./support/page.js";
@@ -58,6 +58,60 @@ test("it connects though another script's failures have made every handshake wai
   assert(wait < 20_000, `${wait} ms`);
   await page.run(15_000);
   assert.equal(page.openConnections.length, 1);
+});
+
+/** Behind a proxy, where a handshake takes three round trips and an HTTP exchange one. */
+function distantPage(context: TestContext): Page {
+  const page = new Page(context);
+  page.route = routeTo("site/edges/a", "site/edges/b", "site/edges/c");
+  page.httpDelay = 120;
+  for (const edge of [page.a, page.b, page.c]) edge.handshakeDelay = 400;
+  return page;
+}
+
+test("a distant start lets its first edge's handshake finish", async (t) => {
+  const session = await distantPage(t).watch(1000);
+  assert.equal(session.viewing!.feed.edge, "site/edges/a");
+});
+
+test("a distant seek during a failover is served in time", async (t) => {
+  const page = distantPage(t);
+  const session = await page.watch(1000);
+  page.edge(session.viewing!.feed.edge!).state = "dead";
+  await page.run(250);
+  session.seek(50_000);
+  await page.run(1000);
+  assert(session.position > 50_000);
+});
+
+test("one edge that does not find the lecture does not end it", async (t) => {
+  const page = new Page(t);
+  page.route = routeTo("a", "b", "c");
+  const session = await page.watch(1000);
+  page.a.state = "dead";
+  page.b.refusal = "not_found";
+  await page.run(3000);
+  assert.deepEqual([session.viewing!.feed.edge, session.paused], ["c", false]);
+});
+
+test("a change of speed counts its wait for the route towards its start", async (t) => {
+  const page = new Page(t);
+  page.httpDelay = 400;
+  const session = await page.open(1000);
+  session.play();
+  await page.run(1000);
+  const changed = page.now();
+  void session.setSpeed(150);
+  while (session.viewing!.speed !== 150 || session.viewing!.jumping) await page.run(5);
+  for (const { position } = session; session.position === position;) await page.run(5);
+  assertOnTime(page.now() - changed);
+});
+
+test("a token with a final newline is used without it", async (t) => {
+  const page = new Page(t);
+  page.credentials.token = "first\n";
+  await page.watch(1000);
+  assert.deepEqual(page.dialled, [{ edge: "a", token: "first" }]);
 });
 
 test("a proxy's 404 for an edge that it no longer has ends no lecture", async (t) => {

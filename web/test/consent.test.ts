@@ -1,7 +1,7 @@
 // A place is saved over only by a choice that began after it was offered, and only by its student.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { describe, test, type TestContext } from "node:test";
 import { studentOf } from "../player/claims.js";
 import type { Session } from "../player/session.js";
 import { Page, tokenOf } from "./support/page.js";
@@ -140,6 +140,21 @@ test("a paused player leaves alone what another on its page has saved", async (t
   for (const session of [upper, lower]) session.savePlace();
   await page.run(1000);
   assert.equal(page.stored, upper.position);
+});
+
+describe("KnownBug", () => {
+  test("a first save that an outage has delayed past a pause is lost", async (t) => {
+    const page = new Devices(t);
+    page.phoneSaves(100);
+    const session = await page.open(500);
+    page.a.saveFailure = "no_quorum";
+    await page.playAdvisedly(session);
+    session.pause();
+    page.a.saveFailure = undefined;
+    await page.run(10_000);
+    const check = (): void => assert.equal(page.stored, session.position, "the pause is not saved");
+    assert.throws(check, /the pause is not saved/);
+  });
 });
 
 test("the next student on a page gets nothing of the last one's unsaved place", async (t) => {

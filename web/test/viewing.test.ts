@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import { Path } from "../player/core/path.js";
 import { Playhead } from "../player/core/playhead.js";
 import { LECTURE, PAYLOAD_BYTES } from "./support/network.js";
@@ -224,4 +224,23 @@ test("a first message that was late does not delay the start twice", () => {
   playhead.noteArrival(1040, 5, 40);
   assert(playhead.advance(1040, 10));
   assert.equal(playhead.position, 1);
+});
+
+describe("KnownBug", () => {
+  test("a slow decoder skips frames", () => {
+    const rig = playing();
+    rig.decodeTime = 80;
+    rig.run(20_000);
+    assert.throws(() => assert.deepEqual(rig.starts(), [1010], "it skipped"), /it skipped/);
+  });
+
+  test("a slow decoder plays on in a pause", () => {
+    const rig = playing();
+    rig.decodeTime = 80;
+    rig.run(4000);
+    rig.viewing.pause();
+    const painted = rig.painted.length;
+    rig.run(5000);
+    assert.throws(() => assert(rig.painted.length <= painted + 3, "it played on"), /it played on/);
+  });
 });

@@ -20,6 +20,8 @@ export interface Environment {
    * behind a proxy, and Firefox for all ports of a machine.
    */
   readonly dialsInTurn?: boolean;
+  /** How long a handshake may take, from its turn, before it is cancelled for one that waits. */
+  readonly handshakeTurn?: number;
   now(): number;
   random(): number;
   /** Raises no event before it has returned. */

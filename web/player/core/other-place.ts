@@ -4,8 +4,6 @@ import { FRAMES_PER_SECOND } from "./protocol.js";
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
 /** A student needs this long to take in an offer. */
 export const READING_MS = 800;
-// Of a longer gap between two drawings, the page was hidden or busy for the rest.
-const LONGEST_DRAWING_MS = 250;
 
 /** A saved place that playing from here would overwrite. */
 export interface Offer {
@@ -18,16 +16,20 @@ function isNear(one: number, other: number | undefined): boolean {
   return other !== undefined && Math.abs(one - other) <= SAME_PLACE_FRAMES;
 }
 
-/** How long some words have been in the student's sight. */
+/** What the student can see. */
+export interface Sight {
+  place?: boolean;
+  /** The word that another device is saving, with the button that takes the position back. */
+  takeover?: boolean;
+}
+
+/** When some words have been in the student's sight for long enough, without a break. */
 class Reading {
-  private drawnAt?: number;
-  private shownFor = 0;
   private readAt = Infinity;
 
-  onDrawn(now: number): void {
-    this.shownFor += Math.min(now - (this.drawnAt ?? now), LONGEST_DRAWING_MS);
-    this.drawnAt = now;
-    if (this.shownFor >= READING_MS) this.readAt = Math.min(this.readAt, now);
+  note(now: number, inSight = false): void {
+    if (inSight) this.readAt = Math.min(this.readAt, now + READING_MS);
+    else if (now < this.readAt) this.readAt = Infinity;
   }
 
   doneBy(time: number): boolean {
@@ -45,7 +47,6 @@ export class OtherPlace {
   private settled?: number;
   /** The place that was on offer when they chose, which alone may be saved over. */
   private consent?: number;
-  /** Of the word that another device is saving, with the button that takes the position back. */
   private takeover = new Reading();
   /** They have asked to save here, whatever is stored. */
   private insisting = false;
@@ -65,9 +66,10 @@ export class OtherPlace {
     this.noted = worthIt ? { frame, kind, reading } : undefined;
   }
 
-  /** Call at each refresh of a screen that the student can see, with what it says. */
-  onDrawn(now: number, says: "place" | "takeover"): void {
-    (says === "place" ? this.noted?.reading : this.takeover)?.onDrawn(now);
+  /** Call at each refresh of the screen, and when the page is hidden. */
+  onSight(now: number, { place, takeover }: Sight): void {
+    this.noted?.reading.note(now, place);
+    this.takeover.note(now, takeover);
   }
 
   /** The student is at this place, so it is theirs to leave. */

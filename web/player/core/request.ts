@@ -29,6 +29,9 @@ export class Request {
   private hedged = false;
   private readonly answerBy: number;
   private refuseAt: number;
+  /** When a handshake last ended, so that the next could begin. */
+  private turnBegan = -Infinity;
+  private shaking?: Attempt;
 
   constructor(
     private readonly environment: Environment,
@@ -133,9 +136,10 @@ export class Request {
   /** A frozen edge never ends its handshake, and would hold up the dial of its rival. */
   private unblockDials(now: number, handshake: number): void {
     const [older, newer] = this.attempts.filter(({ dialled, link }) => dialled && !link.opened);
-    if (older && newer && now >= newer.asked + Math.max(handshake, HEDGE_MS)) {
-      this.giveUpOn(older.link);
-    }
+    if (older !== this.shaking) this.turnBegan = now;
+    this.shaking = older;
+    if (!older || !newer || now < this.turnBegan + (this.environment.handshakeTurn ?? 0)) return;
+    if (now >= newer.asked + Math.max(handshake, HEDGE_MS)) this.giveUpOn(older.link);
   }
 
   private hedgeTime({ handshake, path }: Routes): number {

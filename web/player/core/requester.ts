@@ -126,7 +126,9 @@ export class Requester {
     }
     if (!this.asking) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
-    const othersMayAdmit = refused.reason === "edge_full" && !refused.everywhere;
+    // An edge whose clock is slow does not find a lecture that has just been released.
+    const othersMayAdmit =
+      refused.reason === "not_found" || (refused.reason === "edge_full" && !refused.everywhere);
     if (!othersMayAdmit && !mustWait) return this.fail(refused);
     this.request.onEdgeFull(refused, this.routes.handshake);
     return undefined;

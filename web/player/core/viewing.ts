@@ -239,10 +239,10 @@ export class Viewing implements FeedListener {
     if (this.paused && !this.ended) this.place.onScreen = target;
   }
 
-  setSpeed(speed: number): void {
+  setSpeed(speed: number, actedAt = this.environment.now()): void {
     if (speed === this.speed) return;
     if (!this.paused) this.saver.press();
-    this.actedAt = this.environment.now();
+    this.actedAt = Math.max(this.actedAt, actedAt);
     if (this.jump) return this.askJump({ ...this.jump, speed });
     this.move(this.position, speed, !this.paused);
   }
@@ -336,7 +336,7 @@ export class Viewing implements FeedListener {
   }
 
   onRefused(reason: Refusal, retry: number): void {
-    if (reason === "not_found" && this.playsFromBuffer()) {
+    if (isFinal(reason) && reason !== "replaced" && this.playsFromBuffer()) {
       this.halt();
       this.missing = true;
       this.connectAt = this.backoff.afterFailure(SAVE_INTERVAL_MS);

@@ -15,13 +15,13 @@ export interface Stage {
   onPainted: (frame: number) => void;
   onTick: () => void;
   onFailure: (part: "picture" | "sound" | "captions") => void;
-  onMended: (part: "picture" | "captions") => void;
+  onMended: (part: "picture" | "sound" | "captions") => void;
   /** The lecture lacks captions that its description named. */
   onOutdated: () => void;
   onSilenced: () => void;
 }
 
-const CAPTIONS_RETRY_MS = 1000;
+const RETRY_MS = 1000;
 // A seek keeps the old picture for as long as a good one takes, so that the screen does not flash.
 const OLD_PICTURE_MS = 600;
 // The painter may trail the playhead by a few frames.
@@ -74,7 +74,7 @@ export class Presentation {
     });
     if (lecture.sound) {
       this.sound = new Sound(stage.onSilenced);
-      this.sound.load(stage.scripts, stage.onTick).catch(() => onFailure("sound"));
+      void this.loadSound(this.sound);
     }
   }
 
@@ -107,6 +107,20 @@ export class Presentation {
     this.sound?.close();
   }
 
+  private async loadSound(sound: Sound): Promise<void> {
+    const { stage } = this;
+    const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
+    for (let attempt = 0; !this.closed; attempt++) {
+      try {
+        await sound.load(stage.scripts, attempt, stage.onTick);
+        return stage.onMended("sound");
+      } catch {
+        stage.onFailure("sound");
+        await delay(backoff.afterFailure(RETRY_MS) - performance.now());
+      }
+    }
+  }
+
   private showCaptions(cues: VTTCue[], language: string): void {
     this.captions.use(cues, language);
     if (this.painted !== undefined) this.captions.show(this.painted);
@@ -126,7 +140,7 @@ export class Presentation {
         if (!wanted()) return;
         if (error instanceof HttpError && error.status === 404) this.stage.onOutdated();
         else this.stage.onFailure("captions");
-        await delay(backoff.afterFailure(CAPTIONS_RETRY_MS) - performance.now());
+        await delay(backoff.afterFailure(RETRY_MS) - performance.now());
       }
     }
   }

@@ -22,6 +22,7 @@ export class Sound {
   private readonly context = new AudioContext({ sampleRate: SAMPLE_RATE });
   private readonly gain = new GainNode(this.context);
   private node?: AudioWorkletNode;
+  private worklet?: Promise<void>;
   private makeDecoder?: MakeDecoder;
   private decoder?: SoundDecoder;
   private cut?: Place["cut"];
@@ -53,11 +54,13 @@ export class Sound {
     return Promise.race([resumed, delay(LONGEST_START_MS)]);
   }
 
-  /** Rejects if the browser cannot make sound. */
-  async load(scripts: URL, onTick: () => void): Promise<void> {
+  /** Rejects if the browser cannot make sound, or a script has not come. */
+  async load(scripts: URL, attempt: number, onTick: () => void): Promise<void> {
+    // A browser never fetches a module again from an address that has failed.
+    const query = attempt === 0 ? "" : `?attempt=${attempt}`;
     [this.makeDecoder] = await Promise.all([
-      findDecoder(new URL("opus.js", scripts)),
-      this.context.audioWorklet.addModule(new URL("sound-worklet.js", scripts)),
+      findDecoder(new URL(`opus.js${query}`, scripts)),
+      (this.worklet ??= this.addWorklet(new URL(`sound-worklet.js${query}`, scripts))),
     ]);
     this.node = new AudioWorkletNode(this.context, "convoy-sound", {
       numberOfInputs: 0,
@@ -65,6 +68,15 @@ export class Sound {
     });
     this.node.port.onmessage = onTick;
     this.node.connect(this.gain).connect(this.context.destination);
+  }
+
+  private async addWorklet(script: URL): Promise<void> {
+    try {
+      await this.context.audioWorklet.addModule(script);
+    } catch (error) {
+      this.worklet = undefined;
+      throw error;
+    }
   }
 
   /** Browsers allow sound only after a click or a key. */

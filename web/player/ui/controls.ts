@@ -19,7 +19,7 @@ const IN_VIEW_SHARE = 0.25;
 export interface ControlsOwner {
   readonly session?: Session;
   readonly release?: Release;
-  play(): void;
+  play(): unknown;
   onPreferences(preferences: Preferences): void;
 }
 

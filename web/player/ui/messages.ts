@@ -21,14 +21,14 @@ export const MESSAGES = {
   blocked: "The browser wants a click before it plays sound. Press Play to start.",
   insecure: "This page must be opened over HTTPS to play the lecture.",
   picture: "This browser can’t play the lecture. Try a recent Chrome, Edge, Firefox or Safari.",
-  sound: "The sound couldn’t be started.",
+  sound: "The sound couldn’t be started. Trying again…",
   captions: "The captions couldn’t be loaded. Trying again…",
   copied: "Link copied.",
 } as const;
 
 export function messageForRefusal(reason: string, retrying: boolean): string {
-  if (reason === "not_found") return MESSAGES.notFound;
-  if (reason === "forbidden") return MESSAGES.forbidden;
+  // The student had access when it loaded. To a course's token, a removed lecture is forbidden.
+  if (reason === "not_found" || reason === "forbidden") return MESSAGES.notFound;
   if (!retrying) return MESSAGES.notNow;
   if (reason === "unreachable") return MESSAGES.unreachable;
   return reason === "no_quorum" ? MESSAGES.noPosition : MESSAGES.busy;

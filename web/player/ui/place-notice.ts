@@ -38,8 +38,10 @@ export class PlaceNotice {
     const trouble = session?.viewing?.placeTrouble;
     // Before the first play, the offer is a button beside the one that starts.
     const offer = session?.viewing && trouble?.kind !== "rewound" ? session.offer : undefined;
-    if (inSight && trouble?.kind !== "rewound") session?.onDrawn("place");
-    if (inSight && !offer && trouble?.kind === "superseded") session?.onDrawn("takeover");
+    session?.onSight({
+      place: inSight && trouble?.kind !== "rewound",
+      takeover: inSight && !offer && trouble?.kind === "superseded",
+    });
     const saying = JSON.stringify(offer ?? trouble ?? "");
     if (saying === this.said) return;
     this.said = saying;

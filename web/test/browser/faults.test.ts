@@ -77,7 +77,7 @@ test("a second student joins the stream, and they share one after a drain too", 
   const time = await viewer.page.evaluate(() => player.currentTime);
   await companion.page.evaluate((there) => {
     player.currentTime = there;
-    player.play();
+    void player.play();
   }, time);
   await companion.watch(1);
   const drained = await shareStream(viewer, companion);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import { Cluster } from "./cluster.js";
 import { launchBrowser, Viewer } from "./viewer.js";
@@ -64,6 +65,67 @@ test("the next lecture has a `play` event of its own", async (t) => {
   await viewer.page.evaluate(() => player.setAttribute("lecture", "4"));
   await viewer.play();
   assert.equal(await viewer.page.evaluate("plays"), 2);
+});
+
+test("`play()`, `playbackRate` and the events at the end are a video's", async (t) => {
+  const viewer = await embed(t, `lecture="${lecture}" start="58" token="${await newToken()}"`);
+  const seen = await viewer.page.evaluate(async () => {
+    const seen: unknown[] = [];
+    for (const type of ["play", "pause"]) player.addEventListener(type, () => seen.push(type));
+    const ended = new Promise((resolve) => player.addEventListener("ended", resolve));
+    await player.play().catch(() => seen.push("refused"));
+    player.playbackRate += 0.25;
+    player.playbackRate += 0.25;
+    const rate = player.playbackRate;
+    await ended;
+    return [...seen, rate];
+  });
+  assert.deepEqual(seen, ["play", "pause", 1.5]);
+});
+
+test("the sound's script is asked for again", async (t) => {
+  const id = await cluster.ingest("Sound", 5, "-c:a aac");
+  const script = `window.attempts = 0;
+    const { addModule } = Worklet.prototype;
+    AudioWorklet.prototype.addModule = function (url) {
+      return attempts++ ? addModule.call(this, url) : Promise.reject(new TypeError());
+    }`;
+  const viewer = await embed(t, `lecture="${id}" token="${await newToken()}"`, script);
+  await viewer.until(() => (window as { attempts?: number }).attempts === 2);
+  await viewer.page.getByText("sound couldn’t").waitFor({ state: "detached" });
+});
+
+test("a removed lecture is not said to be forbidden to a course's student", async (t) => {
+  const id = String(await cluster.ingest("Gone", 60, "-an"));
+  await cluster.convoy("lectures", "edit", id, "--course", "5");
+  const token = await cluster.convoy("token", "enrolled", "--course", "5");
+  const headers = { Authorization: `Bearer ${token}` };
+  while (!(await fetch(`${cluster.origin}/v1/lectures/${id}`, { headers })).ok) await sleep(100);
+  const viewer = await embed(t, `lecture="${id}" token="${token}"`);
+  await viewer.play();
+  await cluster.convoy("lectures", "remove", id);
+  await viewer.page.getByText("isn’t available").waitFor();
+});
+
+test("Back uses the sign-in of its own course, and the place of today", async (t) => {
+  const tokenFor = (id: string): Promise<string> =>
+    cluster.convoy("token", "both", "--lectures", id);
+  const viewer = await openCatalogue(t, `?lecture=3#token=${await tokenFor("3")}`);
+  const { page } = viewer;
+  await viewer.play();
+  await page.evaluate(() => (player.currentTime = 1800));
+  await viewer.pauseAndSave();
+  await page.goto(`${cluster.origin}/?lecture=4#token=${await tokenFor("4")}`);
+  await page.locator("#start").waitFor();
+  await page.goBack();
+  await page.getByText(/Play from 30:0/).waitFor();
+  await viewer.play();
+});
+
+test("a link that meets another course's sign-in is kept too", async (t) => {
+  const token = await cluster.convoy("token", "other", "--lectures", "4");
+  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
+  await viewer.until(() => document.cookie.includes("convoy-link=3@0:30"));
 });
 
 test("the picture comes back after a decoder has failed several times", async (t) => {

@@ -114,7 +114,7 @@ test("a pause just after the start sharpens, and Play goes on sharp from the nex
   await viewer.play();
   assert.equal(await viewer.page.evaluate(() => painted[0]?.width), SMALLEST);
   await shows(viewer, await pause(viewer), SHARPEST);
-  assert.deepEqual(await widthsAfter(viewer, () => player.play()), [SHARPEST]);
+  assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
   assert.deepEqual(await viewer.runStarts(), [0]);
 });
 
@@ -148,7 +148,7 @@ test("a pause at any moment after a far seek shows the place, sharp", async (t) 
     const target = 430 - 70 * index;
     const moved = await viewer.page.evaluate(
       async ([frame, time]) => {
-        player.play();
+        void player.play();
         player.currentTime = frame / 25;
         await new Promise((resolve) => setTimeout(resolve, time));
         player.pause();
@@ -167,7 +167,7 @@ test("scrubbing before the first play shows the place, and saves nothing", async
   const stored = await cluster.convoy("positions", "export", `reader-${students}`);
   assert.doesNotMatch(stored, /"lecture"/);
   assert(await viewer.page.locator("#start").isHidden());
-  assert.deepEqual(await widthsAfter(viewer, () => player.play()), [SHARPEST]);
+  assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
 });
 
 test(
@@ -187,7 +187,7 @@ test(
     assert(first.frame < 5 * 25, `only from frame ${first.frame}`);
     assert.deepEqual(await widthsAfter(viewer, () => (player.playbackRate = 1.5)), [SHARPEST]);
     await pause(viewer);
-    assert.deepEqual(await widthsAfter(viewer, () => player.play()), [SHARPEST]);
+    assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
     assert.deepEqual(await viewer.runStarts(), [0]);
   },
 );
@@ -197,7 +197,7 @@ test("a link too slow for the sharp video still gets a sharp pause", chromiumOnl
   await slowDown(viewer, 600);
   await viewer.play();
   await shows(viewer, await pause(viewer), SHARPEST);
-  assert.deepEqual(await widthsAfter(viewer, () => player.play()), [SMALLEST]);
+  assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SMALLEST]);
   assert.deepEqual(await viewer.runStarts(), [0]);
 });
 

@@ -89,7 +89,9 @@ export class Connection implements Socket {
     private readonly network: Network,
     readonly edge: Edge,
     private readonly events: SocketEvents,
-  ) {}
+  ) {
+    if (edge.handshakeDelay > 0) this.spokeAt = network.now() + edge.handshakeDelay;
+  }
 
   get flowing(): boolean {
     return this.next !== undefined && this.next < this.before;

@@ -8,7 +8,15 @@ import { DEFAULT_LIMITS } from "../../player/core/frame-buffer.js";
 import type { PlayerMessage } from "../../player/core/protocol.js";
 import { PageSockets } from "../../player/page-sockets.js";
 import { Session, type SessionOptions } from "../../player/session.js";
-import { type Connection, Edge, LECTURE, Network, routeTo, STEP_MS } from "./network.js";
+import {
+  type Connection,
+  Edge,
+  LECTURE,
+  Network,
+  ONE_WAY_MS,
+  routeTo,
+  STEP_MS,
+} from "./network.js";
 
 export function tokenOf(student: string, serial = 1): string {
   return `header.${btoa(JSON.stringify({ sub: student, jti: serial }))}.signature`;
@@ -34,6 +42,7 @@ export class Page extends Network {
   validToken = "first";
   /** The student can see the players. */
   inSight = true;
+  httpDelay = ONE_WAY_MS;
   lecture: Partial<Lecture> = LECTURE;
   /** Hosts for which a proxy says 404. */
   readonly retired = new Set<string>();
@@ -87,9 +96,8 @@ export class Page extends Network {
       departures: this.departures,
       sockets: this.sockets,
       onTick: () => {
-        if (!this.inSight) return;
-        session?.onDrawn("place");
-        if (!session?.offer && session?.viewing?.saver.superseded) session.onDrawn("takeover");
+        const takeover = !session?.offer && session?.viewing?.saver.superseded;
+        session?.onSight(this.inSight ? { place: true, takeover } : {});
       },
       onTrouble: (trouble) => this.troubles.push(trouble),
     }).then((opened) => (session = opened));
@@ -153,7 +161,7 @@ export class Page extends Network {
       const fail = (): void => reject(new TypeError("Failed to fetch"));
       signal?.addEventListener("abort", fail);
       if (state === "dead") this.later(fail);
-      if (state === "well") this.later(() => resolve(response as Response));
+      if (state === "well") this.later(() => resolve(response as Response), this.httpDelay);
     });
   }
 }

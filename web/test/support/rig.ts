@@ -13,12 +13,15 @@ export class Rig extends Network {
   readonly painted: { frame: number; at: number }[] = [];
   readonly troubles: Trouble[] = [];
   mayReplace = true;
+  /** How long a picture takes to decode. */
+  decodeTime = 0;
   private readonly painter = new Painter(
     {
       prepare() {},
       close() {},
       // As a decoder would, it needs everything since the key frame.
-      paint(buffer, frame) {
+      paint: (buffer, frame) => {
+        if (this.time < (this.painted.at(-1)?.at ?? 0) + this.decodeTime) return false;
         const payload = buffer.at(frame);
         if (!payload || !buffer.at(buffer.keyBefore(frame))) return false;
         assert.equal(new DataView(payload.buffer, payload.byteOffset).getUint32(0, true), frame);

@@ -11,4 +11,4 @@ Found by an independent tester (a model). It was a lead from reading, and a test
 **Fix.** A screen that is playing from its buffer goes on, and asks again when that has run out.
 
 **Tests.** "a removed lecture plays its buffer, and then stops and says so" in `web/test/failures.test.ts` failed before the fix.
-It was not tried in a browser.
+The script and its control exit 0.
