@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** a catalogue tab that is reloaded after the upgrade needs a new launch, as its token is kept under another name
+**Cost:** none
 
 Found by an independent tester (a model). The player said that the student had no access.
 

@@ -1,6 +1,7 @@
 import { expiryOf, studentOf } from "../player/claims.js";
 
-const SIGN_INS = "convoy.sign-ins";
+const TOKEN = "convoy.token";
+const EARLIER = "convoy.earlier";
 const TAB = "convoy.tab";
 const MOST_SIGN_INS = 20;
 // A tab in the background may be slow to wake.
@@ -19,14 +20,17 @@ interface SignIn {
 function keep(arrived: string | null): Partial<SignIn> {
   const tab = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
-    const kept = JSON.parse(sessionStorage.getItem(SIGN_INS) ?? "[]") as SignIn[];
+    const kept = JSON.parse(sessionStorage.getItem(EARLIER) ?? "[]") as SignIn[];
+    const [token, name] = [sessionStorage.getItem(TOKEN), sessionStorage.getItem(TAB)];
+    if (token && name) kept.unshift({ token, tab: name });
     if (!arrived) {
       const own = kept.find((each) => each.tab === history.state);
       return own && expiryOf(own.token) > Date.now() ? own : (kept[0] ?? {});
     }
-    const earlier = kept.filter(({ token }) => studentOf(token) === studentOf(arrived));
-    const all = [{ token: arrived, tab }, ...earlier].slice(0, MOST_SIGN_INS);
-    sessionStorage.setItem(SIGN_INS, JSON.stringify(all));
+    const earlier = kept.filter((each) => studentOf(each.token) === studentOf(arrived));
+    sessionStorage.setItem(EARLIER, JSON.stringify(earlier.slice(0, MOST_SIGN_INS - 1)));
+    sessionStorage.setItem(TOKEN, arrived);
+    sessionStorage.setItem(TAB, tab);
   } catch {
     // A browser that blocks other sites' cookies denies storage to a course page's frame.
   }
