@@ -24,7 +24,9 @@ CONVOY = os.environ.get("CONVOY", str(Path(__file__).parents[2] / "build/convoy"
 
 
 def convoy_report(parts: list[Path], flags: list[str]) -> str:
-    done = subprocess.run([CONVOY, "report", *parts, *flags], capture_output=True, text=True)
+    # Hosts are judged one by one too, and gaps_in reports a part that is missing.
+    command = [CONVOY, "report", "--partial", *map(str, parts), *flags]
+    done = subprocess.run(command, capture_output=True, text=True)
     if done.returncode not in (0, 1):
         raise ValueError(done.stderr.strip())
     return done.stdout

@@ -16,6 +16,8 @@ struct Fault {
   Address address;   // and an edge by the address that they dial.
   Duration at{};
   Duration until = Duration::max();  // When it came back. It matters for a store replica alone.
+  // Nobody noted its end, so a student's save that is acknowledged after it ends it for them.
+  bool open_ended = false;
 };
 
 }  // namespace convoy::check

@@ -54,6 +54,7 @@ struct Violation {
   // to, and any handover or cause of lost frames.
   std::set<std::string> path;
   std::set<std::string> beside;
+  Duration last_quorum{};  // When the student's last acknowledged save was sent.
 };
 
 // A stretch of time in which these nodes served a viewer.

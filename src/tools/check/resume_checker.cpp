@@ -118,6 +118,7 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
   found->acknowledged = true;
   const Save save = *found;
   witness_.findings.acknowledgement.add(time - save.sent);
+  witness_.last_quorum = std::max(witness_.last_quorum, save.sent);
   const auto same_lecture = [&](const Save& other) { return other.lecture == save.lecture; };
   saves_.erase(std::remove_if(saves_.begin(), found, same_lecture), found);
   // The player goes on sending its last place until the latest save of it is answered.

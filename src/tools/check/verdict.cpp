@@ -31,18 +31,25 @@ std::optional<Duration> latest_failure(std::span<const Fault> faults,
   return latest;
 }
 
-bool store_may_lack_quorum(std::span<const Fault> faults, Duration from, Duration to) {
+// Two replicas must be down, and one of them since the student's own shard last showed a quorum.
+bool store_may_lack_quorum(std::span<const Fault> faults, const Violation& violation, Duration from,
+                           Duration to) {
+  const Duration shown =
+      violation.last_quorum <= violation.time ? violation.last_quorum : Duration{};
   std::set<std::pair<std::string, Address>> down;
+  bool since_shown = false;
   for (const Fault& fault : faults) {
     if (fault.role == "store" && fault.at - kLateNotice <= to && fault.until >= from - kCatchUp) {
       down.emplace(fault.node, fault.address);
+      since_shown = since_shown || !fault.open_ended || fault.at + kRecoveryLimit >= shown;
     }
   }
-  return down.size() >= 2;
+  return down.size() >= 2 && since_shown;
 }
 
 bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
-  const bool store_down = store_may_lack_quorum(faults, suspicion.from, suspicion.to);
+  const bool store_down =
+      store_may_lack_quorum(faults, suspicion.violation, suspicion.from, suspicion.to);
   if (suspicion.no_quorum == NoQuorum::kExcusesAlone && store_down) return true;
   if (suspicion.no_quorum == NoQuorum::kNeededToo && !store_down) return false;
   for (Duration shift{}; shift <= suspicion.slide;) {
@@ -89,7 +96,8 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
     violation.what = fmt::format("no frame for {:.3f} s after the failure at {:.3f} s",
                                  to_seconds(outage.ended - last), to_seconds(last));
   } else if (!outage.unsaved.empty() &&
-             !(outage.told_no_quorum && store_may_lack_quorum(faults, from, outage.ended))) {
+             !(outage.told_no_quorum &&
+               store_may_lack_quorum(faults, outage.where, from, outage.ended))) {
     violation.what = outage.unsaved;
   } else {
     return;

@@ -53,6 +53,7 @@ Violation Witness::describe(Promise promise, Duration time, std::string what) co
     violation.stream_server = service->stream_server;
   }
   violation.until = time;
+  violation.last_quorum = last_quorum;
   const Duration from = time - kInFlight;
   const Duration to = time + kRateWindow;
   for (const Service& each : services_since(from)) {

@@ -43,6 +43,7 @@ class Witness {
   const Rules& rules;
   Findings& findings;
   LectureId lecture = 0;
+  Duration last_quorum{};  // As in Violation.
 
  private:
   StudentId student_;

@@ -29,8 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts, total, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Peaks, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, time, student, lecture, edge, stream_server,
-                                   what, on_screen, until, path, beside)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Violation, promise, time, student, lecture, edge,
+                                                stream_server, what, on_screen, until, path, beside,
+                                                last_quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Service, edge, stream_server, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Suspicion, violation, from, to, services, slide, no_quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, where, noticed, ended, continued, unsaved,

@@ -313,8 +313,11 @@ check::Fault parse_fault(const std::string& text, const Measurement& run) {
     throw std::invalid_argument("--fault takes T:KIND:NODE, as in 420.5:kill:edge-3");
   }
   const double seconds = std::stod(match[1]);
-  check::Fault fault{
-      .kind = match[2], .role = "stream", .node = match[3], .at = from_seconds(seconds)};
+  check::Fault fault{.kind = match[2],
+                     .role = "stream",
+                     .node = match[3],
+                     .at = from_seconds(seconds),
+                     .open_ended = true};
   if (seconds >= kEarliestUnixTime) fault.at -= Duration(run.start_unix_micros);
   if (const auto known = run.nodes.find(fault.node); known != run.nodes.end()) {
     fault.role = known->second.role;

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "app/cli/command.h"
@@ -13,8 +15,15 @@ Command::Action define(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingFile);
   arguments->add_to(app);
-  return [files, arguments] {
+  auto partial = std::make_shared<bool>();
+  app.add_flag("--partial", *partial, "Judge these parts alone, though the run has others");
+  return [files, arguments, partial] {
     const Measurement run = merge_measurements(*files);
+    if (run.parts.size() != run.part_count && !*partial) {
+      throw std::runtime_error(
+          fmt::format("only {} of the run's {} parts are given, so it has no result",
+                      run.parts.size(), run.part_count));
+    }
     const ReportOptions options = arguments->resolve(run);
     if (options.from >= run.end) throw std::invalid_argument("--from is after the run's end");
     return print_report(make_report(run, options), arguments->json, std::cout);

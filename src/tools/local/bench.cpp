@@ -61,7 +61,12 @@ check::Fault inject(LocalCluster& cluster, const PlannedFault& plan, Time start)
   const auto [name, when] =
       cluster.inject_busiest(plan.role, plan.kind == "kill" ? SIGKILL : SIGSTOP);
   spdlog::info("{} {} at {:.2f} s", plan.kind, name, to_seconds(when - start));
-  return {plan.kind, plan.role, name, cluster.probe().address_of(name), when - start};
+  return {.kind = plan.kind,
+          .role = plan.role,
+          .node = name,
+          .address = cluster.probe().address_of(name),
+          .at = when - start,
+          .open_ended = true};
 }
 
 // Returns when the replay is over, with the faults as they happened.

@@ -130,6 +130,21 @@ TEST_F(Resume, OnlyTheLossOfTwoReplicasExcusesAMissingAcknowledgement) {
   EXPECT_THAT(violations({first, {.role = "store", .node = "store-2"}}), IsEmpty());
 }
 
+TEST_F(Resume, FaultsOfReplicasExcuseNothingOnceALaterSaveIsAcknowledged) {
+  const auto both = [](Duration at) {
+    return std::vector<Fault>{{.role = "store", .node = "store-1", .open_ended = true},
+                              {.role = "store", .node = "store-2", .at = at, .open_ended = true}};
+  };
+  play(0);
+  flow(20s);
+  const Duration lost = now - Time(1h);
+  acknowledges = false;
+  flow(12s);
+  EXPECT_THAT(violations(both(0s)),
+              ::testing::Contains(broke("resume", "not acknowledged in 5 s")));
+  EXPECT_THAT(violations(both(lost)), IsEmpty());
+}
+
 TEST_F(Resume, AnAcknowledgementMustRepeatThePosition) {
   acknowledges = false;
   play(0);
