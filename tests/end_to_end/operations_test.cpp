@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <sstream>
 
 #include "end_to_end/harness.h"
+#include "tools/load/measurement.h"
 
 namespace convoy::end_to_end {
 namespace {
@@ -72,6 +74,32 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
     EXPECT_EQ(outcome.exit_code, 2);
     EXPECT_THAT(outcome.errors, testing::HasSubstr(message));
   }
+}
+
+TEST_F(Operations, ARunThatLacksAPartHasNoResult) {
+  std::ostringstream part;
+  load::write_measurement({.end = 10s, .part_count = 2, .parts = {0}}, part);
+  const std::string file = write("part1.json", part.str());
+  const Outcome outcome = convoy({"report", file});
+  EXPECT_EQ(outcome.exit_code, 2);
+  EXPECT_THAT(outcome.errors, testing::HasSubstr("only 1 of the run's 2 parts"));
+  EXPECT_EQ(convoy({"report", "--partial", file}).exit_code, 0);
+}
+
+TEST_F(Operations, NodesThatAreToldToStopAreNoTroubleForTheNextDirector) {
+  start({.edges = 1, .stream_servers = 1, .directors = 2});
+  ASSERT_EQ(cluster_.stop("store-3"), 0);
+  const std::string elected = cluster_.probe().busiest("director");
+  ASSERT_EQ(cluster_.stop(elected), 0);
+  nlohmann::json status;
+  wait_until("the next one has given it up", [&] {
+    status = nlohmann::json::parse(operate({"status", "--json"}));
+    return std::ranges::any_of(status.at("nodes"), [&](const nlohmann::json& node) {
+      return node.at("name") == elected && node.at("state") == "down";
+    });
+  });
+  EXPECT_THAT(status.at("troubles").dump(), testing::Not(testing::HasSubstr(elected)));
+  EXPECT_THAT(status.at("troubles").dump(), testing::Not(testing::HasSubstr("store-3")));
 }
 
 }  // namespace

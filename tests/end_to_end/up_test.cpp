@@ -53,6 +53,17 @@ TEST_F(Up, LeavesNoChildWhenItIsKilledAndStartsAgainAsItWas) {
   EXPECT_EQ(read_file(config), edited);
 }
 
+TEST_F(Up, StartsAgainWithANodeThatIsDrained) {
+  const auto first = up("0", "Dashboard");
+  const Outcome drain = convoy({"drain", "stream-1", "--config", home_ / kConfigFileName});
+  ASSERT_EQ(drain.exit_code, 0) << drain.errors;
+  first->signal(SIGINT);
+  ASSERT_EQ(first->wait(), 0);
+  const auto second = up("0", "Dashboard");
+  const Config config = load_config(home_ / kConfigFileName);
+  wait_until("it drains again", [&] { return local::NodeProbe(config).is_draining("stream-1"); });
+}
+
 TEST_F(Up, NamesTheLogOfANodeThatCannotStart) {
   std::filesystem::create_directories(home_ / "data");
   write_file(home_ / "data/store-2", "not a folder");

@@ -41,6 +41,8 @@ export interface BusyLecture {
 export interface Status {
   director: string;
   troubles: string[];
+  /** Whether every shard of the store has a quorum that an edge reaches. */
+  saving: boolean;
   unheard_edges: string[];
   /** Earlier moments are too old, or another director's, whose counts have another origin. */
   history_from: number;

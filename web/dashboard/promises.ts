@@ -51,7 +51,13 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
       gain("slow_starts") + gain("refused"),
       `${said("admitted")} admitted, ${said("slow_starts")} slowly; ${said("refused")} refused`,
     ),
-    judge("Resume", gain("unsaved"), `${said("saved")} positions saved, ${said("unsaved")} not`),
+    status?.saving === false
+      ? judge("Resume", 1, "places are not being saved")
+      : judge(
+          "Resume",
+          gain("unsaved"),
+          `${said("saved")} positions saved, ${said("unsaved")} not`,
+        ),
     {
       promise: "Fraction",
       evidence: busiest

@@ -62,6 +62,7 @@ function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | u
   const edge = { name: "edge-1", role: "edge", address: "", state: "up", obstacle: "" };
   const status: Status = {
     ...{ director: "", troubles: [], unheard_edges: [], history_from: 0, lectures: [] },
+    saving: true,
     totals: history.at(-1)!,
     nodes: [{ ...edge, used: 0, capacity: 0 }],
     ...changes,
@@ -85,4 +86,9 @@ test("no report is never read as fine", () => {
   assert.deepEqual(verdicts(quiet, { nodes: [] }), unknown);
   assert.deepEqual(verdicts(quiet.slice(0, 2)), unknown);
   assert.equal(indicators([], undefined)[0]?.verdict, "unknown");
+});
+
+test("resume is not fine while the store cannot save, though nobody watches", () => {
+  const quiet = [moment(0, 0), moment(30, 0), moment(90, 0)];
+  assert.deepEqual(verdicts(quiet, { saving: false }), ["fine", "fine", "fine", "check"]);
 });

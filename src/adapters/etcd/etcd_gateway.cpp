@@ -1,11 +1,13 @@
 #include "adapters/etcd/etcd_gateway.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "adapters/crypto/crypto.h"
 #include "base/core/invariant.h"
 
 // The gateway writes keys and values in base64 and 64-bit numbers as strings, and leaves out fields
@@ -25,13 +27,39 @@ struct Stored {
   std::string revision = "0";
 };
 
-Stored read_range(const json& range) {
+// Seals the values of one key. The seal follows the value, in the shape of a protobuf field that a
+// reader passes over.
+class Seal {
+ public:
+  Seal(const std::string& seal_key, const std::string& key)
+      : key_(crypto::hmac_sha256(seal_key, key)) {}
+
+  std::string close(const std::string& value) const {
+    return value + std::string(kTag) + crypto::hmac_sha256(key_, value);
+  }
+
+  std::string open(const std::string& sealed) const {
+    if (sealed.size() < kBytes) return {};
+    std::string value = sealed.substr(0, sealed.size() - kBytes);
+    if (CRYPTO_memcmp(close(value).data(), sealed.data(), sealed.size()) != 0) return {};
+    return value;
+  }
+
+ private:
+  static constexpr std::string_view kTag = "z ";  // Field 15, of 32 bytes.
+  static constexpr std::size_t kBytes = kTag.size() + 32;
+
+  std::string key_;
+};
+
+Stored read_range(const json& range, const Seal& seal) {
   Stored stored;
   if (!range.contains("kvs")) return stored;
   const json& entry = range.at("kvs").at(0);
   if (!absl::Base64Unescape(entry.value("value", ""), &stored.value)) {
     throw std::invalid_argument("a value is not base64");
   }
+  stored.value = seal.open(stored.value);
   stored.lease = std::stoll(entry.value("lease", "0"));
   stored.revision = entry.at("mod_revision");
   return stored;
@@ -52,14 +80,15 @@ json replacement(const std::string& key, const Stored& seen, const std::string& 
           {"failure", json::array({read})}};
 }
 
-std::string read_replacement(const json& answer) {
-  return read_range(answer.at("responses").back().at("response_range")).value;
+std::string read_replacement(const json& answer, const Seal& seal) {
+  return read_range(answer.at("responses").back().at("response_range"), seal).value;
 }
 
 }  // namespace
 
-EtcdGateway::EtcdGateway(net::EventLoop& loop, const std::vector<Address>& endpoints, net::Tls tls)
-    : loop_(loop), tls_(std::move(tls)) {
+EtcdGateway::EtcdGateway(net::EventLoop& loop, const std::vector<Address>& endpoints,
+                         std::string_view secret, net::Tls tls)
+    : loop_(loop), seal_key_(crypto::hmac_sha256(secret, "etcd")), tls_(std::move(tls)) {
   invariant(!endpoints.empty(), "a director needs an etcd endpoint");
   for (const Address& address : endpoints) endpoints_.push_back({address});
 }
@@ -181,26 +210,32 @@ void EtcdGateway::keep_alive(Lease lease, Reply<bool> reply) {
 // It reads first, as a write in every round would grow etcd's history without end.
 void EtcdGateway::claim(const std::string& key, const std::string& value, Lease lease,
                         Reply<std::string> reply) {
-  call<Stored>("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, read_range,
-               [=, this, reply = std::move(reply)](const std::optional<Stored>& seen) {
-                 if (!seen) return reply(std::nullopt);
-                 const bool free =
-                     seen->value.empty() || (seen->value == value && seen->lease != lease);
-                 if (!free) return reply(seen->value);
-                 call<std::string>("/v3/kv/txn", replacement(key, *seen, value, lease),
-                                   read_replacement, reply);
-               });
+  const Seal seal(seal_key_, key);
+  call<Stored>(
+      "/v3/kv/range", {{"key", absl::Base64Escape(key)}},
+      [seal](const json& answer) { return read_range(answer, seal); },
+      [=, this, reply = std::move(reply)](const std::optional<Stored>& seen) {
+        if (!seen) return reply(std::nullopt);
+        const bool free = seen->value.empty() || (seen->value == value && seen->lease != lease);
+        if (!free) return reply(seen->value);
+        call<std::string>(
+            "/v3/kv/txn", replacement(key, *seen, seal.close(value), lease),
+            [seal](const json& answer) { return read_replacement(answer, seal); }, reply);
+      });
 }
 
 void EtcdGateway::get(const std::string& key, Reply<std::string> reply) {
   call<std::string>(
       "/v3/kv/range", {{"key", absl::Base64Escape(key)}},
-      [](const json& answer) { return read_range(answer).value; }, std::move(reply));
+      [seal = Seal(seal_key_, key)](const json& answer) { return read_range(answer, seal).value; },
+      std::move(reply));
 }
 
 void EtcdGateway::put(const std::string& key, const std::string& value, Reply<bool> reply) {
   call<bool>(
-      "/v3/kv/put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}},
+      "/v3/kv/put",
+      {{"key", absl::Base64Escape(key)},
+       {"value", absl::Base64Escape(Seal(seal_key_, key).close(value))}},
       [](const json&) { return true; }, std::move(reply));
 }
 

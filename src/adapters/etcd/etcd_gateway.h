@@ -12,10 +12,13 @@ namespace convoy {
 //
 // Members of different clusters would each elect a director. So it asks every endpoint now and then
 // whose member it is, passes over one that runs apart, and stops if it cannot tell which is right.
+//
+// It seals every value with the cluster secret. One without a good seal reads as absent.
 class EtcdGateway : public Etcd {
  public:
   // Endpoints are "host:port". There is at least one. With `tls` it speaks HTTPS.
-  EtcdGateway(net::EventLoop& loop, const std::vector<Address>& endpoints, net::Tls tls = nullptr);
+  EtcdGateway(net::EventLoop& loop, const std::vector<Address>& endpoints, std::string_view secret,
+              net::Tls tls = nullptr);
 
   // What is wrong with the set-up of etcd, or why the last call failed, or nothing.
   std::string trouble() const;
@@ -46,6 +49,7 @@ class EtcdGateway : public Etcd {
 
   net::EventLoop& loop_;
   std::vector<Endpoint> endpoints_;
+  std::string seal_key_;
   net::Tls tls_;
   Time next_survey_{};
   std::string last_failure_;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kElectionTime = 8s;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRetryInterval = 250ms;
+constexpr int kConflict = 409;
 constexpr int kNotElected = 503;
 
 std::vector<Address> configured_directors(const Config& config) {
@@ -60,6 +61,7 @@ nlohmann::json AdminClient::call(const std::string& method, const std::string& p
               ? body.value("error", "")
               : fmt::format("HTTP status {}: {}", result.response->status,
                             result.response->body.substr(0, result.response->body.find('\n')));
+      if (result.response->status == kConflict) throw AdminConflict(problem);
       if (result.response->status != kNotElected) throw std::runtime_error(problem);
     }
     if (std::chrono::steady_clock::now() >= deadline) {

@@ -9,6 +9,11 @@
 
 namespace convoy {
 
+// The director refuses an order, as the cluster stands.
+struct AdminConflict : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Calls the elected director's admin port, with tokens signed by the cluster's own keys.
 class AdminClient {
  public:

@@ -86,6 +86,27 @@ std::string drain_path(const std::string& node) {
   return "/v1/admin/drains/" + net::percent_encode(node);
 }
 
+// Repeats the order until it will outlast the director, who may change meanwhile.
+json give_order(AdminClient& client, const std::string& method, const std::string& name) {
+  constexpr auto kReportDelay = 3s;  // A peer that has just become ready may not have said so yet.
+  constexpr auto kPatience = 15s;
+  const auto start = std::chrono::steady_clock::now();
+  const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
+  while (waited() < kPatience) {
+    try {
+      json node = client.call(method, drain_path(name));
+      if (node.value("order_kept", true)) return node;
+    } catch (const AdminConflict&) {
+      if (waited() >= kReportDelay) throw;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  throw std::runtime_error(
+      fmt::format("the order is given, but has reached neither etcd nor {}, so a change of "
+                  "director would lose it",
+                  name));
+}
+
 void wait_until_drained(AdminClient& client, const std::string& name,
                         std::chrono::seconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -122,7 +143,7 @@ Command::Action define_drain(CLI::App& app) {
   app.add_flag("--no-wait", options->no_wait, "Give the order and return");
   return [make_client = add_client_options(app), options] {
     AdminClient client = make_client();
-    client.call("PUT", drain_path(options->node));
+    give_order(client, "PUT", options->node);
     if (!options->no_wait) {
       wait_until_drained(client, options->node, std::chrono::seconds(options->timeout_s));
     }
@@ -133,8 +154,9 @@ Command::Action define_drain(CLI::App& app) {
 Command::Action define_undrain(CLI::App& app) {
   auto name = std::make_shared<std::string>();
   app.add_option("node", *name, "The node's name")->required();
-  return [client = add_client_options(app), name] {
-    fmt::print("{} is {}\n", *name, text(client().call("DELETE", drain_path(*name)).at("state")));
+  return [make_client = add_client_options(app), name] {
+    AdminClient client = make_client();
+    fmt::print("{} is {}\n", *name, text(give_order(client, "DELETE", *name).at("state")));
     return 0;
   };
 }

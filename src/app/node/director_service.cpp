@@ -1,4 +1,6 @@
+#include "adapters/auth/key_folder.h"
 #include "adapters/etcd/etcd_gateway.h"
+#include "app/node/node_identity.h"
 #include "app/node/service.h"
 #include "app/site/dashboard.h"
 #include "roles/director/admin_api.h"
@@ -11,17 +13,13 @@ std::vector<Address> etcd_endpoints(const Config& config) {
   return config.cluster.etcd;
 }
 
-net::Tls etcd_tls(const Config::Etcd& etcd) {
-  if (etcd.authority.empty()) return nullptr;
-  if (etcd.certificate.empty()) return net::make_client_tls(etcd.authority);
-  return net::make_identified_client_tls(etcd.authority,
-                                         net::identity_in(etcd.certificate, etcd.private_key));
-}
-
 class DirectorService final : public Service {
  public:
   explicit DirectorService(const Context& context)
-      : etcd_(context.loop, etcd_endpoints(context.config), etcd_tls(context.config.etcd)),
+      : etcd_(
+            context.loop, etcd_endpoints(context.config),
+            auth::read_cluster_secret(auth::KeyFolder{context.config.keys.folder}.cluster_secret()),
+            make_etcd_tls(context.config.etcd)),
         director_(context.loop, etcd_, context.membership(NodeRole::kDirector)) {
     context.loop.listen_nodes(context.addresses.listen, director_);
     context.loop.add(director_);
@@ -33,11 +31,17 @@ class DirectorService final : public Service {
     return cause.empty() ? "no director is elected" : "no director is elected: " + cause;
   }
 
-  std::uint64_t load() override { return director_.leader() != nullptr ? 1 : 0; }
+  // It has nothing to move, and stays only until the next director would know why it has gone.
+  bool begin_drain() override {
+    director_.announce_leaving();
+    return leaving_ = true;
+  }
+
+  std::uint64_t load() override { return director_.leader() != nullptr && !leaving_ ? 1 : 0; }
 
   void measure(Readings& out, std::optional<LectureId> /*lecture*/) override {
     const ClusterMap& map = director_.member().router().map();
-    out.gauge("elected", load(), "1 for the elected director");
+    out.gauge("elected", director_.leader() != nullptr ? 1 : 0, "1 for the elected director");
     out.gauge("map_version", map.version, "The version of the map");
     out.gauge("map_nodes", map.nodes.size(), "Nodes in the map");
     out.gauge("placed_groups", map.placements.size(), "Busy merge groups that the map places");
@@ -57,6 +61,7 @@ class DirectorService final : public Service {
  private:
   EtcdGateway etcd_;
   Director director_;
+  bool leaving_ = false;
 };
 
 }  // namespace

@@ -32,7 +32,14 @@ class StoreService final : public Service {
     condition.shards = stats.shards;
   }
 
+  // It has nothing to move, and stays only to tell the director why it goes.
+  bool begin_drain() override {
+    member_.drain_self();
+    return leaving_ = true;
+  }
+
   std::uint64_t load() override {
+    if (leaving_) return 0;
     const store::ReplicaStats stats = replica_.stats();
     return stats.reads + stats.writes;
   }
@@ -56,6 +63,7 @@ class StoreService final : public Service {
  private:
   store::StoreNode replica_;
   Member member_;
+  bool leaving_ = false;
 };
 
 }  // namespace

@@ -5,7 +5,10 @@
 
 namespace convoy {
 
-// What a node says of itself for operators. No decision rests on it.
+// The obstacle of a node that could serve but for a drain.
+inline constexpr const char* kDrainingObstacle = "draining";
+
+// What a node says of itself. A director moves no load to one that has an obstacle.
 struct Condition {
   std::string obstacle;  // What keeps it from serving. Empty if nothing does.
   // For a replica: its shard, from 1, and how many its layout has. 0 for none.

@@ -190,6 +190,8 @@ void Member::choose(Time now, LinkId link) {
   *hello.mutable_node() = control::encode(config_.self);
   hello.set_map_version(router_.map().version);
   if (drain_ordered_) hello.set_drain_ordered(*drain_ordered_);
+  hello.set_order_version(order_version_);
+  hello.set_process(config_.seed);
   send(message);
 }
 
@@ -216,6 +218,7 @@ void Member::give_up_link(Time now, Duration pause) {
 void Member::send(control::ToDirector& message) {
   message.set_store_reached_us(store_reached().count());
   message.set_leaving(leaving_);
+  message.set_order_version(order_version_);
   if (message.has_report() && config_.condition != nullptr) {
     control::Condition& condition = *message.mutable_condition();
     condition.set_obstacle(config_.condition->obstacle);
@@ -298,6 +301,7 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   stranded_ = standing.stranded();
   store_reached_by_any_ = Duration(standing.store_reached_us());
   drain_ordered_ = standing.drain_ordered();
+  order_version_ = standing.order_version();
   surplus_ = standing.surplus();
   crowded_from_ = standing.crowded_from();
   newcomer_level_ = 1 - standing.reserve_share();

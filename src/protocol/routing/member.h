@@ -132,6 +132,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Time next_beat_{};
   Time last_question_{};
   std::uint64_t shards_reached_ = 0;
+  std::uint64_t order_version_ = 0;
   Duration store_reached_by_any_{};  // On the cluster clock.
 };
 

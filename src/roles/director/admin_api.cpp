@@ -95,6 +95,7 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
   return {{"director", leader.name()},
           {"etcd_answers", director.etcd_answers()},
           {"troubles", std::move(troubles)},
+          {"saving", leader.health().is_saving(now)},
           {"unheard_edges", leader.health().unheard_edges(now)},
           {"history_from", to_seconds(moments.empty() ? leader.clock(now) : moments.front().clock)},
           {"map_version", leader.router().map().version},
@@ -127,16 +128,20 @@ json describe_streams(const Monitor& monitor, LectureId lecture) {
   return streams;
 }
 
-AdminResponse serve_drain(Leader& leader, Time now, std::string_view method, const NodeName& name) {
+AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
+                          std::string_view method, const NodeName& name) {
   Roster& roster = leader.roster();
   if (!roster.entries().contains(name)) return fail(404, "no node has that name");
   if (method == "PUT" || method == "DELETE") {
-    if (const auto problem = roster.order_drain(now, name, method == "PUT"))
+    if (const auto problem = roster.order_drain(now, name, method == "PUT", leader.clock(now)))
       return fail(409, *problem);
   } else if (method != "GET") {
     return fail(405, "use GET, PUT or DELETE");
   }
-  return respond(200, describe_node(leader.health(), now, roster.entries().at(name)));
+  const Roster::Entry& entry = roster.entries().at(name);
+  json node = describe_node(leader.health(), now, entry);
+  node["order_kept"] = director.keeps_order(entry);
+  return respond(200, node);
 }
 
 AdminResponse refer_to_leader(const Member& member) {
@@ -155,7 +160,7 @@ AdminResponse handle_admin(Director& director, Time now, std::string_view method
   Leader* leader = director.leader();
   if (leader == nullptr) return refer_to_leader(director.member());
   if (!consume(path, "/v1/admin/")) return fail(404, "no such path");
-  if (consume(path, "drains/")) return serve_drain(*leader, now, method, NodeName(path));
+  if (consume(path, "drains/")) return serve_drain(director, *leader, now, method, NodeName(path));
   if (method != "GET") return fail(405, "use GET");
   if (path == "status") return respond(200, describe_cluster(director, *leader, now));
   if (path == "history") return respond(200, describe_history(leader->monitor()));

@@ -19,13 +19,19 @@ Director::Director(Network& network, Etcd& etcd, const MemberConfig& config)
       name_(config.self.name),
       reserve_nodes_(config.reserve_nodes),
       member_(network, config),
-      election_(etcd, name_),
-      record_(etcd) {}
+      election_(etcd, name_ + " at " + config.self.address),
+      record_(etcd),
+      rivals_(network, config.directors, name_) {}
 
 Director::~Director() = default;
 
 Leader* Director::leader() {
   return leader_ && leader_->has_taken_over() ? leader_.get() : nullptr;
+}
+
+bool Director::keeps_order(const Roster::Entry& node) const {
+  return record_.holds_order(node) ||
+         (!etcd_answers() && node.alive && node.order_version_heard == node.order_version);
 }
 
 Time Director::poll(Time now) {
@@ -39,6 +45,8 @@ Time Director::poll(Time now) {
 void Director::tick(Time now) {
   // A director that hears another at work does not stand, whatever has become of that one's lease.
   election_.poll(now, !member_.joined() || member_.director() == name_);
+  const std::size_t rivals_members = rivals_.poll(now, leader_ && !election_.etcd_answers());
+  if (leader_ && rivals_members > leader_->roster().count_heard(now)) election_.resign();
   if (election_.elected() && !leader_) {
     spdlog::info("{} is elected", name_);
     leader_ = std::make_unique<Leader>(network_, now, name_, member_.router().map(),

@@ -7,6 +7,7 @@
 #include "protocol/routing/member.h"
 #include "roles/director/election.h"
 #include "roles/director/member_record.h"
+#include "roles/director/rival_watch.h"
 
 namespace convoy {
 
@@ -22,7 +23,11 @@ class Director : public Actor, public LinkHandler {
   // Null unless this director is elected and has taken over.
   Leader* leader();
   const Member& member() const { return member_; }
+  void announce_leaving() { member_.drain_self(); }
   bool etcd_answers() const { return election_.etcd_answers(); }
+  // Whether the next director would learn the node's latest order: from etcd, or while that is
+  // away, from the node.
+  bool keeps_order(const Roster::Entry& node) const;
 
   Time poll(Time now) override;
   void on_open(Time now, LinkId link) override;
@@ -38,6 +43,7 @@ class Director : public Actor, public LinkHandler {
   Member member_;
   Election election_;
   MemberRecord record_;
+  RivalWatch rivals_;
   std::unique_ptr<Leader> leader_;
   std::map<LinkId, Time> waiting_;  // Members who called while it was not elected, and since when.
   Time next_tick_{};

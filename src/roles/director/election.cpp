@@ -42,7 +42,7 @@ void Election::renew(Etcd::Lease lease) {
 
 void Election::claim(Etcd::Lease lease) {
   etcd_.claim(kKey, name_, lease, [this](const std::optional<std::string>& holder) {
-    if (holder) elected_ = *holder == name_;
+    if (holder && !holder->empty()) elected_ = *holder == name_;
     finish(holder.has_value());
   });
 }

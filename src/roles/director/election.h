@@ -13,10 +13,14 @@ class Election {
  public:
   static constexpr const char* kKey = "/convoy/v1/director";
 
+  // No other process may stand under `name`.
   Election(Etcd& etcd, std::string name) : etcd_(etcd), name_(std::move(name)) {}
 
   // `standing` says whether to seek the key and keep it. Call it every 100 ms or so.
   void poll(Time now, bool standing);
+
+  // Until etcd names it again.
+  void resign() { elected_ = false; }
 
   bool elected() const { return elected_; }
   // Whether the last call to etcd was answered.

@@ -10,6 +10,7 @@ namespace {
 // A node reports at every second beat, so it has missed one and is late with the next.
 constexpr Duration kReportLifetime = 5 * control::kBeatInterval;
 constexpr std::uint32_t kMostShards = 1000;
+constexpr std::uint32_t kShardBits = 64;
 constexpr int kQuorum = 2;
 
 }  // namespace
@@ -26,6 +27,7 @@ const Condition* Health::condition_of(Time now, const Roster::Entry& node) const
 
 // A node that has drained and stopped is not missed, nor is a dead one that an operator drains.
 bool Health::is_missing(Time now, const Roster::Entry& node) const {
+  if (node.leaving && node.link == 0) return false;
   return condition_of(now, node) == nullptr &&
          (node.alive || !(node.leaving || node.drain_ordered));
 }
@@ -66,20 +68,34 @@ std::vector<NodeName> Health::unheard_edges(Time now) const {
 void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) const {
   std::uint32_t shards = 0;
   std::map<std::uint32_t, int> serving;
+  std::optional<std::uint64_t> reached;  // By any edge. Absent if none reports.
   for (const auto& [name, node] : roster_.entries()) {
     const Condition* condition = condition_of(now, node);
     if (condition == nullptr) continue;
     shards = std::max(shards, std::min(condition->shards, kMostShards));
     if (serves(now, node)) ++serving[condition->shard];
+    if (node.info.role == NodeRole::kEdge) reached = reached.value_or(0) | node.shards_reached;
   }
   if (shards == 0)
     troubles.emplace_back("No store replica reports a shard: places may be unsaved.");
   for (std::uint32_t shard = 1; shard <= shards; ++shard) {
-    if (serving[shard] >= kQuorum) continue;
+    if (serving[shard] >= kQuorum) {
+      if (reached && shard <= kShardBits && (*reached >> (shard - 1) & 1) == 0) {
+        troubles.push_back(
+            fmt::format("No edge reaches shard {}: its places are not being saved.", shard));
+      }
+      continue;
+    }
     troubles.push_back(fmt::format(
         "Shard {} has no quorum, with {} of 3 replicas serving: its places are not being saved.",
         shard, serving[shard]));
   }
+}
+
+bool Health::is_saving(Time now) const {
+  std::vector<std::string> troubles;
+  add_shard_troubles(now, troubles);
+  return troubles.empty();
 }
 
 std::vector<std::string> Health::troubles(Time now) const {

@@ -24,6 +24,8 @@ class Health {
   std::vector<NodeName> unheard_edges(Time now) const;
   // Sentences, the gravest first.
   std::vector<std::string> troubles(Time now) const;
+  // Whether every shard of the store has a quorum that an edge reaches.
+  bool is_saving(Time now) const;
 
  private:
   struct Heard {

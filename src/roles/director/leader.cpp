@@ -49,7 +49,10 @@ void Leader::close_links() {
 
 void Leader::on_open(Time now, LinkId link) {
   peers_[link].opened = now;
-  network_.send(link, Encoding::kBinary, serialise({}));
+  control::ToMember message;
+  message.mutable_greeting()->set_director(name_);
+  message.mutable_greeting()->set_members(roster_.count_heard(now));
+  network_.send(link, Encoding::kBinary, serialise(message));
 }
 
 void Leader::on_close(Time now, LinkId link) {
@@ -77,6 +80,7 @@ void Leader::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& message) {
   if (peer.name.empty() && !take_hello(now, link, peer, message.hello())) return false;
   roster_.hear(now, peer.name, message.leaving());
+  roster_.note_order_heard(peer.name, message.order_version());
   peer.store_reached = std::min(Duration(message.store_reached_us()), clock(now));
   store_reached_ = std::max(store_reached_, peer.store_reached);
   if (message.lost_store()) ask_witnesses(now);
@@ -88,6 +92,8 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   }
   if (!message.has_report()) return true;
   const control::Condition& condition = message.condition();
+  roster_.note_readiness(now, peer.name,
+                         condition.obstacle().empty() || condition.obstacle() == kDrainingObstacle);
   health_.hear(now, peer.name,
                {condition.obstacle(), condition.shard(), condition.shards(), condition.trouble()});
   return take_report(now, peer, message.report());
@@ -113,8 +119,8 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
   const auto node = control::decode(hello.node());
   if (!node) return false;
   control::ToMember reply;
-  if (roster_.is_name_taken(*node)) {
-    reply.set_rejection("a node at another address is already called " + node->name);
+  if (roster_.is_name_taken(now, *node, hello.process())) {
+    reply.set_rejection("another node is already called " + node->name);
     network_.send(link, Encoding::kBinary, serialise(reply));
     return false;
   }
@@ -122,7 +128,9 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
   peer.role = node->role;
   const auto ordered =
       hello.has_drain_ordered() ? std::optional(hello.drain_ordered()) : std::nullopt;
-  if (const LinkId replaced = roster_.join(now, *node, link, ordered); replaced != 0) {
+  if (const LinkId replaced =
+          roster_.join(now, *node, link, ordered, hello.order_version(), hello.process());
+      replaced != 0) {
     network_.close(replaced);
     peers_.erase(replaced);
   }
@@ -152,6 +160,7 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     standing.set_clock_us(clock(now).count());
     const Roster::Entry& entry = roster_.entries().at(peer.name);
     standing.set_drain_ordered(entry.drain_ordered);
+    standing.set_order_version(entry.order_version);
     standing.set_stranded(entry.stranded);
     if (peer.role == NodeRole::kEdge) {
       standing.set_store_reached_us(store_reached_.count());

@@ -9,10 +9,27 @@ constexpr Duration kCallInterval = 1s;
 // It is read back this often, because etcd may have returned with old data or none.
 constexpr Duration kCheckInterval = 10s;
 
-ClusterMap parse(const std::string& stored) {
+control::Map parse(const std::string& stored) {
   control::Map message;
-  if (!message.ParseFromString(stored)) return {};
-  return control::decode(message).value_or(ClusterMap{});
+  if (!message.ParseFromString(stored)) message.Clear();
+  return message;
+}
+
+const control::Note& note_on(const control::Map& record, const NodeName& name) {
+  const auto found = std::ranges::find(record.notes(), name, &control::Note::node);
+  return found != record.notes().end() ? *found : control::Note::default_instance();
+}
+
+std::string serialise(const Roster& roster) {
+  control::Map record = control::encode(ClusterMap{.nodes = roster.record()});
+  for (const auto& [name, entry] : roster.entries()) {
+    if (entry.order_version == 0 && !entry.leaving) continue;
+    control::Note& note = *record.add_notes();
+    note.set_node(name);
+    note.set_order_version(entry.order_version);
+    note.set_leaving(entry.leaving);
+  }
+  return record.SerializeAsString();
 }
 
 }  // namespace
@@ -23,9 +40,18 @@ void MemberRecord::reset() {
   next_call_ = {};
 }
 
+bool MemberRecord::holds_order(const Roster::Entry& node) const {
+  return stored_ && note_on(parse(*stored_), node.info.name).order_version() == node.order_version;
+}
+
 void MemberRecord::poll(Time now, Roster& roster) {
   if (stored_ && !merged_) {
-    for (const auto& [name, node] : parse(*stored_).nodes) roster.recall(now, node);
+    const control::Map record = parse(*stored_);
+    const ClusterMap recorded = control::decode(record).value_or(ClusterMap{});
+    for (const auto& [name, node] : recorded.nodes) {
+      const control::Note& note = note_on(record, name);
+      roster.recall(now, node, note.order_version(), note.leaving());
+    }
     merged_ = true;
   }
   if (busy_ || now < next_call_) return;
@@ -40,8 +66,7 @@ void MemberRecord::poll(Time now, Roster& roster) {
     });
     return;
   }
-  const std::string wanted =
-      control::encode(ClusterMap{.nodes = roster.record()}).SerializeAsString();
+  const std::string wanted = serialise(roster);
   if (wanted == *stored_) return;
   busy_ = true;
   etcd_.put(kKey, wanted, [this, wanted](std::optional<bool> written) {

@@ -20,6 +20,7 @@ class MemberRecord {
   // A new term has begun: the next copy read is merged into the roster, before any is written.
   void reset();
   void poll(Time now, Roster& roster);
+  bool holds_order(const Roster::Entry& node) const;
 
  private:
   Etcd& etcd_;

@@ -20,6 +20,8 @@ constexpr Duration kSuspectAfter = 1s;
 constexpr Duration kCutOffPatience = 15s;
 constexpr std::size_t kLeastCrowdOfSuspects = 3;
 constexpr Duration kForgetAfter = 24h;
+// Longer than a node that has just started takes to report that it is ready.
+constexpr Duration kPassOverAfter = 3s;
 
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
@@ -27,6 +29,17 @@ constexpr double kFullUntil = 0.92;
 void update_draining(Time now, Roster::Entry& entry) {
   const bool draining = entry.drain_ordered || entry.leaving || entry.stranded;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
+}
+
+void learn_order(Roster::Entry& entry, bool drain, std::uint64_t version) {
+  if (version < entry.order_version) return;
+  if (entry.ordered_this_term) {
+    // This term's order is the latest, whatever the clocks of earlier terms said.
+    if (version > entry.order_version) entry.order_version = version + 1;
+  } else if (version > entry.order_version || !entry.drain_settled) {
+    entry.drain_ordered = drain;
+    entry.order_version = version;
+  }
 }
 
 }  // namespace
@@ -47,11 +60,11 @@ void Roster::expect(Time now, const NodeInfo& node) {
   entry.deadline = now + kTimeToFindDirector;
 }
 
-void Roster::recall(Time now, const NodeInfo& node) {
+void Roster::recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left) {
   Entry& entry =
       entries_.try_emplace(node.name, Entry{.info = node, .last_heard = now}).first->second;
-  if (entry.drain_settled) return;
-  entry.drain_ordered = node.draining;
+  learn_order(entry, node.draining, order_version);
+  if (entry.link == 0 && left) entry.leaving = true;
   if (entry.link != 0) update_draining(now, entry);
 }
 
@@ -65,21 +78,33 @@ std::map<NodeName, NodeInfo> Roster::record() const {
   return nodes;
 }
 
-bool Roster::is_name_taken(const NodeInfo& node) const {
+bool Roster::is_name_taken(Time now, const NodeInfo& node, std::uint64_t process) const {
   const auto found = entries_.find(node.name);
-  return found != entries_.end() && found->second.link != 0 &&
-         found->second.info.address != node.address;
+  if (found == entries_.end() || found->second.link == 0) return false;
+  const Entry& holder = found->second;
+  // A machine that lost its power leaves a link behind, which is silent.
+  return holder.info.address != node.address ||
+         (holder.process != process && now - holder.last_heard <= kSuspectAfter);
 }
 
-LinkId Roster::join(Time now, const NodeInfo& node, LinkId link,
-                    std::optional<bool> drain_ordered) {
+LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<bool> drain_ordered,
+                    std::uint64_t order_version, std::uint64_t process) {
   Entry& entry = entries_[node.name];
+  // It lived all along, so the others probably did. A map with the first few would move load to
+  // them.
+  if (std::exchange(entry.lost_with_most, false) && entry.process == process) {
+    for (auto& [name, other] : entries_) {
+      if (std::exchange(other.lost_with_most, false)) expect(now, other.info);
+    }
+  }
   if (!entry.alive)
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
   entry.info = node;
   entry.alive = true;
-  if (drain_ordered && !std::exchange(entry.drain_settled, true)) {
-    entry.drain_ordered = *drain_ordered;
+  if (std::exchange(entry.process, process) != process) entry.unready_since = kNever;
+  if (drain_ordered) {
+    learn_order(entry, *drain_ordered, order_version);
+    entry.drain_settled = true;
   }
   hear(now, node.name, false);
   return std::exchange(entry.link, link);
@@ -98,7 +123,31 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.used = load.used;
   entry.room = load.room;
   entry.tightest = load.tightest;
+  entry.shards_reached = load.shards_reached;
   entry.last_report = now;
+}
+
+void Roster::note_readiness(Time now, const NodeName& name, bool ready) {
+  Time& since = entries_.at(name).unready_since;
+  since = ready ? kNever : std::min(since, now);
+}
+
+void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
+  entries_.at(name).order_version_heard = version;
+}
+
+bool Roster::has_ready_peer(const Entry& entry) const {
+  return std::ranges::any_of(entries_, [&](const auto& other) {
+    const Entry& peer = other.second;
+    return &peer != &entry && peer.alive && peer.info.role == entry.info.role &&
+           !peer.info.draining && peer.unready_since == kNever;
+  });
+}
+
+std::uint32_t Roster::count_heard(Time now) const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(entries_, [now](const auto& named) {
+    return named.second.link != 0 && now - named.second.last_heard <= kSuspectAfter;
+  }));
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
@@ -123,6 +172,8 @@ void Roster::review_room(Time now, double reserve_nodes) {
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, newcomer_level_ * entry.room)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity));
+    entry.passed_over = entry.unready_since <= now - kPassOverAfter && has_ready_peer(entry);
+    if (entry.passed_over) node.full = node.spent = true;
   }
 }
 
@@ -147,6 +198,7 @@ void Roster::review_shares() {
   std::vector<Holding> holdings;
   for (auto& [name, entry] : entries_) {
     if (entry.info.role != NodeRole::kEdge || !entry.alive || entry.info.draining) continue;
+    if (entry.passed_over) continue;
     edges.push_back(&entry);
     holdings.push_back(share::holding(entry.used, entry.capacity()));
   }
@@ -173,7 +225,8 @@ void Roster::lose_link(Time now, const NodeName& name) {
   entry.deadline = std::min(entry.deadline, now + kTimeToRedial);
 }
 
-std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, bool drain) {
+std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, bool drain,
+                                               Duration clock) {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return "no node has that name";
   Entry& entry = found->second;
@@ -181,14 +234,13 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
   if (role != NodeRole::kEdge && role != NodeRole::kStream) {
     return "only edges and stream servers carry load that can be drained";
   }
-  const bool has_peer = std::ranges::any_of(entries_, [&](const auto& other) {
-    const Entry& peer = other.second;
-    return &peer != &entry && peer.alive && peer.info.role == role && !peer.info.draining;
-  });
-  if (drain && !has_peer) return "no other node of its role could take its load";
+  if (entry.ordered_this_term && entry.drain_ordered == drain) return std::nullopt;
+  if (drain && !has_ready_peer(entry)) return "no other node of its role could take its load";
   spdlog::info("an operator {} {}", drain ? "drains" : "undrains", name);
   entry.drain_ordered = drain;
-  entry.drain_settled = true;
+  entry.ordered_this_term = true;
+  entry.order_version =
+      std::max<std::uint64_t>(entry.order_version + 1, std::max(clock, Duration{}).count());
   update_draining(now, entry);
   return std::nullopt;
 }
@@ -233,6 +285,7 @@ std::vector<LinkId> Roster::expire(Time now) {
     spdlog::log(entry.leaving ? spdlog::level::info : spdlog::level::warn, "{} {} is down: {}",
                 role_name(entry.info.role), name, entry.link == 0 ? "no link" : "silent");
     entry.alive = false;
+    entry.lost_with_most = cut_off_since_ != kNever && !entry.leaving;
     entry.victims = std::exchange(entry.used, 0);
     if (entry.link != 0) links.push_back(std::exchange(entry.link, 0));
   }

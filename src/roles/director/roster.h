@@ -21,7 +21,16 @@ class Roster {
     Time last_heard{};
     Time deadline{};  // It is dead if not heard by then.
     bool drain_ordered = false;
-    bool drain_settled = false;  // By an operator or the node itself, who outrank etcd's record.
+    // Of two orders, the one with the higher version stands. 0 if there has been none.
+    std::uint64_t order_version = 0;
+    std::uint64_t order_version_heard = 0;  // By the node.
+    bool ordered_this_term = false;
+    bool drain_settled = false;  // By the node itself, which outranks a record of the same version.
+    std::uint64_t process = 0;
+    Time unready_since = kNever;
+    bool passed_over = false;     // It has been unready for a while, and another edge is ready.
+    bool lost_with_most = false;  // It was given up while this director seemed cut off.
+    std::uint64_t shards_reached = 0;
     bool leaving = false;
     bool stranded = false;  // See Strandings.
     Time draining_since{};
@@ -42,20 +51,24 @@ class Roster {
   // A node of the standing map. It counts as alive for long enough to find this director.
   void expect(Time now, const NodeInfo& node);
   // A node of etcd's record, where `draining` is an operator's order.
-  void recall(Time now, const NodeInfo& node);
+  void recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left);
   std::map<NodeName, NodeInfo> record() const;
 
-  // Whether a live node at another address has this one's name.
-  bool is_name_taken(const NodeInfo& node) const;
+  // Whether another live process has this one's name.
+  bool is_name_taken(Time now, const NodeInfo& node, std::uint64_t process) const;
   // Returns the link that this one replaces, or 0.
-  LinkId join(Time now, const NodeInfo& node, LinkId link, std::optional<bool> drain_ordered);
+  LinkId join(Time now, const NodeInfo& node, LinkId link, std::optional<bool> drain_ordered,
+              std::uint64_t order_version = 0, std::uint64_t process = 0);
   // These require a node that has joined.
   void hear(Time now, const NodeName& name, bool leaving);
   void note_load(Time now, const NodeName& name, const NodeLoad& load);
+  void note_readiness(Time now, const NodeName& name, bool ready);
+  void note_order_heard(const NodeName& name, std::uint64_t version);
   void lose_link(Time now, const NodeName& name);
 
-  // Returns why not, or nothing if the order stands.
-  std::optional<std::string> order_drain(Time now, const NodeName& name, bool drain);
+  // Returns why not, or nothing if the order stands. `clock` is the cluster's.
+  std::optional<std::string> order_drain(Time now, const NodeName& name, bool drain,
+                                         Duration clock = {});
   // These edges drain, and no others for that reason.
   void strand(Time now, const std::set<NodeName>& edges);
 
@@ -72,10 +85,12 @@ class Roster {
   // What would make `map` show the live nodes.
   MapDelta changes_to(const ClusterMap& map) const;
 
+  std::uint32_t count_heard(Time now) const;
   const std::map<NodeName, Entry>& entries() const { return entries_; }
 
  private:
   bool is_cut_off(Time now) const;
+  bool has_ready_peer(const Entry& entry) const;
 
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;

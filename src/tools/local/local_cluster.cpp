@@ -127,7 +127,8 @@ void LocalCluster::start_together(const std::vector<std::string>& names) {
   }
   const auto deadline = std::chrono::steady_clock::now() + kStartLimit;
   for (const std::string& name : names) {
-    while (!probe_.is_ready(name)) {
+    // An order to drain outlasts the cluster that it was given to.
+    while (!probe_.is_ready(name) && !probe_.is_draining(name)) {
       check_running();
       if (std::chrono::steady_clock::now() > deadline) fail(name, "did not become ready");
       std::this_thread::sleep_for(25ms);

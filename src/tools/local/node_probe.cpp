@@ -5,6 +5,8 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
 #include "adapters/net/http.h"
+#include "app/node/node_identity.h"
+#include "protocol/routing/condition.h"
 
 namespace convoy::local {
 namespace {
@@ -21,8 +23,9 @@ std::optional<std::string> ask(const Address& address, std::string_view path,
   return result.response->body;
 }
 
-std::optional<json> etcd_stats(const std::string& name, const Address& address) {
-  const auto body = ask(address, "/v3/maintenance/status", {.method = "POST", .body = "{}"});
+std::optional<json> etcd_stats(const std::string& name, const Address& address, net::Tls tls) {
+  const auto body = ask(address, "/v3/maintenance/status",
+                        {.method = "POST", .body = "{}", .tls = std::move(tls)});
   if (!body) return std::nullopt;
   const json status = json::parse(*body);
   const bool leads = status.value("leader", "") == status.at("header").value("member_id", "?");
@@ -56,12 +59,22 @@ Address NodeProbe::address_of(const std::string& name) const {
 }
 
 bool NodeProbe::is_ready(const std::string& name) const {
-  if (!config_.nodes.contains(name)) return ask(address_of(name), "/health").has_value();
+  if (!config_.nodes.contains(name))
+    return ask(address_of(name), "/health", {.tls = node::make_etcd_tls(config_.etcd)}).has_value();
   return ask(admin_address(config_.nodes.at(name)), "/readyz").has_value();
 }
 
+bool NodeProbe::is_draining(const std::string& name) const {
+  if (!config_.nodes.contains(name)) return false;
+  const net::HttpResult result = net::fetch_blocking(
+      {.url = fmt::format("http://{}/readyz", admin_address(config_.nodes.at(name))),
+       .timeout = 1s});
+  return result.response && result.response->body.starts_with(kDrainingObstacle);
+}
+
 std::optional<json> NodeProbe::stats(const std::string& name) const {
-  if (!config_.nodes.contains(name)) return etcd_stats(name, address_of(name));
+  if (!config_.nodes.contains(name))
+    return etcd_stats(name, address_of(name), node::make_etcd_tls(config_.etcd));
   const auto body = ask(admin_address(config_.nodes.at(name)), "/v1/stats",
                         {.headers = {{"authorization", "Bearer " + issue_admin_token(config_, 1h)}},
                          .tls = net::make_client_tls_trusting(

@@ -37,7 +37,11 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   config.self.role = name.starts_with('e') ? NodeRole::kEdge : NodeRole::kStream;
   if (name.starts_with('r')) config.self.role = NodeRole::kStore;
   config.self.capacity = name.starts_with('e') ? 3000 : 300;
-  const auto load = [&node](Time) { return NodeLoad{node.used, node.indicators}; };
+  const auto load = [&node](Time) {
+    NodeLoad now{node.used, node.indicators};
+    now.shards_reached = node.shards_reached;
+    return now;
+  };
   const auto streams = [&node](Time now) {
     std::vector<StreamSample> moved = node.streams;
     for (StreamSample& stream : moved) {

@@ -15,6 +15,7 @@ class ControlPlane {
   struct Node {
     std::uint32_t used = 0;
     Indicators indicators;
+    std::uint64_t shards_reached = ~std::uint64_t{0};
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.
     std::unique_ptr<Member> member;

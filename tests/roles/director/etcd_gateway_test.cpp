@@ -7,12 +7,15 @@
 #include <thread>
 
 #include "adapters/auth/certificate.h"
+#include "tools/local/node_probe.h"
 #include "tools/local/ports.h"
 #include "tools/local/process.h"
 #include "tools/local/scratch_folder.h"
 
 namespace convoy {
 namespace {
+
+constexpr std::string_view kSecret = "the cluster's secret";
 
 // A real etcd, behind a first endpoint at which nothing listens.
 class RealEtcd : public testing::Test {
@@ -74,7 +77,7 @@ class RealEtcd : public testing::Test {
        "--initial-cluster=default=" + peer_url},
       folder.path() / "etcd.log"};
   net::EventLoop loop;
-  EtcdGateway gateway{loop, {address(ports.take_pair()), address(port)}};
+  EtcdGateway gateway{loop, {address(ports.take_pair()), address(port)}, kSecret};
 };
 
 TEST_F(RealEtcd, StoresAnyBytes) {
@@ -101,6 +104,13 @@ TEST_F(RealEtcd, GivesAKeyToOneHolderUntilItsLeaseEnds) {
   EXPECT_EQ(claim("b", rival), "b");
 }
 
+TEST_F(RealEtcd, WhatIsWrittenWithoutTheSecretCountsForNothing) {
+  EtcdGateway stranger(loop, {address(port)}, "another secret");
+  answer<bool>([&](auto reply) { stranger.put("k", "forged", reply); });
+  EXPECT_EQ(answer<std::string>([&](auto reply) { gateway.get("k", reply); }), "");
+  EXPECT_EQ(claim("a", grant(600s)), "a");
+}
+
 // The first call of a gateway that gives an answer, or names `trouble`.
 bool is_answered(net::EventLoop& loop, EtcdGateway& gateway, std::string_view trouble) {
   for (const Time deadline = net::EventLoop::now() + 60s; net::EventLoop::now() < deadline;) {
@@ -117,8 +127,8 @@ bool is_answered(net::EventLoop& loop, EtcdGateway& gateway, std::string_view tr
 }
 
 TEST_F(RealEtcd, IsNotUsedIfItStartedAloneInsteadOfWithTheOthers) {
-  EtcdGateway of_three(loop,
-                       {address(port), address(ports.take_pair()), address(ports.take_pair())});
+  EtcdGateway of_three(
+      loop, {address(port), address(ports.take_pair()), address(ports.take_pair())}, kSecret);
   EXPECT_FALSE(is_answered(loop, of_three, "is in a cluster of 1, and cluster.etcd lists 3"));
 }
 
@@ -130,7 +140,7 @@ TEST(EtcdMembers, OfDifferentClustersAreNotUsed) {
       reply({.body = R"({"members":[{},{},{}],"header":{"cluster_id":")" + id + R"("}})"});
     }));
   }
-  EtcdGateway gateway(loop, endpoints);
+  EtcdGateway gateway(loop, endpoints, kSecret);
   while (gateway.trouble().empty()) is_answered(loop, gateway, "different clusters");
   EXPECT_FALSE(is_answered(loop, gateway, "different clusters"));
 }
@@ -155,11 +165,17 @@ TEST(EtcdOverTls, ServesOnlyAClientWithACertificateFromItsAuthority) {
        "--trusted-ca-file=" + trusted, "--client-cert-auth"},
       folder.path() / "etcd.log");
   net::EventLoop loop;
-  EtcdGateway known(loop, {address},
+  EtcdGateway known(loop, {address}, kSecret,
                     net::make_identified_client_tls(trusted, net::identity_in(own, own)));
   EXPECT_TRUE(is_answered(loop, known, "never"));
-  EtcdGateway stranger(loop, {address}, net::make_client_tls(trusted));
+  EtcdGateway stranger(loop, {address}, kSecret, net::make_client_tls(trusted));
   EXPECT_FALSE(is_answered(loop, stranger, "failed"));
+
+  Config config;
+  config.cluster.etcd = {address};
+  config.etcd.authority = trusted;
+  config.etcd.certificate = config.etcd.private_key = own;
+  EXPECT_TRUE(local::NodeProbe(config).stats("etcd-1").has_value());
 }
 
 }  // namespace

@@ -111,5 +111,11 @@ TEST_F(ClusterHealth, AReplicaThatCatchesUpIsNoPartOfAQuorum) {
   EXPECT_THAT(after(1s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 1"));
 }
 
+TEST_F(ClusterHealth, AShardThatNoEdgeReachesIsTrouble) {
+  plane.node("e0").shards_reached = plane.node("e1").shards_reached = 0b01;
+  EXPECT_THAT(after(3s, "troubles"), ElementsAre(HasSubstr("No edge reaches shard 2")));
+  EXPECT_EQ(plane.get("status").at("saving"), false);
+}
+
 }  // namespace
 }  // namespace convoy::testing

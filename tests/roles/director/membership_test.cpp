@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/core/synthetic_library.h"
 #include "control_plane.h"
@@ -112,7 +113,7 @@ TEST_F(Membership, KeepsItsDirectorThroughLostLeasesAndALostEtcd) {
   plane.etcd.start({});
   plane.world.run_for(15s);
   EXPECT_EQ(plane.map("e5").version, version);
-  EXPECT_EQ(plane.etcd.data().keys.at(Election::kKey).content, leader);
+  EXPECT_EQ(plane.etcd.data().keys.at(Election::kKey).content, leader + " at " + leader);
   EXPECT_TRUE(plane.etcd.data().keys.contains(MemberRecord::kKey));
 }
 
@@ -413,6 +414,129 @@ TEST(ThousandNodes, KeepOneMapAndDetectFailuresWithFlatTraffic) {
   large.kill(large.leaders().at(0));
   EXPECT_LT(large.settle(), 9s);
   EXPECT_EQ(large.map("e0").placements, placements);
+}
+
+TEST_F(Membership, AnOrderThatAFrozenNodeMissedOutranksWhatItRemembers) {
+  plane.world.host("e2").freeze();
+  plane.admin("PUT", "drains/e2");
+  plane.world.run_for(4s);
+  plane.kill(leader);
+  plane.world.run_for(8s);
+  plane.world.host("e2").wake();
+  plane.world.run_for(5s);
+  EXPECT_TRUE(plane.member("e2").draining());
+}
+
+TEST_F(Membership, AnOrderIsKeptOnlyOnceTheNextDirectorWouldLearnIt) {
+  const auto kept = [&] { return plane.get("drains/s0").value("order_kept", true); };
+  plane.admin("PUT", "drains/s0");
+  plane.world.run_for(3s);
+  plane.admin("DELETE", "drains/s0");
+  EXPECT_FALSE(kept());
+  EXPECT_LT(plane.run_until(kept), 3s);
+  plane.kill(leader);
+  plane.settle();
+  plane.world.run_for(3s);
+  EXPECT_FALSE(plane.member("s0").draining());
+}
+
+TEST_F(Membership, AnUnreadyEdgeIsNoRefugeAndCannotTakeOverFromTheLastReadyOne) {
+  for (int index = 1; index < 6; ++index) {
+    plane.node("e" + std::to_string(index)).condition.obstacle = "waiting for a stream server";
+  }
+  plane.world.run_for(6s);
+  EXPECT_TRUE(plane.map("e0").nodes.at("e2").full);
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409);
+  plane.node("e2").condition.obstacle.clear();
+  plane.world.run_for(2s);
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 200);
+  plane.world.run_for(1s);
+  for (Frame frame = 0; frame < kSyntheticFrames; frame += 1000) {
+    EXPECT_EQ(better_edge("e0", frame), "e2");
+  }
+}
+
+TEST_F(Membership, AnEdgeThatLeftInOrderIsNoTroubleForTheNextDirector) {
+  plane.member("e2").drain_self();
+  plane.world.run_for(1s);
+  plane.kill("e2");
+  plane.world.run_for(3s);
+  plane.kill(leader);
+  plane.settle();
+  plane.world.run_for(3s);
+  EXPECT_THAT(plane.get("status").at("unheard_edges"), ::testing::IsEmpty());
+}
+
+TEST_F(Membership, ADirectorThatWasReplacedStepsDownThoughEtcdIsGone) {
+  plane.world.host(leader).freeze();
+  plane.world.run_for(9s);
+  plane.etcd.stop();
+  // So that it joins itself before its successor can answer.
+  plane.world.cut(leader, standby);
+  plane.world.host(leader).wake();
+  plane.world.run_for(3s);
+  plane.world.heal(leader, standby);
+  plane.world.run_for(8s);
+  EXPECT_THAT(plane.leaders(), ElementsAre(standby));
+}
+
+TEST(Directors, ASecondOfOneNameIsNotElected) {
+  ControlPlane plane(1, 1, 1);
+  plane.settle();
+  plane.start("d0", "elsewhere");
+  plane.world.run_for(10s);
+  EXPECT_EQ(plane.node("elsewhere").director->leader(), nullptr);
+  EXPECT_THAT(plane.leaders(), ElementsAre("d0"));
+}
+
+TEST(Directors, TurnAwayASecondProcessOfOneNameAndAddress) {
+  ControlPlane plane(1, 1, 1);
+  plane.settle();
+  Host& host = plane.world.host("elsewhere");
+  Member twin(host, {.self = {.name = "e0", .address = "e0"}, .directors = {"d0"}, .seed = 99});
+  host.add_actor(twin);
+  const auto disturbed = [&] { return twin.joined() || !plane.member("e0").joined(); };
+  EXPECT_EQ(plane.run_until(disturbed, 5s), 5s);
+  host.kill();
+}
+
+TEST(Directors, ThatWereCutOffPutAllNodesBackAtOnce) {
+  ControlPlane plane(1, 2, 6);
+  plane.settle();
+  const std::vector<NodeName> nodes{"e0", "e1", "s0", "s1", "s2", "s3", "s4", "s5"};
+  for (const NodeName& node : nodes) plane.world.host(node).freeze();
+  plane.world.run_for(25s);
+  plane.world.host("e0").wake();
+  plane.world.host("s0").wake();
+  plane.world.run_for(2s);
+  EXPECT_EQ(plane.map("e0").nodes.size(), 1 + nodes.size());
+}
+
+TEST(KnownBug, AnEdgeThatRestartsWithNoDirectorFindsTheStreamServers) {
+  ControlPlane plane(1, 1, 1);
+  plane.settle();
+  plane.kill("d0");
+  plane.kill("e0");
+  plane.start("e0");
+  plane.world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plane.map("e0").nodes.contains("s0")) << "it has no map",
+                          "it has no map");
+}
+
+TEST(KnownBug, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
+  ControlPlane plane(1, 1, 2);
+  plane.settle();
+  plane.admin("PUT", "drains/s0");
+  plane.world.run_for(3s);
+  const auto old = plane.etcd.data();
+  plane.admin("DELETE", "drains/s0");
+  plane.world.run_for(3s);
+  for (const char* name : {"d0", "s0"}) plane.kill(name);
+  plane.etcd.start(old);
+  for (const char* name : {"d0", "s0"}) plane.start(name);
+  plane.world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plane.member("s0").draining()) << "the old order is back",
+                          "the old order is back");
 }
 
 }  // namespace
