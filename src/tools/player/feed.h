@@ -38,6 +38,10 @@ class Feed {
 
   bool owns(LinkId link) const { return find(link) != nullptr; }
   bool connected() const { return trusted_link() != nullptr; }
+  // It has no edge, or one that has left a request unanswered.
+  bool lacks_sound_edge(Time now) const {
+    return !connected() || chooser_.suspects(now, link_->address());
+  }
   bool flowing() const { return flow_ == Flow::kFlowing; }
   // The present edge is doubted, and may yet bring its frames. Another admission would end that.
   bool may_revive(Time now) const {

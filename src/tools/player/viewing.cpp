@@ -229,6 +229,13 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
     context_.events.on_stop(now);
     return close(now, screen_.position());
   }
+  // A victim may use room that was refused to a request from before the failure showed.
+  if (jump_ && !jump_->optional && !jump_->after_failure && (lost_ || interrupted_)) {
+    jump_->after_failure = true;
+    retry = timing::kRequestGap;
+  } else if (!jump_ && patient_ && ask_at_ == Time::min() && feed_.lacks_sound_edge(now)) {
+    retry = timing::kRequestGap;
+  }
   if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
     back_off(now, retry);

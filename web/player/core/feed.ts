@@ -76,6 +76,11 @@ export class Feed implements LinkEvents {
     return this.trustedLink?.edge;
   }
 
+  /** It has no edge, or one that has left a request unanswered. */
+  get lacksSoundEdge(): boolean {
+    return this.edge === undefined || this.routes.suspects(this.edge);
+  }
+
   get flowing(): boolean {
     return this.flow === "flowing";
   }

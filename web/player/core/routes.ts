@@ -53,6 +53,10 @@ export class Routes {
     this.suspectedAt.delete(edge);
   }
 
+  suspects(edge: string): boolean {
+    return this.suspicion(edge, this.environment.now()) > 0;
+  }
+
   /** For how much longer the edge is suspected. */
   suspicion(edge: string, now: number): number {
     return Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);

@@ -29,6 +29,7 @@ import {
   LAST_SAVE_MS,
   LEAST_VIDEO_IN_AN_OUTAGE_MS,
   PROVEN_SERVICE_MS,
+  REQUEST_GAP_MS,
   SAVE_INTERVAL_MS,
   SILENCE_MS,
   STANDING_REACH_MS,
@@ -353,7 +354,13 @@ export class Viewing implements FeedListener {
       this.jump = undefined;
       return this.move(position, speed, false);
     }
-    const retryAt = this.backoff.afterFailure(retry);
+    // A victim may use room that was refused to a request from before the failure showed.
+    const { jump } = this;
+    const victimSince = jump
+      ? !jump.optional && !jump.afterFailure && this.interrupted
+      : this.patient && this.askAt === -Infinity && this.feed.lacksSoundEdge;
+    if (jump && victimSince) jump.afterFailure = true;
+    const retryAt = this.backoff.afterFailure(victimSince ? REQUEST_GAP_MS : retry);
     // The old video is no better off with no edge in reach, so the student's wish stands.
     const retrying = !this.jump?.optional || this.paused || reason === "unreachable";
     if (!this.jump || !this.awaitsAnswer) {
