@@ -16,3 +16,7 @@ removal. One that starts with claims but no lectures denies no lecture.
 
 A node that starts on an empty folder is still ready, and sends viewers of ingested lectures to others. It cannot tell that
 folder from a new one, on which it must serve synthetic lectures.
+
+Three other scripts ask for the list of an empty folder as a sign of life, and so no longer reach their verdict: `withdrawn-key-still-trusted`, `cut-key-file-taken` and `half-closed-gets-no-answer`.
+Copies that ask `/v1/map` exit 0, with their controls. The project has `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt`, `Tokens.OutlastAKeyFileThatIsCutInsideASecret` and
+`Flood.AClientThatHasShutItsSendingHalfIsAnswered` for them.

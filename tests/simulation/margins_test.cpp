@@ -37,5 +37,28 @@ TEST(KnownBug, ALongQueueThatVanishesOverfillsAWindow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "from nominal");
 }
 
+TEST(KnownBug, ADelayOfMoreThanTheBudgetBreaksTheRate) {
+  Simulation simulation(kSeed, {});
+  const std::size_t viewer = add_viewers(simulation, "v", 1, 1s, 0, 40s);
+  simulation.run_until(20s);
+  simulation.world().isolate(simulation.machine_of(viewer).address());
+  simulation.run_until(20s + 600ms);
+  simulation.world().heal_all();
+  const std::string broken = broken_promises_of(simulation, {viewer});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "from nominal at the socket");
+}
+
+TEST(KnownBug, RefusalsAreLateWhenNewcomersComeFasterThanHandshakes) {
+  Shape shape{.edges = 1, .tls = true};
+  shape.edge.capacity = 10;
+  Simulation simulation(kSeed, shape);
+  simulation.cluster().edges[0].host().machine().set_handshake_time(5ms);
+  TraceBuilder builder(kSeed);
+  builder.add_loners(900, 1s, 4s, 0);
+  const std::size_t newcomers = simulation.add({builder.build(), 10s});
+  const std::string broken = broken_promises_of(simulation, {newcomers});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "refus");
+}
+
 }  // namespace
 }  // namespace convoy::testing
