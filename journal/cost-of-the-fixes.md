@@ -14,3 +14,6 @@ of an AMD EPYC that ran nothing else. The later commit has the fixes to the stor
 A first frame is about 0.3 ms later, and we did not find which fix did that. The processor's median is 4.5% higher, within the old range.
 
 Not timed, though each may be slower: `restore`, a replica's start, salvage and `add-shard`; ingest and lists, which read whole files; scans of a media folder; cold starts from a bucket; bursts of connections.
+
+The store's random storms now catch two planted bugs later: `kIgnoreCrashVectors` at seed 184, where 3915fcf needed 10, and `kIgnoreGaps` at seed 252, where it needed 16. We did not find out why. Under the
+sanitizers the second takes about seven minutes, and is CI's slowest test.
