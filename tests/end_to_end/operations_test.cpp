@@ -3,6 +3,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "base/core/file.h"
 #include "end_to_end/harness.h"
 #include "tools/load/measurement.h"
 
@@ -45,6 +46,17 @@ TEST_F(Operations, NewNodesTakeOverFromDrainedOnes) {
       cluster_.inject(role + "-1", SIGKILL);
     }
   });
+}
+
+TEST_F(Operations, AnEdgeThatRestartsWithNoDirectorServes) {
+  start({.edges = 1, .stream_servers = 1, .directors = 1});
+  wait_until("the edge has kept its map", [&] {
+    const auto kept = cluster_.config().nodes.at("edge-1").data / "last-heard";
+    return std::filesystem::exists(kept) && read_file(kept).find("stream-1") != std::string::npos;
+  });
+  for (const char* name : {"director-1", "edge-1"}) cluster_.inject(name, SIGKILL);
+  cluster_.start("edge-1");
+  under_load([] {});
 }
 
 TEST_F(Operations, ANodeGivenByFlagsAloneJoins) {

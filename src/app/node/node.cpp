@@ -8,6 +8,7 @@
 
 #include "adapters/auth/key_folder.h"
 #include "app/node/edge_threads.h"
+#include "app/node/memory_file.h"
 #include "app/node/node_identity.h"
 #include "app/node/numbers.h"
 #include "app/site/token_refusal.h"
@@ -57,7 +58,7 @@ MemberConfig Context::membership(NodeRole role) const {
   const bool proxied = role == NodeRole::kEdge && !config.proxy.url.empty();
   const auto since_1970 =
       std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
-  return {
+  MemberConfig member{
       .self = {.name = name,
                .role = role,
                .address = proxied ? proxy_address(config) + "/edges/" + name : addresses.advertise,
@@ -68,6 +69,12 @@ MemberConfig Context::membership(NodeRole role) const {
       .clock_offset = since_1970 - net::EventLoop::now().time_since_epoch(),
       .seed = std::random_device()(),
       .reserve_nodes = config.cluster.reserve_nodes};
+  if ((role == NodeRole::kEdge || role == NodeRole::kStream) && !addresses.data.empty()) {
+    const auto file = std::make_shared<MemoryFile>(addresses.data);
+    member.memory = file->read();
+    member.remember = std::bind_front(&MemoryFile::write, file);
+  }
+  return member;
 }
 
 Node::Node(const std::string& name, const Config& config, const NodeConfig& addresses,

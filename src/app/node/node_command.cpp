@@ -20,6 +20,9 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   if (!flags.advertise.empty()) node.advertise = flags.advertise;
   if (!flags.admin_listen.empty()) node.admin_listen = flags.admin_listen;
   if (!flags.data.empty()) node.data = flags.data;
+  // systemd makes this folder for each unit. A replica's positions go only where they are told to.
+  const char* state = std::getenv("STATE_DIRECTORY");
+  if (node.data.empty() && node.role != "store" && state != nullptr) node.data = state;
   if (node.listen.empty()) {
     throw std::runtime_error(fmt::format("give --listen, or `listen` under [nodes.{}]", name));
   }
@@ -52,7 +55,12 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
   app.add_option("--admin-listen", flags->admin_listen,
                  "Health, metrics and statistics. Default: --listen, with 1000 added to the port")
       ->check(address);
-  if (flags->role == "store") app.add_option("--data", flags->data, "The folder for positions");
+  if (flags->role != "director") {
+    app.add_option("--data", flags->data,
+                   flags->role == "store" ? "The folder for positions"
+                                          : "Where it keeps the director's last word for a "
+                                            "restart. Default: the folder that systemd gives it");
+  }
   return [=] {
     const Config config = read_config();
     Node node(*name, config, resolve(config, *name, *flags), make_service);

@@ -34,6 +34,8 @@ struct NodeInfo {
   bool spent = false;    // or not even that.
   bool heavy = false;    // An edge that holds more than its share of the viewers,
   bool crowded = false;  // or far more. roles/director/share.h has the marks.
+
+  void forget_load() { full = spent = heavy = crowded = false; }
   bool operator==(const NodeInfo&) const = default;
 };
 

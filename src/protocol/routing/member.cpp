@@ -21,6 +21,8 @@ constexpr Duration kFreshReach = 850ms;
 static_assert(kStoreLostAfter + 3 * control::kStoreQuestionInterval < promise::kLongestSave &&
               kFreshReach < promise::kLongestSave);
 
+// Longer than an election takes.
+constexpr Duration kRecallMapAfter = 4s;
 constexpr Duration kPauseAfterRejection = 2s;
 constexpr Duration kShortestRedial = 20ms;
 constexpr Duration kLongestRedial = 200ms;
@@ -58,6 +60,12 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
       clock_offset_(config_.clock_offset),
       calls_(config_.directors.size()) {
   invariant(!config_.directors.empty(), "a member needs a director's address");
+  // An undrain outranks the older drain in an old copy of etcd. A drain is not passed on, as the
+  // directors may have forgotten an undrain that came while this node was away.
+  if (!config_.memory.drain_ordered && config_.memory.order_version > 0) {
+    drain_ordered_ = false;
+    order_version_ = config_.memory.order_version;
+  }
 }
 
 void Member::drain_self() {
@@ -105,7 +113,8 @@ bool Member::others_have_room() const {
 // stays open while the others are called. The beats stop, so that a cut in one direction shows.
 Time Member::poll(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
-  if (link_ == 0) return call_directors(now);
+  first_poll_ = std::min(first_poll_, now);
+  if (link_ == 0) return std::min(call_directors(now), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
     // If this process was the one that stalled, the director has nothing to answer yet.
@@ -133,6 +142,25 @@ Time Member::poll(Time now) {
     send(question);
   }
   return std::min({next_beat_, next_question(), deadline});
+}
+
+Time Member::recall_map(Time now) {
+  if (!router_.map().nodes.empty() || config_.memory.map.nodes.empty()) return kNever;
+  if (now < first_poll_ + kRecallMapAfter) return first_poll_ + kRecallMapAfter;
+  spdlog::warn("{} hears no director; carrying on with the map from before its restart",
+               config_.self.name);
+  ClusterMap map = config_.memory.map;
+  (map.nodes[config_.self.name] = config_.self).draining = draining();
+  router_.replace(std::move(map));
+  choose_stream_servers();
+  ++revision_;
+  return kNever;
+}
+
+void Member::remember() {
+  if (!config_.remember) return;
+  MemberMemory memory = MemberMemory::of(router_.map(), drain_ordered(), order_version_);
+  if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
 }
 
 Duration Member::store_reached() const {
@@ -308,6 +336,7 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }
+  remember();
 }
 
 // A director that sees no stream server at all may be the one that is cut off.

@@ -8,6 +8,7 @@
 #include "protocol/routing/condition.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/load_report.h"
+#include "protocol/routing/member_memory.h"
 #include "protocol/routing/router.h"
 
 namespace convoy {
@@ -27,6 +28,8 @@ struct MemberConfig {
   Duration clock_offset{};
   std::uint32_t seed = 1;
   double reserve_nodes = 1;
+  MemberMemory memory;                                // Of the process before this one.
+  std::function<void(const MemberMemory&)> remember;  // If set, it is told each change.
 };
 
 // Read for reports and beats. Any may be empty.
@@ -58,7 +61,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(GroupKey group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
-  bool draining() const override { return leaving_ || stranded_ || drain_ordered_.value_or(false); }
+  bool draining() const override { return leaving_ || stranded_ || drain_ordered(); }
   bool stranded() const override { return stranded_; }
   bool others_can_save(Time now) const override;
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
@@ -92,6 +95,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     Time redial{};
   };
 
+  bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
+  Time recall_map(Time now);
+  void remember();
   Time call_directors(Time now);
   void hang_up_calls();
   void choose(Time now, LinkId link);
@@ -128,6 +134,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   LinkId link_ = 0;          // To the chosen director,
   std::size_t chosen_ = 0;   // who has this index.
   std::uint64_t beats_ = 0;
+  Time first_poll_ = kNever;
   Time last_heard_{};
   Time next_beat_{};
   Time last_question_{};

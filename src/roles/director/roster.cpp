@@ -73,7 +73,7 @@ std::map<NodeName, NodeInfo> Roster::record() const {
   for (const auto& [name, entry] : entries_) {
     NodeInfo& node = nodes[name] = entry.info;
     node.draining = entry.drain_ordered;
-    node.full = node.spent = node.heavy = node.crowded = false;
+    node.forget_load();
   }
   return nodes;
 }

@@ -96,7 +96,7 @@ std::string LocalCluster::add_node(const std::string& role) {
   }
   NodeConfig node{.role = role, .listen = take_address()};
   node.admin_listen = next_port(node.listen);
-  if (role == "store") node.data = folder_ / "data" / name;
+  if (role != "director") node.data = folder_ / "data" / name;
   if (role == "edge") config_.cluster.edges.push_back(node.listen);
   if (role == "director") config_.cluster.directors.push_back(node.listen);
   config_.nodes.emplace(name, std::move(node));

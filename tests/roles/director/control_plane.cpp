@@ -25,9 +25,12 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
       .directors = directors_,
       .condition = &node.condition,
       .clock_offset = random_between(world.random(), 1000h, 1010h),
-      .seed = ++next_seed_};
+      .seed = ++next_seed_,
+      .memory = MemberMemory::decode(disks[name]),
+      .remember = [this, name](const MemberMemory& memory) { disks[name] = memory.encode(); }};
   if (name.starts_with('d')) {
     config.self.role = NodeRole::kDirector;
+    config.remember = nullptr;
     node.etcd = std::make_unique<SimulatedEtcd::Client>(etcd, host);
     node.director = std::make_unique<Director>(host, *node.etcd, config);
     host.listen_for_nodes(*node.director);

@@ -54,6 +54,7 @@ class ControlPlane {
 
   World world;
   SimulatedEtcd etcd{world};
+  std::map<NodeName, std::string> disks;
 
  private:
   std::vector<Address> directors_;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/synthetic_library.h"
 #include "control_plane.h"
@@ -512,18 +511,67 @@ TEST(Directors, ThatWereCutOffPutAllNodesBackAtOnce) {
   EXPECT_EQ(plane.map("e0").nodes.size(), 1 + nodes.size());
 }
 
-TEST(KnownBug, AnEdgeThatRestartsWithNoDirectorFindsTheStreamServers) {
+TEST(Restarts, WithNoDirectorAnEdgeFindsTheStreamServers) {
   ControlPlane plane(1, 1, 1);
   plane.settle();
   plane.kill("d0");
   plane.kill("e0");
   plane.start("e0");
   plane.world.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plane.map("e0").nodes.contains("s0")) << "it has no map",
-                          "it has no map");
+  ASSERT_EQ(plane.member("e0").stream_servers().size(), 1U);
+  EXPECT_EQ(plane.member("e0").stream_servers()[0].name, "s0");
+  EXPECT_FALSE(plane.member("e0").draining());
+
+  plane.kill("s0");
+  for (const char* name : {"d0", "s1"}) plane.start(name);
+  EXPECT_LT(plane.settle(), 10s);
+  EXPECT_EQ(plane.member("e0").stream_servers().at(0).name, "s1");
 }
 
-TEST(KnownBug, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
+TEST(Restarts, WithNoDirectorADrainedEdgeStaysDrainedAndOneThatWasStoppedDoesNot) {
+  ControlPlane plane(1, 3, 1);
+  plane.settle();
+  plane.admin("PUT", "drains/e0");
+  plane.member("e1").drain_self();
+  plane.world.run_for(3s);
+  for (const char* name : {"d0", "e0", "e1"}) plane.kill(name);
+  for (const char* name : {"e0", "e1"}) plane.start(name);
+  plane.world.run_for(10s);
+  EXPECT_TRUE(plane.member("e0").draining());
+  EXPECT_FALSE(plane.member("e1").draining());
+  EXPECT_FALSE(plane.map("e1").nodes.at("e1").draining);
+}
+
+TEST(Restarts, ADrainOnTheDiskOutlivesNoUndrainThatTheDirectorsHaveForgotten) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.admin("PUT", "drains/e0");
+  plane.world.run_for(3s);
+  plane.kill("e0");
+  plane.admin("DELETE", "drains/e0");
+  plane.kill("d0");
+  plane.etcd.start({});
+  for (const char* name : {"d0", "e0"}) plane.start(name);
+  plane.world.run_for(10s);
+  EXPECT_FALSE(plane.member("e0").draining());
+}
+
+TEST(Restarts, ADrainThatWasOrderedMeanwhileOutranksAnUndrainOnTheDisk) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.admin("PUT", "drains/e0");
+  plane.admin("DELETE", "drains/e0");
+  plane.world.run_for(3s);
+  plane.kill("e0");
+  plane.admin("PUT", "drains/e0");
+  plane.world.run_for(3s);
+  plane.kill("d0");
+  for (const char* name : {"d0", "e0"}) plane.start(name);
+  plane.world.run_for(10s);
+  EXPECT_TRUE(plane.member("e0").draining());
+}
+
+TEST(Restarts, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
   ControlPlane plane(1, 1, 2);
   plane.settle();
   plane.admin("PUT", "drains/s0");
@@ -535,8 +583,8 @@ TEST(KnownBug, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
   plane.etcd.start(old);
   for (const char* name : {"d0", "s0"}) plane.start(name);
   plane.world.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plane.member("s0").draining()) << "the old order is back",
-                          "the old order is back");
+  EXPECT_TRUE(plane.member("s0").joined());
+  EXPECT_FALSE(plane.member("s0").draining());
 }
 
 }  // namespace

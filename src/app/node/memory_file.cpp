@@ -1,0 +1,37 @@
+#include "app/node/memory_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "base/core/file.h"
+
+namespace convoy::node {
+
+MemberMemory MemoryFile::read() const {
+  try {
+    if (std::filesystem::exists(path_)) return MemberMemory::decode(read_file(path_));
+  } catch (const std::exception& error) {
+    spdlog::warn("this node cannot serve before it hears a director: {}", error.what());
+  }
+  return {};
+}
+
+void MemoryFile::write(const MemberMemory& memory) {
+  boost::asio::post(writer_, [this, bytes = memory.encode()] {
+    try {
+      std::filesystem::create_directories(path_.parent_path());
+      const std::filesystem::path draft = path_.string() + ".new";
+      File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+      file.append(bytes);
+      file.sync();
+      std::filesystem::rename(draft, path_);
+      File(path_.parent_path(), O_RDONLY).sync();
+    } catch (const std::exception& error) {
+      spdlog::warn("a restart will not remember the director's last word: {}", error.what());
+    }
+  });
+}
+
+}  // namespace convoy::node
