@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/media/in_parallel.h"
 #include "adapters/s3/client.h"
 
 namespace convoy::media {
@@ -13,24 +12,6 @@ namespace {
 constexpr int kScansPerListing = 4;
 constexpr int kScansPerRemoteListing = 1800;
 constexpr const char* kEmptied = "it has become empty";
-
-struct Reading {
-  LectureId id = 0;
-  std::shared_ptr<const Lecture> lecture;
-  std::optional<std::string> problem;  // With neither, there is no such lecture.
-};
-
-void read_one(const Storage& storage, Reading& reading) {
-  try {
-    reading.lecture = std::make_shared<const Lecture>(storage.describe(reading.id));
-  } catch (const NoSuchLecture&) {
-    reading.lecture = nullptr;
-  } catch (const s3::Unavailable&) {
-    throw;
-  } catch (const std::exception& error) {
-    reading.problem = error.what();
-  }
-}
 
 std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, LectureId id,
                                             const std::string& stamp) {
@@ -92,9 +73,9 @@ void CatalogueScanner::follow(const std::string& mark) {
                                              : 1;
     return;
   }
-  changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
-  if (!changed->empty() || latest_->trouble) read(*changed, *latest_);
   for (const LectureId id : *changed) stamps_.erase(id);
+  changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
+  if (!changed->empty() || latest_->trouble) read(*changed, stamps_, *latest_);
 }
 
 void CatalogueScanner::list() {
@@ -118,7 +99,7 @@ void CatalogueScanner::list() {
     }
     if (known) catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, std::move(known));
   }
-  read(changed, std::move(catalogue));
+  read(changed, stamps, std::move(catalogue));
   stamps_ = std::move(stamps);
 }
 
@@ -127,12 +108,11 @@ bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
   return ids.empty();
 }
 
-void CatalogueScanner::read(const std::set<LectureId>& ids, Catalogue catalogue) {
-  std::vector<Reading> readings;
-  readings.reserve(ids.size());
-  for (const LectureId id : ids) readings.push_back({id});
+void CatalogueScanner::read(const std::set<LectureId>& ids, const Storage::Stamps& stamps,
+                            Catalogue catalogue) {
+  std::vector<DescriptionReader::Reading> readings;
   try {
-    in_parallel(readings.size(), [&](std::size_t at) { read_one(storage_, readings[at]); });
+    readings = reader_.read(ids, stamps);
   } catch (const s3::Unavailable&) {
     // These are known to have changed, but not how.
     Catalogue known = *latest_;
@@ -143,7 +123,7 @@ void CatalogueScanner::read(const std::set<LectureId>& ids, Catalogue catalogue)
     throw;
   }
   reads_ += readings.size();
-  for (Reading& reading : readings) {
+  for (DescriptionReader::Reading& reading : readings) {
     catalogue.unreadable.erase(reading.id);
     if (reading.lecture) {
       catalogue.lectures[reading.id] = std::move(reading.lecture);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "adapters/media/description_reader.h"
 #include "adapters/media/storage.h"
 
 namespace convoy::media {
@@ -39,9 +40,10 @@ class CatalogueScanner {
   void follow(const std::string& mark);
   void list();
   bool all_removed(std::set<LectureId> ids) const;
-  void read(const std::set<LectureId>& ids, Catalogue catalogue);
+  void read(const std::set<LectureId>& ids, const Storage::Stamps& stamps, Catalogue catalogue);
 
   const Storage& storage_;
+  DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   Storage::Stamps stamps_;
   std::optional<std::string> mark_;

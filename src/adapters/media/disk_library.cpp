@@ -7,6 +7,11 @@
 namespace convoy::media {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
+// Longer than it takes to give up on a description that hangs.
+constexpr Duration kLongestFolderScan = 10s;
+
 class NoFrames : public FrameReader {
  public:
   std::optional<std::string> next() override { return std::nullopt; }
@@ -56,6 +61,13 @@ class DiskLibrary::State : public BlockSource {
                  });
   }
 
+  std::optional<std::string> trouble() const {
+    if (Clock::now() > scan_due_.load() && !storage->remote()) {
+      return "cannot read the lectures in " + storage->name() + ": it does not answer";
+    }
+    return catalogue.load()->trouble;
+  }
+
   const std::shared_ptr<const Storage> storage;
   std::atomic<std::shared_ptr<const Catalogue>> catalogue;
   Failures failures;
@@ -65,7 +77,9 @@ class DiskLibrary::State : public BlockSource {
 
  private:
   void scan() {
+    scan_due_ = Clock::now() + kLongestFolderScan;
     const auto latest = scanner_->scan();
+    scan_due_ = Clock::time_point::max();
     if (latest != std::exchange(scanned_, latest)) adopt(latest);
     scanning_.run(rescan_, [this] { scan(); });
   }
@@ -82,6 +96,7 @@ class DiskLibrary::State : public BlockSource {
   }
 
   const Duration rescan_;
+  std::atomic<Clock::time_point> scan_due_ = Clock::time_point::max();
   std::shared_ptr<const Catalogue> scanned_;
   std::optional<KeptRecordings> kept_;
   std::optional<DiskSource> disk_;
@@ -132,19 +147,18 @@ const Storage& DiskLibrary::storage() const { return *state_->storage; }
 
 // A store that goes away does so for every node, and they can still serve what is cached.
 std::optional<std::string> DiskLibrary::obstacle() const {
-  const auto known = catalogue();
-  return known->trouble && known->listed && storage().remote() ? std::nullopt : known->trouble;
+  const auto trouble = state_->trouble();
+  return trouble && catalogue()->listed && storage().remote() ? std::nullopt : trouble;
 }
 
 std::optional<std::string> DiskLibrary::trouble() const {
-  const auto known = catalogue();
-  if (known->trouble) return known->trouble;
+  if (auto trouble = state_->trouble()) return trouble;
   if (auto outage = state_->failures.outage()) return outage;
   return state_->cache ? state_->cache->trouble() : std::nullopt;
 }
 
 DiskLibrary::Counts DiskLibrary::counts() const {
-  return {.reachable = !catalogue()->trouble && !state_->failures.outage(),
+  return {.reachable = !state_->trouble() && !state_->failures.outage(),
           .cached_bytes = state_->cache ? state_->cache->bytes() : 0,
           .fetched_bytes = state_->cached ? state_->cached->fetched_bytes() : 0};
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "adapters/ingest/bulk.h"
 #include "adapters/ingest/fixture.h"
 #include "adapters/media/description.h"
@@ -224,6 +226,22 @@ TEST_F(LectureListTest, ALectureKnownOnlyBySamplesIsPresentButNotShared) {
   EXPECT_EQ(run("file,course\nb.wav,STUDENTS"), Kinds{Kind::kFailed});
   EXPECT_EQ(run("file,course\na.wav,STAFF\nb.wav,STAFF"), (Kinds{Kind::kFailed, Kind::kFailed}));
   EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("STAFF"));
+}
+
+using KnownBug = LectureListTest;
+
+TEST_F(KnownBug, AnEditThatMissesTheSamplesOfAnOlderLectureGoesUnnoticed) {
+  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
+  run("file,course\na.wav,STAFF");
+  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
+    std::string& digest = lecture.sources.at(0);
+    digest.resize(digest.find('-') + 17);
+  });
+  bytes[100'000] ^= 1;
+  write_file(scratch / "a.wav", bytes);
+  const Kinds kinds = run("file,course\na.wav,STAFF");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kinds, Kinds{Kind::kPresent}) << "it passes for the old one",
+                          "it passes for the old one");
 }
 
 TEST_F(LectureListTest, AListThatAnOlderReleaseRanAddsNothing) {

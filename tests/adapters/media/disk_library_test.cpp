@@ -276,6 +276,44 @@ TEST_F(CatalogueScannerTest, TellsAnEmptyMountPointFromALibraryWhoseLecturesWere
   EXPECT_FALSE(CatalogueScanner(folder).scan()->unsure_of(id));
 }
 
+TEST_F(DiskLibraryTest, AHungDescriptionKeepsNoRemovedLectureOpenAndCanBeRestored) {
+  const LectureId hung = publish_and_wait(10);
+  const LectureId removed = publish_and_wait(10);
+  const fs::path description = folder.path_of(hung) / "lecture.json";
+  const fs::path pipe = scratch / "pipe";
+  fs::copy(description, scratch / "copy");
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  fs::create_hard_link(pipe, scratch / "link");
+  fs::rename(scratch / "link", description);
+  EXPECT_TRUE(eventually([&] { return library.unsure_of(hung); }));
+  folder.remove(removed);
+  EXPECT_TRUE(eventually([&] { return !library.find(removed); }));
+  EXPECT_FALSE(library.obstacle());
+  fs::rename(scratch / "copy", description);
+  EXPECT_TRUE(eventually([&] { return library.find(hung).has_value(); }));
+  const File release(pipe, O_RDWR);
+}
+
+TEST_F(DiskLibraryTest, AFolderThatHangsMakesTheNodeUnready) {
+  struct Hanging : MediaFolder {
+    using MediaFolder::MediaFolder;
+    std::string change_mark() const override {
+      hung.wait(true);
+      return MediaFolder::change_mark();
+    }
+    std::atomic<bool> hung = false;
+  };
+  publish(10);
+  const auto mount = std::make_shared<Hanging>(scratch / "media");
+  const DiskLibrary mounted(mount, SyntheticLibrary(), 5ms, {});
+  mount->hung = true;
+  std::this_thread::sleep_for(9s);
+  EXPECT_TRUE(eventually([&] { return mounted.obstacle().has_value(); }));
+  mount->hung = false;
+  mount->hung.notify_all();
+  EXPECT_TRUE(eventually([&] { return !mounted.obstacle(); }));
+}
+
 TEST_F(DiskLibraryTest, ManyHungLecturesHoldUpNoOther) {
   const LectureId healthy = publish_and_wait(100);
   std::vector<fs::path> pipes;
