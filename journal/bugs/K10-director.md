@@ -1,14 +1,17 @@
-# An edge that restarts with no director serves nobody
+# An edge that restarted with no director served nobody
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** format: edges and stream servers keep a file `last-heard` in a `data` folder
 
-The page on failures listed it as a limit. The edge waits for a map until a director is elected.
+The page on failures listed it as a limit. The edge waited for a map until a director was elected.
 
-**Cause.** It learns the stream servers only from the director's map, which it keeps only in memory.
+**Cause.** It learnt the stream servers only from the director's map, which it kept only in memory.
 
-**Fix.** None was tried, for lack of time. The edge could keep its last map on disk, or ask the other edges for theirs.
+**Fix.** It keeps the map's nodes and its own drain order on disk, and goes by them once it has heard no director for 4 s. The package's units
+already had a folder each, so no setting is needed. A new edge, or one that is started by hand with no `data`, still refuses everyone.
 
-**Test.** `KnownBug.AnEdgeThatRestartsWithNoDirectorFindsTheStreamServers`, which is expected to fail.
+Two other ways were weighed. The settings list the stream servers, but say nothing of drain orders, so a drained edge would have served.
+Other edges have the map, but not after a power cut.
 
-No script was run for it.
+**Tests.** `Restarts.WithNoDirectorAnEdgeFindsTheStreamServers` was the expected failure. `Operations.AnEdgeThatRestartsWithNoDirectorServes` has real processes
+and viewers. There is no script.

@@ -15,4 +15,4 @@ nothing twice, but it is no ground for sharing. If two different files of a list
 failed before the fix. The script and its control exit 0.
 
 What cannot be mended: a lecture that an older release added has only samples on record, so an edit in place that misses them
-all still reads as `present`.
+all still reads as `present`. `KnownBug.AnEditThatMissesTheSamplesOfAnOlderLectureGoesUnnoticed` shows that.

@@ -1,5 +1,6 @@
 #include "tools/sim/simulation.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -119,6 +120,16 @@ TEST(Simulation, TheDefaultsKeepTheFractionPromiseInEveryMinute) {
       EXPECT_LT(minute.streams, c.bound * std::sqrt(minute.playing_viewers)) << c.workload;
     }
   }
+}
+
+// Renditions merge no more than lectures do, so three lectures stand for them.
+TEST(KnownBug, AnAudienceInThreeRenditionsPassesTheBoundOfStudy) {
+  Trace trace = make_workload({.name = "steady-study", .scale = 0.2, .seed = 6});
+  for (TraceRow& row : trace.rows) row.lecture = row.student % 3;
+  const Figures all = simulate(trace, {.from = 3600s, .to = 5400s}).cluster;
+  const double bound = 8 / std::sqrt(all.totals[kPlayingSeconds] / 1800);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fraction(all), bound), "bound");
+  EXPECT_LT(fraction(all), 1.1 * bound);
 }
 
 TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
