@@ -50,6 +50,7 @@ void Device::save(Frame position) {
 }
 
 void Device::hold_foreign_ticket(std::uint64_t epoch) {
+  ledger_.on_foreign_ticket();
   if (admitted())
     saver_.value().on_saved(
         host_.now(),

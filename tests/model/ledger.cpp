@@ -40,14 +40,24 @@ void Ledger::on_saved(std::uint64_t viewing, const wire::Saved& saved) {
 
 void Ledger::on_ticket(std::uint64_t viewing, const wire::Ticket& ticket) {
   if (!ticket.position) return;
-  offered_[viewing] = std::max(offered_[viewing], written_as_[*ticket.position]);
+  const auto written = written_as_.find(*ticket.position);
+  if (written == written_as_.end()) {
+    return complain(fmt::format("frame {} is offered, though nobody wrote it", *ticket.position));
+  }
+  offered_[viewing] = std::max(offered_[viewing], written->second);
 }
 
 void Ledger::on_write(const PositionRecord& record) {
   tickets_.insert(record.ticket);
-  if (!record.place() || !tickets_.contains({record.version.epoch, record.version.viewing})) return;
+  if (!record.place()) return;
   const Sent* sent = find(record.version.viewing, record.version.sequence, record.position);
   if (sent == nullptr) return;
+  if (!tickets_.contains({record.version.epoch, record.version.viewing})) {
+    if (!foreign_tickets_) {
+      complain(fmt::format("{} is sent, though nobody took that ticket", describe(record.version)));
+    }
+    return;
+  }
   writes_.push_back({record.version, sent->last_played, offered_[record.version.viewing]});
   written_as_[record.position] = std::max(written_as_[record.position], record.version);
 }

@@ -17,6 +17,8 @@ namespace convoy::testing {
 // counts of events.
 class Ledger {
  public:
+  // From then on an edge may send a save under a ticket that nobody took.
+  void on_foreign_ticket() { foreign_tickets_ = true; }
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }
   void on_sent(std::uint64_t viewing, const wire::Save& save);
   void on_saved(std::uint64_t viewing, const wire::Saved& saved);
@@ -50,6 +52,7 @@ class Ledger {
   std::map<std::uint64_t, std::uint64_t> last_played_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Sent> sent_;
   std::set<Ticket> tickets_;
+  bool foreign_tickets_ = false;
   std::vector<Write> writes_;
   std::map<Frame, PositionVersion> written_as_;       // The highest. No two saves name one frame.
   std::map<std::uint64_t, PositionVersion> offered_;  // The highest save that a viewing was shown.

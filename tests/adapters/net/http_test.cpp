@@ -122,6 +122,15 @@ TEST_F(Http, IgnoresAReplyToAClientThatHasGone) {
   EXPECT_EQ(loop.counters().http.bytes_sent, 0);
 }
 
+TEST_F(Http, LetsGoOfAClientThatClosedInOrderOnceItsReplyIsMade) {
+  HttpReply kept;
+  answer = [&](HttpReply reply) { kept = std::move(reply); };
+  RawSocket(address).send("GET /left HTTP/1.1\r\n\r\n");
+  run_until(loop, [&] { return kept != nullptr; });
+  kept({});
+  run_until(loop, [&] { return loop.counters().http.connections == 0; });
+}
+
 TEST_F(Http, NamesWhatIsWrongWithAUrlOrAPort) {
   for (const std::string& url : {address, std::string("http5:\x13"), std::string("http://"),
                                  "http://" + address + "/a b", "http://" + address + "0000/"}) {

@@ -203,6 +203,15 @@ TEST_F(DamagedDisk, TwoBadBlocksAmongOneStudentsPlacesCostOnlyThemselves) {
   expect_salvaged(written.size() - 200);
 }
 
+TEST_F(DamagedDisk, ABadFirstBlockOfATableCostsOnlyItself) {
+  open();
+  disk.reset();
+  overwrite(largest(".sst"), 100, "bad!");
+  open();
+  if (!try_scan()) reopen();
+  expect_salvaged(kKeys - 100);
+}
+
 TEST_F(DamagedDisk, ATableThatVanishesAfterASalvageIsNoticed) {
   disk.reset();
   fs::remove(largest("CURRENT"));

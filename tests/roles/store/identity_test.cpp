@@ -63,8 +63,12 @@ TEST_P(Identity, ASpareThatOutlivesTheStoreDoesNotBringItsLayoutBack) {
   cluster.world.run_for(1s);
   wipe(lost.addresses());
   start_first_shard();
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys) << "a running client";
+  EXPECT_NE(cluster.client.layout().store, lost.store);
   cluster.restart_client();
-  EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
+  EXPECT_EQ(cluster.write_many(kKeys, 3), kKeys);
 }
 
 TEST_P(Identity, AShardOfTheLostStoreThatReturnsLaterChangesNothing) {

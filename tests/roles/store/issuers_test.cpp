@@ -93,12 +93,18 @@ TEST(Issuers, TheFirstKeepsWhatEarlierReleasesStoredAndNoOtherSeesIt) {
     StoreCluster cluster(2);
     cluster.write(kSeventeen, testing::record(1, 100));
     if (claimed) claim_as_an_earlier_release(cluster, kOld);
-    if (!claimed) Platform(cluster, kOld).read();
-    Platform next(cluster, kNew);
-    EXPECT_EQ(next.place(), std::nullopt);
-    next.save(500);
+    if (!claimed) {
+      const Platform idle(cluster, kOld);
+      cluster.world.run_for(1s);
+    }
+    {
+      Platform next(cluster, kNew);
+      EXPECT_EQ(next.place(), std::nullopt);
+      next.save(500);
+      EXPECT_EQ(next.place(), 500U);
+    }
     EXPECT_EQ(Platform(cluster, kOld).place(), 100U);
-    EXPECT_EQ(next.place(), 500U);
+    EXPECT_EQ(Platform(cluster, kNew).place(), 500U);
     EXPECT_EQ(Platform(cluster, "https://third").place(), std::nullopt);
     // An earlier release gave the plain ids to a platform with no issuer too.
     EXPECT_EQ(Platform(cluster, "").place().has_value(), claimed);
@@ -111,6 +117,12 @@ TEST(Issuers, APlatformWithNoIssuerIsKeptApartToo) {
   EXPECT_EQ(Platform(cluster, kNew).place(), std::nullopt);
   EXPECT_EQ(Platform(cluster, "").place(), 100U);
   EXPECT_EQ(Platform(cluster, "none").place(), 100U);
+}
+
+TEST(Issuers, APlatformWithNoIssuerKeepsWhatEarlierReleasesStored) {
+  StoreCluster cluster(2);
+  cluster.write(kSeventeen, testing::record(1, 100));
+  EXPECT_EQ(Platform(cluster, "").place(), 100U);
 }
 
 TEST(Issuers, TwoThatStartTogetherAgreeWhichWasFirst) {
@@ -139,6 +151,17 @@ TEST(Issuers, WithoutAQuorumTheFirstIsNeverGuessed) {
   for (const Address& replica : replicas) cluster.world.host(replica).wake();
   cluster.world.run_for(3s);
   EXPECT_EQ(next.place(student), std::nullopt);
+}
+
+TEST(Issuers, NorIsItGuessedWhileTheOnlyShardIsFrozen) {
+  StoreCluster cluster;
+  Platform(cluster, kOld).save(100);
+  for (const char* replica : {"a0", "b0"}) cluster.world.host(replica).freeze();
+  Platform next(cluster, kNew);
+  EXPECT_FALSE(next.read().quorum);
+  for (const char* replica : {"a0", "b0"}) cluster.world.host(replica).wake();
+  cluster.world.run_for(3s);
+  EXPECT_EQ(next.place(), std::nullopt);
 }
 
 TEST(Issuers, OneShardsOutageOrLossTouchesOnlyItsOwnStudents) {
@@ -181,6 +204,21 @@ TEST(Issuers, ABackupKeepsThemApartInANewStoreWhicheverStartsFirst) {
     EXPECT_EQ(Platform(fresh, kOld).place(), first == kOld ? 3333 : 100);
     EXPECT_EQ(Platform(fresh, kNew).place(eighteen), 600U);
   }
+}
+
+TEST(Issuers, AnEdgeThatRunsThroughARestoreFindsItsOwnStudents) {
+  OperatedStore lost;
+  Platform(lost, kOld).save(100);
+  Platform(lost, kNew).save(500);
+  Pages backup;
+  EXPECT_EQ(lost.run<Backup>([&](const std::string& page) { backup.push_back(page); }),
+            "backed up 2 positions");
+  OperatedStore fresh;
+  Platform running(fresh, kNew);
+  EXPECT_EQ(running.place(), std::nullopt);
+  fresh.restore(backup);
+  EXPECT_EQ(running.place(), 500U);
+  EXPECT_EQ(Platform(fresh, kOld).place(), 100U);
 }
 
 TEST(Issuers, ARunningEdgeAsksANewStoreAgain) {

@@ -171,6 +171,18 @@ TEST_F(Operations, ASurvivorThatHasNotCaughtUpMayHaveAnOldDisk) {
   EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
 }
 
+TEST_F(Operations, SurvivorsWithSoundDisksLoseNothingThoughOnlyOneHoldsTheSaves) {
+  cluster.node("b0").stop();
+  ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);
+  for (const Address address : {"a0", "c0"}) cluster.node(address).stop();
+  for (const Address address : {"a0", "b0", "new"}) cluster.node(address).start();
+  cluster.world.run_for(1s);
+  ASSERT_TRUE(replace({"c0", "new", /*accept_loss=*/true}).success);
+  ASSERT_TRUE(cluster.run_until_ready({"a0", "b0", "new"}));
+  cluster.node("a0").stop();
+  EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
+}
+
 TEST_F(Operations, AFinishedReplacementIsToldFromOneWithItsArgumentsSwapped) {
   for (const Address spare : {"new", "spare"}) cluster.node(spare);
   ASSERT_TRUE(replace({"c0", "new"}).success);
@@ -241,12 +253,12 @@ TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
       });
     }
   };
-  for (const bool caught_up : {false, true}) {
+  for (const auto& [caught_up, leaving] : {std::pair(false, 0), {true, 0}, {false, 2}, {true, 2}}) {
     StoreCluster other;
     other.write_many(1);
     const store::Layout first = other.client.layout();
     store::Layout agreed = first;
-    agreed.shards[0][0] = {"new", ++agreed.number};
+    agreed.shards[0][leaving] = {"new", ++agreed.number};
     run<StalledOperator>(other, first, agreed);
     other.node("b0").stop();
     other.node("b0").disk().contents = {};
@@ -257,7 +269,11 @@ TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
     for (const Address& address : shard) other.node(address);
     const Operator<LayoutChange> rival(other.world.host("rival"), other.seeds(), shard, 1);
     other.run_until([&] { return rival.session().layout().number == 2; });
-    EXPECT_EQ(rival.session().layout(), caught_up ? agreed : first);
+    // Without a0, the quorum needs c0.
+    EXPECT_EQ(rival.session().layout(), caught_up && leaving == 0 ? agreed : first);
+    other.node("a0").start();
+    EXPECT_TRUE(other.run_until([&] { return rival.session().layout().number >= 2; }));
+    EXPECT_EQ(rival.session().layout().shards[0], agreed.shards[0]);
   }
 }
 

@@ -112,24 +112,29 @@ TEST(Replication, ATrickleOfWritesIsGatheredAndAReadIsNot) {
   EXPECT_LE(cluster.world.now() - start, 5ms);
 }
 
-TEST(Replication, OneFaultyReplicaCausesNoPause) {
+void expect_no_pause(Duration sync) {
   const std::vector<std::function<void(SimulatedStoreNode&)>> faults{
       [](auto& node) { node.stop(); }, [](auto& node) { node.host().freeze(); },
       [](auto& node) { node.disk().full = true; }, [](auto& node) { node.disk().latency = 5s; }};
   for (const auto& fault : faults) {
     StoreCluster cluster;
     cluster.write(key(1), record(1));
-    // With no pause a write takes two messages and two syncs at most: the one under way, and its
-    // own.
-    for (const Address& address : cluster.seeds()) cluster.node(address).disk().latency = 1ms;
+    // With no pause a write takes two messages of 1 ms and two syncs at most: the one under way,
+    // and its own. `write` adds 1 us.
+    const Duration longest = 2 * 1ms + 2 * sync + 1us;
+    for (const Address& address : cluster.seeds()) cluster.node(address).disk().latency = sync;
     fault(cluster.node("a0"));
     for (std::uint64_t sequence = 2; sequence < 2000; ++sequence) {
       cluster.world.run_for(store::StoreClient::kGatherTime);
       const Time start = cluster.world.now();
       ASSERT_TRUE(cluster.write(key(1), record(sequence)).quorum);
-      ASSERT_LT(cluster.world.now() - start, 5ms);
+      ASSERT_LE(cluster.world.now() - start, longest);
     }
   }
+}
+
+TEST(Replication, OneFaultyReplicaCausesNoPause) {
+  for (const Duration sync : {1ms, 2ms}) expect_no_pause(sync);
 }
 
 TEST(Replication, BusyReplicasAreAskedLessAndLessOftenAndTheWritesStillSucceed) {
