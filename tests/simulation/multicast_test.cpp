@@ -113,6 +113,22 @@ TEST_F(Multicast, ClassesThatMergeLeaveTheEdgeOnceAndSkipNothing) {
   EXPECT_EQ(air_.channels(), 0);
 }
 
+// Only a listener's connection can show that the datagrams no longer reach it.
+TEST_F(Multicast, AnEdgeThatIsCutOffFromItsListenersFreesTheirSlots) {
+  TraceBuilder builder(kSeed);
+  const int pairs = (cluster_.shape().stream_servers - 1) * 300 - 5;
+  for (int pair = 0; pair < pairs; ++pair) builder.add_cohort(2, pair * 2ms, pair, 0);
+  const std::size_t audience = add(builder.build(), 16s);
+  simulation_.run_until(6s);
+  EdgeNode& edge = cluster_.busiest_edge();
+  ASSERT_GT(edge->edge.stats().streams, 310);
+  air_.own_loss = 1;
+  cluster_.cut(edge.name(), simulation_.machine_of(audience).address(), edge);
+  cluster_.cut(simulation_.machine_of(audience).address(), edge.name(), edge);
+  simulation_.at(14s, [&] { cluster_.repair(edge); });
+  finish_with_no_harm_to(simulation_, {audience});
+}
+
 TEST_F(Multicast, SendsNothingToViewersOnNoListedNetwork) {
   air_.listed = false;
   finish_with_no_harm_to(simulation_, {add_class(10s)});

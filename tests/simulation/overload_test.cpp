@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -50,7 +48,7 @@ TEST(Overload, NewcomersDoNotTakeTheSlotsOfViewersWhoRewind) {
 
 // Twelve classes fill the slots. Then each student pauses for a time of their own, and goes on from
 // the buffer at double speed.
-TEST(KnownBug, ScreensStallWhenBuffersHideDemandThatHasNoSlot) {
+TEST(Overload, AResumeFromTheBufferIsRefusedIfItWouldHaveNoSlot) {
   Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2, .slots = 20});
   TraceBuilder builder(kSeed);
   Random random(kSeed);
@@ -63,9 +61,9 @@ TEST(KnownBug, ScreensStallWhenBuffersHideDemandThatHasNoSlot) {
     builder.add(resumes, student, Action::kResume, viewer / 10);
   }
   const std::size_t audience = simulation.add({builder.build(), 65s});
-  simulation.finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()),
-                          "no frame on the screen");
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_GT(simulation.findings(audience).refusals.at("no_slot"), 0);
+  EXPECT_THAT(simulation.findings(audience).outages, IsEmpty());
 }
 
 TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {

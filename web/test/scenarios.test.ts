@@ -121,7 +121,7 @@ class Stage implements Environment {
         this.say(edge, encodeFrames(1, edge.next, Number(first), 40, this.time));
         return void (edge.next += Number(first));
       case "holds":
-        return assert(Math.abs(edge.holds.get(Number(first))! - Number(rest[0])) <= 20);
+        return assert(Math.abs((edge.holds.get(Number(first)) ?? 0) - Number(rest[0])) <= 20);
       case "heard-losses":
         return assert.equal(edge.losses, Number(first));
       case "leads":

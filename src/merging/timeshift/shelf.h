@@ -24,13 +24,19 @@ class Shelf {
   }
 
   // The latest clip that has `count` frames from `first` on.
-  std::optional<Clip> take(double first, Frame count) {
+  const Clip* find(double first, Frame count) const {
     const auto found = std::find_if(clips_.rbegin(), clips_.rend(), [&](const Clip& clip) {
       return clip.oldest <= first && first + count <= clip.end;
     });
-    if (found == clips_.rend()) return std::nullopt;
-    Clip clip = std::move(*found);
-    clips_.erase(std::next(found).base());
+    return found == clips_.rend() ? nullptr : &*found;
+  }
+
+  std::optional<Clip> take(double first, Frame count) {
+    const Clip* found = find(first, count);
+    if (found == nullptr) return std::nullopt;
+    const auto place = clips_.begin() + (found - clips_.data());
+    Clip clip = std::move(*place);
+    clips_.erase(place);
     return clip;
   }
 

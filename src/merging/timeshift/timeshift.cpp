@@ -20,13 +20,13 @@ bool holds_screen(const BufferState& state) {
   return state.capacity > 0 && state.screen >= state.oldest && state.screen <= state.end;
 }
 
+}  // namespace
+
 Duration patience(const BufferState& state) {
   if (state.paused) return kPausedPatience;
   const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
   return std::max(from_seconds(seconds) - kReserve, kLeastPatience);
 }
-
-}  // namespace
 
 Frame timeshift_capacity(Duration length) {
   if (length < kReserve + kLeastUsefulWait) return 0;

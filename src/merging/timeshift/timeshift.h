@@ -53,6 +53,9 @@ struct Watermarks {
 
 Watermarks watermarks(Frame capacity);
 
+// How long the frame at `end` can wait. The screen must be inside the buffer.
+Duration patience(const BufferState& state);
+
 // After the viewer's pause, resume or seek. Unless the order is kRestart, the buffer absorbs it.
 // First withdraw a patient request that is still waiting, and afterwards call after_progress.
 FeedOrder after_action(const BufferState& state);

@@ -70,6 +70,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("after_failure", play.after_failure);
   io.optional("within_ms", play.within, kLongestAnswer);
   io.optional("patience_ms", play.patience);
+  io.optional("book", play.book);
   io.optional("stream", play.stream);
   io.optional("due_in_ms", play.due_in);
   io.optional("save", play.save);

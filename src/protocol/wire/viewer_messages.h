@@ -57,6 +57,7 @@ struct Play {
   bool after_failure = false;
   Duration within = kLongestAnswer;
   Duration patience{};
+  bool book = false;  // With patience: an action waits to hear that there will be a slot.
   StreamId stream = 0;
   Duration due_in{};
   std::optional<Save> save;

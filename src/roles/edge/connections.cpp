@@ -97,6 +97,7 @@ void Connections::on_close(LinkId link) {
   if (viewer == nullptr) return;
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
+  table_.sources().stop_keeping(link);
   admission_.free_place(*viewer);
   stop_waiting(*viewer);
   const auto connections = connections_by_student_.find(viewer->grant.student);
@@ -232,11 +233,11 @@ void Connections::stop_waiting(Viewer& viewer) {
   if (const auto demand = std::exchange(viewer.conduct.waiting_, std::nullopt)) --waiting_[*demand];
 }
 
-void Connections::handle(Time, Viewer& viewer, const wire::Halt& halt) {
+void Connections::handle(Time now, Viewer& viewer, const wire::Halt& halt) {
   plays_.withdraw_request(viewer);
   if (viewer.seat.stream() == nullptr ||
       halt.before.value_or(0) <= viewer.seat.stream()->next_for(viewer)) {
-    return plays_.release(viewer);
+    return plays_.halt(now, viewer);
   }
   viewer.seat.stream()->halt_before(viewer, *halt.before);
 }

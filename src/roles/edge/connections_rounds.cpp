@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kRound = 100ms;
 constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
-// Longer than the gap between two batches of frames, so a flowing stream needs no beats.
+// Longer than the gap between two batches of frames, so a flowing stream needs no beats. One that
+// goes by multicast does, as only their acknowledgements show that the viewer is in reach.
 constexpr Duration kBeatWhenOwing = 300ms;
 constexpr Duration kBeatWhenIdle = 4500ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up

@@ -81,14 +81,12 @@ bool MulticastLastHop::listens(Time now, Viewer& viewer, Outlet& outlet,
   if (now < own.ready_at_) return false;
   if (const std::optional<Time> until = braked_until(now, viewer, frames)) {
     fall_back(viewer, frames.first, *until);
-  } else if (own.hears_) {
-    viewer.last_sent = now;
   } else if (own.channel_ == 0) {
     own.channel_ = outlet.channel.id;
     own.offered_ = now;
     ++outlet.listeners;
     sender_.tell(now, viewer, wire::Tune{frames.first, outlet.channel});
-  } else if (now - own.offered_ > kTuningTime) {
+  } else if (!own.hears_ && now - own.offered_ > kTuningTime) {
     ++sender_.stats().fallbacks;
     fall_back(viewer, frames.first, now + kRest);
   }

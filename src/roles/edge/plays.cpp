@@ -15,6 +15,9 @@ constexpr Duration kCompanionReach = 2 * kLookEvery;
 // Whoever can wait longer is paused, or has time to be promised a slot later.
 constexpr Duration kLongestPromise = 10min;
 constexpr Duration kCountEvery = 50ms;
+// Other edges see the same free slots, and hear of this one's promises late. So in one second it
+// promises only a small part of them without asking a server.
+constexpr std::uint64_t kBookingTogether = 16;
 constexpr Duration kLongestHandover = 5s;
 // A player asks for a time in the middle of the 160 ms that it can accept.
 constexpr Duration kHandoverSpread = 40ms;
@@ -27,9 +30,25 @@ void follow_present_stream(Viewer& viewer) {
   viewer.request->play.frame = present ? present->next_for(viewer) : viewer.seat.left_at();
 }
 
+// Going back to a stream that would close without this viewer saves nothing.
+StreamId stream_of_own(const Viewer& viewer) {
+  const SharedStream* stream = viewer.seat.stream();
+  return stream != nullptr && stream->members().size() <= 1 ? stream->id() : 0;
+}
+
+bool is_owed_promise(Time now, const Viewer& viewer) {
+  return viewer.state() == Viewer::State::kParked && viewer.place.demand() == Demand::kOwed &&
+         viewer.patience.until() - now <= kLongestPromise;
+}
+
+std::uint64_t millislots_of(const Viewer::Request& request) {
+  return stream_link::millislots_for(request.lecture, request.play.speed);
+}
+
 }  // namespace
 
 void Plays::place(Time now, Viewer& viewer) {
+  table_.sources().stop_keeping(viewer.link);
   follow_present_stream(viewer);
   const wire::Play play = viewer.request->play;
   if (*play.frame >= viewer.request->lecture.frames) {
@@ -39,12 +58,50 @@ void Plays::place(Time now, Viewer& viewer) {
   if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
     return apply(now, viewer);
   }
-  // Going back to a stream that would close without this viewer saves nothing.
-  const bool alone = viewer.seat.stream() != nullptr && viewer.seat.stream()->members().size() <= 1;
-  const StreamId except = alone ? viewer.seat.stream()->id() : 0;
+  if (!play.book || can_promise(now, viewer)) return admit_patient(now, viewer);
+  // Only a stream server knows whether it has a slot. The stream closes once it has said so.
+  viewer.request->demand = Demand::kNew;
+  apply(now, viewer);
+}
+
+bool Plays::can_promise(Time now, const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  const Spot spot{request.group(), *request.play.frame};
+  return is_promised(spot, request.play.patience) ||
+         table_.next_to_pass(now, spot.group, spot.frame, request.play.patience,
+                             stream_of_own(viewer)) != nullptr ||
+         kBookingTogether * (booked_millislots_ + millislots_of(request)) <=
+             table_.sources().links().millislots_for_newcomers();
+}
+
+bool Plays::is_promised(const Spot& spot, Duration patience) const {
+  const auto later = std::ranges::upper_bound(promises_, spot);
+  if (later == promises_.begin()) return false;
+  const Spot& nearest = *std::prev(later);
+  const Duration reach = std::clamp<Duration>(patience, 0s, kCompanionReach);
+  return nearest.group == spot.group &&
+         spot.frame - nearest.frame <= frames_in(reach, spot.group.speed);
+}
+
+void Plays::admit_patient(Time now, Viewer& viewer) {
+  const wire::Play play = viewer.request->play;
+  const StreamId except = stream_of_own(viewer);
+  if (play.book) viewer.request->demand = Demand::kOwed;
+  viewer.request->stream = nullptr;
   answers_.admit(now, viewer, {});
   viewer.patience.until_ = now + play.patience;
   wait_for(now, viewer, *play.frame, except);
+}
+
+bool Plays::lacks_promise(Time now, const Viewer& parked) const {
+  return is_owed_promise(now, parked) &&
+         !is_promised(spot_of(parked), parked.patience.until_ - now);
+}
+
+std::uint64_t Plays::note_promise(const Viewer& parked) {
+  const Spot spot{*parked.group, *parked.patience.parked_at_};
+  promises_.insert(std::ranges::upper_bound(promises_, spot), spot);
+  return stream_link::millislots_for(parked.lecture, spot.group.speed);
 }
 
 Time Plays::handover_time(const Viewer::Request& request) {
@@ -104,6 +161,10 @@ SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popul
 }
 
 void Plays::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
+  if (viewer.request->books()) {
+    table_.review(stream);
+    return admit_patient(now, viewer);
+  }
   const Frame frame = *viewer.request->play.frame;
   viewer.request->stream = &stream;
   answers_.admit(now, viewer, std::max(stream.schedule().due(frame) - now, Duration{}));
@@ -123,6 +184,14 @@ void Plays::release(Viewer& viewer) {
   viewer.seat.cancel_halt();
   viewer.patience.until_ = {};
   if (viewer.patience.parked_at_) unpark(viewer);
+}
+
+void Plays::halt(Time now, Viewer& viewer) {
+  if (is_owed_promise(now, viewer) || stream_of_own(viewer) != 0) {
+    table_.sources().keep(viewer.link, now + promise::kStart,
+                          stream_link::millislots_for(viewer.lecture, viewer.group->speed));
+  }
+  release(viewer);
 }
 
 void Plays::detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry) {
@@ -153,6 +222,11 @@ void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   viewer.patience.parked_at_ = frame;
   Parked& parked = parked_[spot_of(viewer)] = {&viewer};
   looks_.bring_forward(parked.next_look, now + std::min(patience, kLookEvery), spot_of(viewer));
+  // At once, or a newcomer could take the slot that this viewer has just left.
+  if (!lacks_promise(now, viewer)) return;
+  const std::uint64_t millislots = note_promise(viewer);
+  booked_millislots_ += millislots;
+  table_.sources().set_promised(table_.sources().promised_millislots() + millislots);
 }
 
 Plays::Spot Plays::spot_of(const Viewer& viewer) {
@@ -196,18 +270,13 @@ void Plays::look_again(Time now, Viewer& viewer) {
   if (&rearmost != &viewer) open_for(now, rearmost, unpark(rearmost));
 }
 
-std::uint64_t Plays::millislots_promised(Time now) const {
+void Plays::count_promises(Time now) {
   std::uint64_t sum = 0;
-  std::optional<Spot> covered;
+  promises_.clear();
   for (const auto& [spot, parked] : parked_) {
-    if (spot < covered || parked.viewer->place.demand() == Demand::kNew ||
-        parked.viewer->patience.until_ - now > kLongestPromise) {
-      continue;
-    }
-    sum += stream_link::millislots_for(parked.viewer->lecture, spot.group.speed);
-    covered = Spot{spot.group, spot.frame + frames_in(kCompanionReach, spot.group.speed)};
+    if (lacks_promise(now, *parked.viewer)) sum += note_promise(*parked.viewer);
   }
-  return sum;
+  table_.sources().set_promised(sum);
 }
 
 void Plays::on_running(Time now, SharedStream& stream) {
@@ -240,7 +309,12 @@ void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) 
                                                 : wire::RefusalReason::kNoSlot;
   table_.review(stream);
   for (Viewer* viewer : stream.take_applicants()) {
-    if (!join_passing_stream(now, *viewer)) answers_.refuse(now, *viewer, reason, short_of);
+    // A full server says so at once. A slow or damaged disk is no reason to keep a buffer waiting.
+    if (viewer->request->books() && (unreadable || now >= viewer->request->deadline())) {
+      admit_patient(now, *viewer);
+    } else if (!join_passing_stream(now, *viewer)) {
+      answers_.refuse(now, *viewer, reason, short_of);
+    }
   }
   // One delay for all, so that companions come back together and share a stream again.
   const Duration retry =
@@ -260,8 +334,10 @@ bool Plays::join_passing_stream(Time now, Viewer& viewer) {
   }
   SharedStream* passing =
       table_.next_to_pass(now, request.group(), frame, request.deadline() - now);
-  if (passing != nullptr) admit_onto(now, viewer, *passing);
-  return passing != nullptr;
+  // An admission ends the player's other tries, which leaves no time if no frame follows.
+  if (passing == nullptr || !table_.sources().in_touch(now, passing->id())) return false;
+  admit_onto(now, viewer, *passing);
+  return true;
 }
 
 void Plays::on_deserted(Time now, SharedStream& stream) {
@@ -281,10 +357,11 @@ void Plays::poll(Time now) {
   }
   if (now >= next_count_) {
     next_count_ = now + kCountEvery;
-    table_.sources().set_promised(millislots_promised(now));
+    count_promises(now);
   }
   if (now >= next_tidy_) {
     next_tidy_ = now + 1s;
+    booked_millislots_ = 0;
     std::erase_if(meetings_, [&](const auto& meeting) {
       const SharedStream* stream = table_.find(meeting.second);
       return stream == nullptr || stream->next() != meeting.first.frame;

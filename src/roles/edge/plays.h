@@ -26,6 +26,8 @@ class Plays {
   void withdraw_request(Viewer& viewer);
   // Takes the viewer off their stream, or out of the wait for one.
   void release(Viewer& viewer);
+  // The same at the viewer's wish, who may be about to ask for what follows their buffer.
+  void halt(Time now, Viewer& viewer);
   void detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry);
   // Detaches a viewer for whom there is no room.
   void let_go(Time now, Viewer& viewer, wire::Shortage short_of, Duration retry);
@@ -73,7 +75,15 @@ class Plays {
   void open_for(Time now, Viewer& viewer, Frame frame);
   void look_again(Time now, Viewer& viewer);
   // What the parked viewers will need when their video runs out.
-  std::uint64_t millislots_promised(Time now) const;
+  void count_promises(Time now);
+  // A booking needs no further slot, or there are plenty.
+  bool can_promise(Time now, const Viewer& viewer);
+  // A promised stream begins here, or near enough to pass in time.
+  bool is_promised(const Spot& spot, Duration patience) const;
+  bool lacks_promise(Time now, const Viewer& parked) const;
+  // Returns what the stream will take.
+  std::uint64_t note_promise(const Viewer& parked);
+  void admit_patient(Time now, Viewer& viewer);
 
   StreamTable& table_;
   Sender& sender_;
@@ -81,6 +91,8 @@ class Plays {
   Answers& answers_;
   std::map<Meeting, StreamId> meetings_;
   std::map<Spot, Parked> parked_;
+  std::vector<Spot> promises_;           // Where each promised stream begins, in order.
+  std::uint64_t booked_millislots_ = 0;  // In this second.
   Deadlines<Spot> looks_;
   Time short_of_slots_until_ = Time::min();
   Time next_count_;

@@ -77,6 +77,16 @@ std::uint64_t ServerLinks::free_millislots() const {
   return free;
 }
 
+std::uint64_t ServerLinks::millislots_for_newcomers() const {
+  std::uint64_t free = 0;
+  for (const auto& [address, server] : servers_) {
+    if (!server.answering) continue;
+    const auto room = static_cast<std::uint64_t>(server.newcomer_level * server.total_millislots);
+    free += room - std::min(server.taken_millislots(), room);
+  }
+  return free;
+}
+
 bool ServerLinks::orphans_fit() const {
   std::uint64_t orphans = 0;
   for (const auto& [address, carried] : orphaned_) orphans += carried.second;

@@ -67,6 +67,7 @@ class ServerLinks : public LinkHandler {
   bool has_room(const Server& server, std::uint64_t millislots, Demand demand) const;
   bool has_room(std::uint64_t millislots, Demand demand) const;
   std::uint64_t free_millislots() const;
+  std::uint64_t millislots_for_newcomers() const;
   // What limits most of the servers.
   wire::Shortage tightest() const;
   // A server has just failed, and the others cannot take all that it carried.

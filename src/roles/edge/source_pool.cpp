@@ -60,6 +60,13 @@ void SourcePool::close(StreamId stream) {
   opening_.erase(stream);
 }
 
+bool SourcePool::in_touch(Time now, StreamId stream) const {
+  const auto found = sources_.find(stream);
+  if (found == sources_.end()) return true;
+  const ServerLinks::Server* server = found->second->active.server;
+  return server != nullptr && !links_.suspect(now, *server);
+}
+
 void SourcePool::close_tap(Tap& tap) {
   if (tap.server == nullptr) return;
   if (tap.server->streams.erase(tap.id) != 0) {
@@ -296,8 +303,10 @@ void SourcePool::on_server_lost(Time now, const std::set<StreamId>& taps) {
 // and viewers follow the edge's schedule, not the server's.
 void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
   kept_.expire(now);
-  server.orders.set_promised_millislots((promised_millislots_ + kept_.millislots()) /
-                                        links_.answering());
+  std::erase_if(left_, [now](const auto& entry) { return entry.second.first <= now; });
+  std::uint64_t promised = promised_millislots_ + kept_.millislots();
+  for (const auto& [viewer, left] : left_) promised += left.second;
+  server.orders.set_promised_millislots(promised / links_.answering());
   std::erase_if(owed_paces_, [&](StreamId stream) {
     const auto found = sources_.find(stream);
     if (found == sources_.end() || !found->second->pace_owed) return true;

@@ -55,7 +55,14 @@ class SourcePool : ServerLinks::Listener {
   std::uint64_t promised_millislots() const { return promised_millislots_; }
   // Streams that this edge is closing will be asked for again at other edges.
   void keep_for_victims(Time now, std::uint64_t millislots) { kept_.keep(now, millislots); }
+  // For a viewer who may ask for the slot again by then, here or at another edge.
+  void keep(LinkId viewer, Time until, std::uint64_t millislots) {
+    left_[viewer] = {until, millislots};
+  }
+  void stop_keeping(LinkId viewer) { left_.erase(viewer); }
   void set_congested(bool congested) { links_.set_congested(congested); }
+  // Its server both speaks and listens, or it needs none any more.
+  bool in_touch(Time now, StreamId stream) const;
   const ServerLinks& links() const { return links_; }
   void drop_links(Time now) { links_.drop_all(now); }
   Time poll(Time now);
@@ -111,6 +118,7 @@ class SourcePool : ServerLinks::Listener {
   StreamId next_tap_ = 1;
   std::uint64_t promised_millislots_ = 0;
   stream_link::KeptSlots kept_;
+  std::map<LinkId, std::pair<Time, std::uint64_t>> left_;
   Time next_opening_round_ = kNever;
 };
 

@@ -296,13 +296,21 @@ void StreamTable::review_audiences(Time now) {
       streams_.erase(id);
     } else if (stream->running() && stream->members().empty() &&
                stream->earliest_needed() >
-                   stream->next() + stream->schedule().rate() * to_seconds(kDesertedBeyond)) {
+                   stream->next() + stream->schedule().rate() * to_seconds(kDesertedBeyond) &&
+               waiters_fit_apart(*stream)) {
       listener_.on_deserted(now, *stream);
       invariant(stream->audience_size() == 0, "a deserted stream is emptied");
     } else if (stream->upkeep_.planned) {
       groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->audience_size());
     }
   }
+}
+
+// Otherwise the stream runs on for them, as it needs one slot and they might need one each.
+bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
+  const std::uint64_t each = stream_link::millislots_for(stream.lecture(), stream.group().speed);
+  return stream.audience_size() <= 1 ||
+         (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
 }
 
 void StreamTable::plan(Time now, SharedStream& stream) {

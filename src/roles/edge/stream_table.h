@@ -87,6 +87,7 @@ class StreamTable : SourcePool::Listener {
   void obey(Time now, const Steer& steer);
   void obey(Time now, const Merge& merge);
   void review_audiences(Time now);
+  bool waiters_fit_apart(const SharedStream& stream) const;
   void plan(Time now, SharedStream& stream);
   void unplan(Time now, SharedStream& stream);
   Needs needs_of(Time now, const SharedStream& stream) const;

@@ -55,6 +55,9 @@ struct Viewer {
     bool moves_in() const {
       return play.reason == wire::PlayReason::kHandover && demand == Demand::kOwed;
     }
+    bool books() const {
+      return play.book && play.patience > 0s && play.reason != wire::PlayReason::kHandover;
+    }
     bool needs_place() const { return play.feed || moves_in(); }
     GroupKey group() const { return {play.lecture, play.speed, play.rendition, play.recording}; }
     Time deadline() const {

@@ -70,7 +70,7 @@ void Feed::on_open(Time now, LinkId link) {
   opened.on_open(now);
   Request* request = requester_.request();
   if (!requester_.has_asked(&opened) || !request->is_timed()) return;
-  reception_.send_holds(now, opened, request->play().speed);
+  reception_.send_holds(now, opened);
   request->send_timed(now, link, splice_.on_open(now));
 }
 
@@ -165,8 +165,11 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
   } else if (is_any_of<wire::Interrupted, wire::Rewound>(message)) {
     // The stream may go on later than the schedule that an offer was made for.
     requester_.withdraw_handover();
-    if (const auto* rewound = std::get_if<wire::Rewound>(&message))
-      reception_.go_on_from(now, rewound->frame, *link_);
+    if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
+      reception_.go_on_from(rewound->frame);
+      // They would reach the edge after that request, and hold back its frames.
+      if (!asked_present_edge()) reception_.send_holds(now, *link_);
+    }
     listener_.on_notice(now, message);
   }
 }

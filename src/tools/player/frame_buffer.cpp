@@ -54,6 +54,12 @@ bool FrameBuffer::recall(Frame first, Frame count) {
   return true;
 }
 
+std::optional<Frame> FrameBuffer::end_from(Frame first, Frame count) const {
+  const Clip* clip = holds(first) ? &clip_ : shelf_.find(first, count);
+  if (clip == nullptr || clip->end - first < count) return std::nullopt;
+  return clip->end;
+}
+
 void FrameBuffer::clear() {
   clip_.cut_at(oldest());
   shelf_ = {};

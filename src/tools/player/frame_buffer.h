@@ -30,6 +30,8 @@ class FrameBuffer {
   // If only the shelf has `count` frames from `first` on, makes them the present ones. Then end()
   // has moved, so the caller must halt its stream.
   bool recall(Frame first, Frame count);
+  // Where the video from `first` on ends, here or on the shelf, if there are `count` frames of it.
+  std::optional<Frame> end_from(Frame first, Frame count) const;
   void clear();
 
  private:

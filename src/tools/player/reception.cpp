@@ -9,7 +9,10 @@ void Reception::on_admitted(Time now, const wire::Play& play, const wire::Admitt
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   speed_ = play.speed;
   // Companions gather before the first frame, which leaves time for these to arrive.
-  if (recovery) go_on_from(now, admitted.frame, link);
+  if (recovery) {
+    go_on_from(admitted.frame);
+    send_holds(now, link);
+  }
   arrivals_.on_admitted(now, admitted, /*goes_on=*/recovery);
   context_.path.begin_run();
   hurry_again_at_ = Time::min();
@@ -20,9 +23,8 @@ void Reception::on_admitted(Time now, const wire::Play& play, const wire::Admitt
   if (!recovery && play.feed) stream_ = 0;
 }
 
-void Reception::go_on_from(Time now, Frame frame, EdgeLink& link) {
+void Reception::go_on_from(Frame frame) {
   arrivals_.renumber(std::int64_t{frame} - std::exchange(next_, frame));
-  send_holds(now, link, speed_);
 }
 
 void Reception::on_handed_over(Time now, const wire::Admitted& admitted) {
@@ -46,8 +48,8 @@ bool Reception::on_frames(Time now, const wire::Frames& frames, bool own, EdgeLi
   return true;
 }
 
-void Reception::send_holds(Time now, EdgeLink& link, SpeedPercent speed) {
-  for (const wire::Late& holds : arrivals_.take_holds(now, speed)) link.send(now, holds);
+void Reception::send_holds(Time now, EdgeLink& link) {
+  for (const wire::Late& holds : arrivals_.take_holds(now, speed_)) link.send(now, holds);
 }
 
 void Reception::note_shortfall(Time now, Duration shortfall, EdgeLink& link) {

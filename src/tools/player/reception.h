@@ -22,11 +22,11 @@ class Reception {
                    EdgeLink& link);
   void on_handed_over(Time now, const wire::Admitted& admitted);
   // After a failure, the same run goes on from this frame, which may be an earlier one.
-  void go_on_from(Time now, Frame frame, EdgeLink& link);
+  void go_on_from(Frame frame);
   // False if they are out of order. `own` is false if they came on another link than `present`.
   bool on_frames(Time now, const wire::Frames& frames, bool own, EdgeLink& present);
 
-  void send_holds(Time now, EdgeLink& link, SpeedPercent speed);
+  void send_holds(Time now, EdgeLink& link);
   // Asks a stream of the viewer's own to run fast while the cushion lacks much.
   void note_shortfall(Time now, Duration shortfall, EdgeLink& link);
 

@@ -71,8 +71,10 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
     request_->ask_no_others();
   }
   if (auto refuser = request_->release(link); refuser && asking()) kept_.keep(std::move(refuser));
+  // An edge whose clock is slow does not find a lecture that has just been released.
   const bool others_may_admit =
-      refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere;
+      refused.reason == wire::RefusalReason::kNotFound ||
+      (refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere);
   if (!others_may_admit && !must_wait) return fail({refused.reason, refused.retry});
   request_->on_edge_full(now, refused);
   return std::nullopt;

@@ -82,44 +82,102 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
     context_.events.on_ended(now);
     return close(now, target);
   }
+  begin_jump(now, jump);
+}
+
+std::optional<Frame> Viewing::frame_to_book(const Jump& jump) const {
+  const Frame target = *jump.target;
+  const auto end = buffer_.end_from(target, frames_in(kLeastVideoWithNoStream, jump.speed));
+  // A victim is owed a stream.
+  if (paused_ || lost_ || interrupted_ || buffer_.capacity() == 0 || !end ||
+      *end >= feed_.lecture_frames()) {
+    return std::nullopt;
+  }
+  if (!feed_.flowing() || (jump_ && feed_.asked_present_edge())) return end;
+  const bool same_video = buffer_.holds(target) && jump.speed == speed_;
+  bool has_enough = jump.speed <= speed_;  // A stream of their own makes way for the next.
+  if (patient_) {
+    has_enough = same_video && jump.optional && target <= screen_.position();
+  } else if (feed_.reception().shared()) {
+    has_enough =
+        same_video && after_action(buffer_state(target, speed_)).kind == FeedOrder::Kind::kKeep;
+  }
+  return has_enough ? std::nullopt : end;
+}
+
+void Viewing::begin_jump(Time now, const Jump& jump) {
+  const std::optional<Frame> book_from = frame_to_book(jump);
+  book_from ? ask_jump(now, jump, book_from) : use_buffer(now, jump);
+}
+
+void Viewing::use_buffer(Time now, Jump jump) {
+  const Frame target = *jump.target;
+  const SpeedPercent speed = jump.speed;
+  const bool had_stream = feed_.flowing();
   // The patience was reckoned from where the screen was before.
   if (patient_) halt(now);
-  if (buffer_.recall(*target, frames_in(kLeastVideoWithNoStream, speed))) {
+  if (buffer_.recall(target, frames_in(kLeastVideoWithNoStream, speed))) {
     halt(now);
     screen_.forget_arrival();
   }
-  BufferState state = buffer_state(*target, speed);
+  BufferState state = buffer_state(target, speed);
   if (speed != speed_ || (jump_ && feed_.asked_present_edge())) state.fed = false;
   const Duration needed = state.fed ? timing::kLeastVideoInAnOutage : kLeastVideoWithNoStream;
   const bool too_little = (!state.fed || lost_ || interrupted_) &&
                           state.end < state.lecture_frames &&
-                          state.end < *target + frames_in(needed, speed);
+                          state.end < target + frames_in(needed, speed);
   const FeedOrder order = after_action(state);
   // A frame that is only expected may never come, and silence takes longer to notice than a start
   // may last.
   if (!paused_ &&
-      (order.kind == FeedOrder::Kind::kRestart || too_little || !buffer_.holds(*target))) {
+      (order.kind == FeedOrder::Kind::kRestart || too_little || !buffer_.holds(target))) {
     return ask_jump(now, jump);
   }
   if (jump_) feed_.withdraw(now);
   if (!state.fed || order.kind != FeedOrder::Kind::kKeep) halt(now);
+  absorb(now, target, speed);
+  // However full the buffer is, only a request keeps the slot that the stream has left.
+  if (had_stream && !feed_.flowing() && !paused_ && state.end < state.lecture_frames) {
+    extend(now, patience(state));
+  }
+}
+
+void Viewing::absorb(Time now, Frame target, SpeedPercent speed) {
   jump_.reset();
   gated_ = false;
   speed_ = speed;
-  screen_.move_to(*target);
-  if (paused_) return save(now, *target);
+  screen_.move_to(target);
+  if (paused_) return save(now, target);
   context_.events.on_absorbed(now);
   run_screen(now);
 }
 
-void Viewing::ask_jump(Time now, const Jump& jump) {
+void Viewing::on_booked(Time now, Frame from) {
+  const Frame target = *jump_->target;
+  patient_ = true;
+  interrupted_ = false;
+  if (buffer_.recall(target, from - target)) screen_.forget_arrival();
+  // Frames that came meanwhile may have pushed some of that video out.
+  if (!buffer_.holds(target) || from > buffer_.end()) return use_buffer(now, *jump_);
+  buffer_.continue_from(from);
+  jump_backoff_.reset();
+  absorb(now, target, jump_->speed);
+}
+
+void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from) {
   jump_ = jump;
   jump_->retry_at = kNever;
+  jump_->books_until = book_from ? now + timing::kShowBy : kNever;
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
   play.after_failure = jump.after_failure;
-  feed_.ask(now, play, jump.target.value_or(near_), /*urgent=*/true);
+  if (book_from) {
+    play.frame = book_from;
+    play.patience = patience({.end = *book_from, .screen = *jump.target, .speed = jump.speed});
+    play.book = true;
+  }
+  feed_.ask(now, play, play.frame.value_or(near_), /*urgent=*/true);
 }
 
 void Viewing::retry_jump(Time now, const Jump& jump) {
@@ -132,7 +190,7 @@ void Viewing::retry_jump(Time now, const Jump& jump) {
     if (jump.target && jump.target != screen_.position())
       context_.events.on_seek(now, *jump.target);
   }
-  ask_jump(now, jump);
+  jump.books() ? begin_jump(now, jump) : ask_jump(now, jump);
 }
 
 void Viewing::halt(Time now) {
@@ -207,6 +265,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   ask_at_ = Time::min();
   admitted_at_ = now;
   frames_at_ = kNever;
+  if (play.book) return on_booked(now, admitted.frame);
   buffer_.continue_from(admitted.frame);
   if (!jump_) return;
   jump_.reset();
@@ -223,6 +282,13 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
 
 void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Duration retry) {
   const std::string_view name = reason ? wire::name_of(*reason) : kUnreachable;
+  if (jump_ && jump_->books() && jump_->retry_at == kNever) {
+    // The booking took the place of any request that had no answer yet.
+    patient_ = patient_ && feed_.flowing();
+    if (reason != wire::RefusalReason::kNoSlot && reason != wire::RefusalReason::kEdgeFull) {
+      return use_buffer(now, *jump_);
+    }
+  }
   if (reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden) {
     if (stopped_) return saver_.abandon();
     context_.events.on_refused(now, name, retry);
@@ -407,6 +473,7 @@ Time Viewing::settle(Time now) {
   advance(now);
   feed_.advance(now);
   if (screen_.running() && shown_any_ && saver_.periodic_due() <= now) save(now, standing_place());
+  if (jump_ && jump_->retry_at == kNever && jump_->books_until <= now) use_buffer(now, *jump_);
   if (jump_) {
     if (!paused_ && jump_->retry_at <= now) retry_jump(now, *jump_);
   } else if (!stopped_) {
@@ -431,15 +498,20 @@ void Viewing::keep_fed(Time now) {
     // Any patience at all marks a screen that is playing, which overload must not refuse.
     order = {FeedOrder::Kind::kExtend, 1ms};
   }
-  if (order.kind == FeedOrder::Kind::kHalt) halt(now);
-  if (order.kind != FeedOrder::Kind::kExtend || ask_at_ > now) return;
-  const bool urgent = order.patience < 1s;
+  // A request that is waiting brings no frames, and keeps a slot.
+  if (order.kind == FeedOrder::Kind::kHalt && !patient_) halt(now);
+  if (order.kind == FeedOrder::Kind::kExtend) extend(now, order.patience);
+}
+
+void Viewing::extend(Time now, Duration patience) {
+  if (ask_at_ > now) return;
+  const bool urgent = patience < 1s;
   // Even a full edge takes a save, which would otherwise wait while one after another refuses.
   if (!urgent && !feed_.connected() && saver_.unsettled() && connect_at_ <= now) return;
   halt(now);
   wire::Play play = identity();
   play.frame = buffer_.end();
-  play.patience = order.patience;
+  play.patience = patience;
   // A crowded edge would otherwise leave it to the present one, which has just failed it.
   play.after_failure = ask_at_ != Time::min();
   patient_ = true;
@@ -498,7 +570,10 @@ Time Viewing::deadline(Time now) const {
   consider(feed_.connected(), saver_.send_due());
   consider(needs_link_for_saving(), std::max(saver_.send_due(), connect_at_));
   if (stopped_) return std::min(next, *stopped_ + timing::kLastSave);
-  if (jump_) return paused_ ? next : std::min(next, jump_->retry_at);
+  if (jump_) {
+    consider(!paused_, jump_->retry_at == kNever ? jump_->books_until : jump_->retry_at);
+    return next;
+  }
   consider(ask_at_ > now || (lost_ && !feed_.asking()), ask_at_);
   if (!screen_.running()) return next;
   consider(shown_any_, saver_.periodic_due());

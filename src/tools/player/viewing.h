@@ -48,6 +48,11 @@ class Viewing : private Feed::Listener {
     bool optional = false;
     bool after_failure = false;
     Time retry_at = kNever;
+    // The buffer has the video, and the request only books a slot for what follows it. With no
+    // answer by this time, the buffer plays.
+    Time books_until = kNever;
+
+    bool books() const { return books_until != kNever; }
   };
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
@@ -67,10 +72,18 @@ class Viewing : private Feed::Listener {
   BufferState buffer_state(Frame screen, SpeedPercent speed) const;
 
   void move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing);
-  void ask_jump(Time now, const Jump& jump);
+  // Where the buffer's video ends, if playing it would leave the viewer needing more of the stream
+  // servers than they have been given.
+  std::optional<Frame> frame_to_book(const Jump& jump) const;
+  void begin_jump(Time now, const Jump& jump);
+  void use_buffer(Time now, Jump jump);
+  void absorb(Time now, Frame target, SpeedPercent speed);
+  void on_booked(Time now, Frame from);
+  void ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from = std::nullopt);
   void retry_jump(Time now, const Jump& jump);
   void back_off(Time now, Duration at_least);
   void keep_fed(Time now);
+  void extend(Time now, Duration patience);
   void recover(Time now);
   void halt(Time now);
   void run_screen(Time now);

@@ -17,6 +17,17 @@ class Admitting : public EdgeBench {
     for (Frame i = 0; i < 9; ++i) play(i * 5000);
     world.run_for(1s);
   }
+  // A student who holds video up to this frame, and has pressed play.
+  Client& book(Frame frame, Duration patience, const StudentId& student) {
+    return connect({.lecture = 7,
+                    .frame = frame,
+                    .reason = PlayReason::kSeek,
+                    .viewing = 5,
+                    .patience = patience,
+                    .book = true,
+                    .pass = pass_at(frame, student)},
+                   student);
+  }
   static wire::Play recovery(Frame frame, std::string pass) {
     return {.lecture = 7,
             .frame = frame,
@@ -146,6 +157,63 @@ TEST_F(Admitting, APausedViewerWhoIsHandedOverStaysBooked) {
   world.run_for(1s);
   ASSERT_FALSE(paused.frames.empty());
   EXPECT_EQ(streams_served(), 3U);
+}
+
+TEST_F(Admitting, ABookingTakesAPromiseAndNoStreamAndIsRefusedWhenNoneIsLeft) {
+  start(1, 10);
+  for (Frame i = 0; i < 8; ++i) play(i * 5000);
+  world.run_for(1s);
+  const Client& first = book(50'000, 10s, "ann");
+  const Client& second = book(60'000, 10s, "bea");
+  world.run_for(1s);
+  EXPECT_EQ(first.told<wire::Admitted>().size() + second.told<wire::Admitted>().size(), 1U);
+  EXPECT_EQ(first.told<wire::Refused>().size() + second.told<wire::Refused>().size(), 1U);
+  EXPECT_EQ(streams_served(), 8U);
+  const Client& newcomer = play(70'000);
+  const Client& ahead_of_a_stream = book(200, 10s, "cy");
+  world.run_for(10s);
+  EXPECT_EQ(newcomer.told<wire::Refused>().at(0).reason, RefusalReason::kNoSlot);
+  EXPECT_FALSE(first.frames.empty() && second.frames.empty());
+  EXPECT_EQ(ahead_of_a_stream.frames.at(0).frame, 200U);
+}
+
+TEST_F(Admitting, TheSlotOfOneWhoHaltsIsKeptWhileTheyAskAgain) {
+  fill_up_to_the_reserve();
+  clients.front().send(wire::Halt{});
+  world.run_for(200ms);
+  const Client& early = play(70'000);
+  world.run_for(600ms);
+  const Client& later = play(80'000);
+  world.run_for(500ms);
+  EXPECT_TRUE(early.frames.empty());
+  EXPECT_FALSE(later.frames.empty());
+}
+
+TEST_F(Admitting, ADesertedStreamRunsOnForWaitersWhoWouldNotGetASlotEach) {
+  fill_up_to_the_reserve();
+  std::vector<const Client*> waiters;
+  for (const Frame frame : {200, 300, 400}) {
+    // Each has just enough video to wait for the first stream.
+    waiters.push_back(&book(frame, frame * 40ms, std::to_string(frame)));
+  }
+  world.run_for(1s);
+  clients.front().send(wire::Halt{});
+  world.run_for(17s);
+  for (const Client* waiter : waiters) {
+    ASSERT_FALSE(waiter->frames.empty());
+    EXPECT_EQ(waiter->frames.front().stream, clients.front().stream());
+  }
+}
+
+// It would be admitted, and lose its stream before the first frame.
+TEST_F(Admitting, AStartWithNoSlotJoinsNoStreamWhoseServerIsOutOfTouch) {
+  fill_up_to_the_reserve();
+  world.cut("edge", "stream0");
+  world.run_for(600ms);
+  const Client& late = play(clients.front().next() + 2);
+  world.run_for(100ms);
+  EXPECT_TRUE(late.told<wire::Admitted>().empty());
+  EXPECT_EQ(late.told<wire::Refused>().size(), 1U);
 }
 
 // Each of ten servers of 15 slots keeps a slot and a half.

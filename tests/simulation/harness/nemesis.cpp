@@ -17,7 +17,8 @@ Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Du
       random_(seed),
       weather_(weather),
       to_(to) {
-  if (weather == Weather::kCalm || weather == Weather::kOverload) return;
+  if (weather == Weather::kCalm || weather == Weather::kOverload || weather == Weather::kTenSlots)
+    return;
   for (StoreNode& replica : cluster_.replicas) {
     replica.disk().latency = random_between(random_, 1ms, 40ms);
   }

@@ -13,6 +13,8 @@ enum class Weather : std::uint8_t {
   kNoQuorum,
   // No faults, and far too few slots. Requests may be refused, and every promise holds.
   kOverload,
+  // The same on a server so small that its reserve is one slot, and cannot hide a miscount.
+  kTenSlots,
   // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
   kDisaster,
   // As harsh, for the store alone, and several times as often.
@@ -20,7 +22,8 @@ enum class Weather : std::uint8_t {
 };
 
 constexpr const char* name_of(Weather weather) {
-  constexpr std::array kNames{"calm", "rough", "no-quorum", "overload", "disaster", "store-storm"};
+  constexpr std::array kNames{"calm",      "rough",    "no-quorum",  "overload",
+                              "ten-slots", "disaster", "store-storm"};
   return kNames.at(static_cast<std::size_t>(weather));
 }
 

@@ -16,7 +16,6 @@ constexpr Duration kAudienceLeaves = 48s;
 constexpr Duration kHealedBy = kFaultsTo + 15s;
 constexpr Duration kNewcomersLeave = kHealedBy + 12s;
 constexpr int kLectures = 3;
-// The reserve is a share of the slots, and must be large enough to average over several viewers.
 constexpr int kCrowdedSlots = 100;
 
 template <typename Item>
@@ -47,6 +46,10 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
     shape.slots = kCrowdedSlots;
     shape.edge.capacity += kCrowdedSlots;
   }
+  if (weather == Weather::kTenSlots) {
+    shape.stream_servers = 1;
+    shape.slots = 10;
+  }
   const std::vector<std::string> policies = policy_names();
   if (random_below(random, 4) == 0) {
     shape.edge.planner.policy = policies[random_below(random, policies.size())];
@@ -64,8 +67,8 @@ Audience restless(Random& random, const Shape& shape, const std::string& prefix,
 
 // Two devices for each of a few students, one of which sleeps, stops reading or loses its network.
 // They get no promise of timeliness, and must cost the others nothing.
-std::array<std::size_t, 2> add_unruly(Simulation& simulation, Random& random) {
-  std::array<std::size_t, 2> devices{};
+std::vector<std::size_t> add_unruly(Simulation& simulation, Random& random) {
+  std::vector<std::size_t> devices(2);
   for (std::size_t& device : devices) {
     Audience audience =
         restless(random, simulation.cluster().shape(), "unruly", 4, 0s, kAudienceLeaves);
@@ -117,6 +120,7 @@ SeedRange seeds_to_run(std::uint32_t one_in) {
 
 std::vector<Weather> weathers_of(std::uint32_t seed) {
   const std::uint32_t digit = seed % 10;
+  if (seed % 100 == 0) return {Weather::kCalm, Weather::kOverload, Weather::kTenSlots};
   if (digit == 0) return {Weather::kCalm, Weather::kOverload};
   if (digit < 3) return {Weather::kRough, Weather::kNoQuorum};
   if (digit < 7) return {Weather::kRough};
@@ -141,9 +145,13 @@ RunResult run_seed(std::uint32_t seed, Weather weather) {
     loners.add_loners(kCrowdedSlots * 88 / 100 - viewers / 3, 0s, 1s, kLectures);
     audiences.push_back(simulation.add({loners.build(), kAudienceLeaves}));
   }
-  const std::size_t newcomers =
-      simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
-  const std::array<std::size_t, 2> unruly = add_unruly(simulation, random);
+  // One who changes streams at double speed needs four slots for a moment.
+  const int newcomers_that_fit = weather == Weather::kTenSlots ? 2 : 4;
+  const std::size_t newcomers = simulation.add(
+      restless(random, shape, "new", newcomers_that_fit, kHealedBy, kNewcomersLeave));
+  // Each that comes back is a victim, and a reserve of one slot has no room for several.
+  const std::vector<std::size_t> unruly =
+      weather == Weather::kTenSlots ? std::vector<std::size_t>() : add_unruly(simulation, random);
   const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
   simulation.finish();
 

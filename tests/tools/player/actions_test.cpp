@@ -92,9 +92,23 @@ TEST_F(Actions, AFullBufferHaltsItsStreamAndAsksAgainWithPatience) {
   EXPECT_LE(player->buffered_frames(), 500);
   player->resume(now());
   wait(5500ms);
-  ASSERT_EQ(a.plays.size(), 2);
-  EXPECT_EQ(a.plays[1].frame, 10 + watermarks(500).full);
-  EXPECT_GT(a.plays[1].patience, 5s);
+  ASSERT_EQ(a.plays.size(), 3);
+  EXPECT_TRUE(a.plays[1].book);  // It got no answer.
+  EXPECT_EQ(a.plays[2].frame, 10 + watermarks(500).full);
+  EXPECT_GT(a.plays[2].patience, 5s);
+}
+
+TEST_F(Actions, AFullBufferKeepsTheSlotThatItHasBooked) {
+  a.shared = true;
+  watch(0, 10, 20s);
+  player->pause(now());
+  stream(a, 600);
+  player->resume(now());
+  wait();
+  ASSERT_TRUE(a.plays.back().book);
+  a.admit();
+  wait(500ms);
+  EXPECT_EQ(a.halts.size(), 1);
 }
 
 TEST_F(Actions, WithNoBufferAPauseHaltsAndAResumeAsksAgain) {

@@ -114,7 +114,7 @@ export class Feed implements LinkEvents {
     const link = this.trustedLink;
     if (!link || !this.flowing || this.splice.oldLink || !this.requester.maySwitch) return;
     const play = { ...this.listener.identity(), frame: this.reception.next, rendition };
-    this.reception.sendHolds(link, play.speed);
+    this.reception.sendHolds(link);
     this.requester.askForSwitch(play, link);
   }
 
@@ -184,7 +184,7 @@ export class Feed implements LinkEvents {
     this.routes.roundTrip = Math.min(this.routes.roundTrip, handshake / 2);
     const { request } = this.requester;
     if (!request?.wasPutTo(link) || !request.timed) return;
-    this.reception.sendHolds(link, request.play.speed);
+    this.reception.sendHolds(link);
     request.sendTimed(link, this.splice.onOpen());
   }
 
@@ -317,7 +317,11 @@ export class Feed implements LinkEvents {
     }
     // The stream may go on later than the schedule that an offer was made for.
     this.requester.withdrawUnawaited();
-    if (news.type === "rewound") this.reception.goOnFrom(news.frame, link);
+    if (news.type === "rewound") {
+      this.reception.goOnFrom(news.frame);
+      // They would reach the edge after that request, and hold back its frames.
+      if (!this.askedPresentEdge) this.reception.sendHolds(link);
+    }
     this.listener.onNotice(news);
   }
 

@@ -98,14 +98,22 @@ export class FrameBuffer {
    * has moved, so the caller must halt its stream.
    */
   recall(first: number, count: number): boolean {
-    if (first >= this.oldest && first < this.end) return false;
-    const found = this.shelf
-      .filter((c) => this.oldestOf(c) <= first && first + count <= c.end)
-      .pop();
-    if (!found) return false;
+    const found = this.clipWith(first, count);
+    if (!found || found === this.clip) return false;
     this.shelf = this.shelf.filter((clip) => clip !== found);
     this.switchTo(found);
     return true;
+  }
+
+  /** Where the video from `first` on ends, here or on the shelf, if there are `count` frames of it. */
+  endFrom(first: number, count: number): number | undefined {
+    const end = this.clipWith(first, count)?.end;
+    return end !== undefined && first + count <= end ? end : undefined;
+  }
+
+  /** That of the last frame of the video from `first` to `end`, which `endFrom` has found. */
+  renditionEnding(first: number, end: number): number {
+    return renditionOf(this.clipWith(first, end - first)!.payloads.get(end - 1)!);
   }
 
   append(payloads: Uint8Array[], screen: number): void {
@@ -122,6 +130,11 @@ export class FrameBuffer {
       const nextKey = Math.min(this.keyBefore(clip.first) + this.keyInterval, clip.end);
       while (clip.first < nextKey) clip.forget(clip.first);
     }
+  }
+
+  private clipWith(first: number, count: number): Clip | undefined {
+    if (first >= this.oldest && first < this.end) return this.clip;
+    return this.shelf.filter((c) => this.oldestOf(c) <= first && first + count <= c.end).pop();
   }
 
   private oldestOf(clip: Clip): number {

@@ -36,6 +36,7 @@ export interface Play {
   after_failure?: boolean;
   within_ms?: number;
   patience_ms?: number;
+  book?: boolean;
   stream?: number;
   save?: Save;
   acknowledged?: number;

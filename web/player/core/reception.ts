@@ -36,7 +36,10 @@ export class Reception {
     const recovery = play.reason === "recover";
     this.speed = play.speed;
     // Companions gather before the first frame, which leaves time for these to arrive.
-    if (recovery) this.goOnFrom(admitted.frame, link);
+    if (recovery) {
+      this.goOnFrom(admitted.frame);
+      this.sendHolds(link);
+    }
     this.arrivals.onAdmitted(this.environment.now(), admitted, recovery || play.switching === true);
     this.beginAt(admitted.frame);
     this.hurry.againAt = -Infinity;
@@ -52,10 +55,9 @@ export class Reception {
   }
 
   /** After a failure, the same run goes on from this frame, which may be an earlier one. */
-  goOnFrom(frame: number, link: Link): void {
+  goOnFrom(frame: number): void {
     this.arrivals.renumber(frame - this.next);
     this.beginAt(frame);
-    this.sendHolds(link, this.speed);
   }
 
   private beginAt(frame: number): void {
@@ -86,8 +88,9 @@ export class Reception {
     return true;
   }
 
-  sendHolds(link: Link, speed: number): void {
-    for (const holds of this.arrivals.takeHolds(this.environment.now(), speed)) link.send(holds);
+  sendHolds(link: Link): void {
+    for (const holds of this.arrivals.takeHolds(this.environment.now(), this.speed))
+      link.send(holds);
   }
 
   /** Asks a stream of the viewer's own to run fast while the cushion lacks much. */

@@ -30,7 +30,8 @@ function holdsScreen({ capacity, oldest, end, screen }: BufferState): boolean {
   return capacity > 0 && screen >= oldest && screen <= end;
 }
 
-function patience({ paused, end, screen, speed }: BufferState): number {
+/** How long the frame at `end` can wait. */
+export function patience({ paused, end, screen, speed }: BufferState): number {
   if (paused) return PAUSED_PATIENCE_MS;
   return Math.max((end - screen) * nominalPeriod(speed) - RESERVE_MS, LEAST_PATIENCE_MS);
 }

@@ -22,6 +22,7 @@ import {
   afterProgress,
   type BufferState,
   LEAST_PATIENCE_MS,
+  patience,
   RESERVE_MS,
 } from "./timeshift.js";
 import {
@@ -31,6 +32,7 @@ import {
   PROVEN_SERVICE_MS,
   REQUEST_GAP_MS,
   SAVE_INTERVAL_MS,
+  SHOW_BY_MS,
   SILENCE_MS,
   STANDING_REACH_MS,
 } from "./timing.js";
@@ -71,7 +73,15 @@ interface Jump {
   /** The frames before `target` that the player holds, and has not asked for. */
   leadIn?: Uint8Array[];
   retryAt?: number;
+  /**
+   * The buffer has the video, and the request only books a slot for what follows it. With no answer
+   * by this time, the buffer plays.
+   */
+  booksUntil?: number;
 }
+
+/** A jump to a known frame. */
+type Move = Jump & { target: number };
 
 /**
  * One lecture, from play until its last save is settled. It decides what the feed asks for, what
@@ -153,6 +163,10 @@ export class Viewing implements FeedListener {
     return this.jumping && this.jump?.retryAt === undefined;
   }
 
+  private get booking(): Move | undefined {
+    return this.jump?.booksUntil === undefined ? undefined : (this.jump as Move);
+  }
+
   /** Absent for the saved position. */
   get jumpTarget(): number | undefined {
     return this.jump?.target;
@@ -210,7 +224,8 @@ export class Viewing implements FeedListener {
     if (this.paused) return;
     this.paused = true;
     this.connectAt = -Infinity;
-    if (this.awaitsAnswer || (this.jump && this.id === 0)) return this.savePlace();
+    const waits = this.awaitsAnswer || (this.jump && this.id === 0);
+    if (waits && !this.booking) return this.savePlace();
     this.move(this.position, this.speed, true);
   }
 
@@ -244,7 +259,7 @@ export class Viewing implements FeedListener {
     if (speed === this.speed) return;
     if (!this.paused) this.saver.press();
     this.actedAt = Math.max(this.actedAt, actedAt);
-    if (this.jump) return this.askJump({ ...this.jump, speed });
+    if (this.jump && !this.booking) return this.askJump({ ...this.jump, speed });
     this.move(this.position, speed, !this.paused);
   }
 
@@ -285,10 +300,13 @@ export class Viewing implements FeedListener {
     if (this.paused && !this.jump && !this.ended) this.place.onScreen ??= this.position;
     this.feed.advance();
     if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
+    if (this.awaitsAnswer && now >= (this.booking?.booksUntil ?? Infinity))
+      this.useBuffer(this.booking!);
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
     } else if (!this.paused && now >= (this.jump.retryAt ?? Infinity)) {
-      this.askJump(this.jump);
+      if (this.booking) this.beginJump(this.booking);
+      else this.askJump(this.jump);
     }
     if (this.saver.sendDue) this.sendSave();
     this.feed.advance();
@@ -321,6 +339,7 @@ export class Viewing implements FeedListener {
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
+    if (this.booking) return this.onBooked(this.booking, admitted.frame);
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     if (this.jump.leadIn) {
@@ -337,6 +356,11 @@ export class Viewing implements FeedListener {
   }
 
   onRefused(reason: Refusal, retry: number): void {
+    if (this.booking && this.awaitsAnswer) {
+      // The booking took the place of any request that had no answer yet.
+      this.patient &&= this.feed.flowing;
+      if (reason !== "no_slot" && reason !== "edge_full") return this.useBuffer(this.booking);
+    }
     if (isFinal(reason) && reason !== "replaced" && this.playsFromBuffer()) {
       this.halt();
       this.missing = true;
@@ -497,13 +521,59 @@ export class Viewing implements FeedListener {
   }
 
   private move(target: number, speed: number, wasPlaying: boolean): void {
-    const jump: Jump = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
+    const jump: Move = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
     // With nothing to fall back on, this request is the victim's only way to go on.
     if (!jump.optional && this.interrupted) jump.afterFailure = true;
     this.playhead.hold();
     this.owedPicture = false;
     if (target >= this.options.lecture.frames) this.paused = true;
     if (this.id === 0 && !this.paused) return this.askJump(jump);
+    this.beginJump(jump);
+  }
+
+  private beginJump(jump: Move): void {
+    const frame = this.frameToBook(jump);
+    if (frame === undefined) return this.useBuffer(jump);
+    const { target, speed } = jump;
+    this.jump = { ...jump, retryAt: undefined, booksUntil: this.environment.now() + SHOW_BY_MS };
+    const patience_ms = Math.floor(patience({ ...this.bufferState(target, speed), end: frame }));
+    const rendition = this.buffer.renditionEnding(target, frame);
+    const play = { ...this.identity(), frame, speed, rendition, patience_ms, book: true };
+    this.feed.ask(play, frame, true);
+  }
+
+  /**
+   * Where the buffer's video ends, if playing it would leave the viewer needing more of the stream
+   * servers than they have been given.
+   */
+  private frameToBook({ target, speed, optional }: Move): number | undefined {
+    const end = this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed));
+    // A victim is owed a stream.
+    if (this.paused || this.lost || this.interrupted || this.missing) return undefined;
+    if (end === undefined || end >= this.options.lecture.frames) return undefined;
+    if (!this.feed.flowing || (this.jump && this.feed.askedPresentEdge)) return end;
+    const sameVideo = this.canShow(target) && speed === this.playingSpeed;
+    // A stream of their own makes way for the next.
+    let hasEnough = speed <= this.playingSpeed;
+    if (this.patient) hasEnough = sameVideo && optional && target <= this.playhead.position;
+    else if (this.feed.reception.shared)
+      hasEnough = sameVideo && afterAction(this.bufferState(target)).kind === "keep";
+    return hasEnough ? undefined : end;
+  }
+
+  private onBooked(jump: Move, from: number): void {
+    this.patient = true;
+    this.interrupted = false;
+    this.buffer.recall(jump.target, from - jump.target);
+    // Frames that came meanwhile may have pushed some of that video out.
+    if (!this.canShow(jump.target) || from > this.buffer.end) return this.useBuffer(jump);
+    this.buffer.continueFrom(from);
+    this.absorb(jump);
+  }
+
+  private useBuffer(jump: Move): void {
+    const { target, speed } = jump;
+    const hadStream = this.feed.flowing;
     // The patience was reckoned from where the screen was before.
     if (this.patient) this.halt();
     // Started from the buffer with less video, the screen would stall if no slot were free.
@@ -521,6 +591,14 @@ export class Viewing implements FeedListener {
     if (!this.paused && (!this.canShow(target) || tooLittle)) return this.askJump(jump);
     if (this.jump) this.feed.withdraw();
     if (!state.fed || order.kind !== "keep") this.halt();
+    this.absorb(jump);
+    // However full the buffer is, only a request keeps the slot that the stream has left.
+    const needsMore = !this.feed.flowing && !this.paused && state.end < state.lectureFrames;
+    if (hadStream && needsMore && this.environment.now() >= this.askAt)
+      this.extend(patience(state));
+  }
+
+  private absorb({ target, speed }: Move): void {
     this.jump = undefined;
     this.place.gated = false;
     this.playingSpeed = speed;
@@ -536,7 +614,7 @@ export class Viewing implements FeedListener {
     const held = this.paused || frame === undefined ? undefined : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
     const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
-    this.jump = { ...jump, leadIn, retryAt: undefined };
+    this.jump = { ...jump, leadIn, retryAt: undefined, booksUntil: undefined };
     const play = { ...this.identity(), frame, speed, rendition, after_failure };
     this.feed.ask({ ...play, lead_in: leadIn && false }, this.position, true);
   }
@@ -619,16 +697,20 @@ export class Viewing implements FeedListener {
       return this.seek(this.position);
     }
     const order = afterProgress(this.bufferState(this.playhead.position));
-    if (order.kind === "keep") return;
-    const urgent = order.kind === "extend" && order.patience === LEAST_PATIENCE_MS;
+    if (order.kind === "extend") this.extend(order.patience);
+    // A request that is waiting brings no frames, and keeps a slot.
+    else if (order.kind !== "keep" && !this.patient) this.halt();
+  }
+
+  private extend(patienceMs: number): void {
+    const urgent = patienceMs === LEAST_PATIENCE_MS;
     // Even a full edge takes a save, which would otherwise wait while one after another refuses.
     const savesFirst = this.feed.edge === undefined && this.saver.unsettled !== undefined;
     if (!urgent && savesFirst && this.environment.now() >= this.connectAt) return;
     this.halt();
-    if (order.kind !== "extend") return;
     this.patient = true;
     const { end } = this.buffer;
-    const play = { ...this.identity(), frame: end, patience_ms: Math.floor(order.patience) };
+    const play = { ...this.identity(), frame: end, patience_ms: Math.floor(patienceMs) };
     // A crowded edge would otherwise leave it to the present one, which has just failed it.
     if (this.askAt > -Infinity) play.after_failure = true;
     this.feed.ask(play, end, urgent);
