@@ -74,16 +74,17 @@ def serve(cluster: Cluster, issuer: str) -> None:
     restart(cluster, "edge-1")
 
 
-def fill(cluster: Cluster, sample: Path | None) -> Positions:
+def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     """Leaves every kind of record, in tables and in logs, and one replica without the last."""
     students = [f"student-{n}" for n in range(40)] + ['José 李, "Jr"', "x" * 128]
     keys = [(student, lecture) for lecture in (0, 7, 11999) for student in students]
     positions = {key: 1 + 701 * n for n, key in enumerate(keys)}
     save(cluster, positions | {(ERASED, 7): 5, (RETURNED, 7): 5})
     operate(cluster, "erase", RETURNED)
-    serve(cluster, OTHER_ISSUER)
-    save(cluster, UNDER_OTHER_ISSUER)
-    serve(cluster, FIRST_ISSUER)
+    if issuers:
+        serve(cluster, OTHER_ISSUER)
+        save(cluster, UNDER_OTHER_ISSUER)
+        serve(cluster, FIRST_ISSUER)
     operate(cluster, "backup", cluster.folder / "lost.backup")
     cluster.kill(*cluster.roles["store"])
     for node in cluster.roles["store"]:
@@ -184,18 +185,21 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run(["hostname", "localhost"], check=True)
     shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=2 * VIEWERS, edges=3)
     cluster = Cluster(options.old.resolve(), folder, shape)
-    name_issuer(cluster, FIRST_ISSUER)
+    issuers = not options.no_issuer
+    if issuers:
+        name_issuer(cluster, FIRST_ISSUER)
     cluster.start(*cluster.nodes)
     cluster.await_ready(*cluster.nodes)
-    before = fill(cluster, options.sample)
+    before = fill(cluster, options.sample, issuers)
     positions = before | upgrade(cluster, options.new.resolve(), options.old)
     require_all(cluster, positions)
     positions |= {key: 3 for key in before}
     save(cluster, positions)
     operate(cluster, "restore", folder / "positions.backup")
     require_all(cluster, positions | {(ERASED, 7): 0})
-    serve(cluster, OTHER_ISSUER)
-    require_all(cluster, UNDER_OTHER_ISSUER)
+    if issuers:
+        serve(cluster, OTHER_ISSUER)
+        require_all(cluster, UNDER_OTHER_ISSUER)
     print(f"all {len(positions)} positions are right")
 
 
@@ -204,6 +208,7 @@ def main() -> int:
     parser.add_argument("old", type=Path, help="the convoy program of the last release")
     parser.add_argument("new", type=Path)
     parser.add_argument("--sample", type=Path, help="copy what the old one stored to this folder")
+    parser.add_argument("--no-issuer", action="store_true", help="as with the default config")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
