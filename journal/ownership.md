@@ -79,7 +79,7 @@ matters is that a quorum has the ticket and has shown its saves. The bug is now 
 ## What spin covers
 
 The figures here are from before [saves became proposals](bugs/K1.md), which about trebled the states.
-The two deep checks of safety now hash their states. They found nothing in 115 and 144 million.
+The two deep checks of safety are still complete. They found nothing in 115 and 144 million states, with 18 and 22 GB.
 
 `tests/model/run` gives a model of two devices, two edges and three replicas to the model checker
 `spin`, which tries every order of their steps. Any step can be delayed and a write can miss a
