@@ -131,6 +131,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Judging promises](checking.md) | Judge online as if nothing fails, and excuse only by the harness's own faults |
 | [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
 | [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
+| [Changed tests](changed-tests.md) | A verdict on each test and promise that the bug fixes changed |
 | [The load generator](load-generator.md) | It checks every frame, and measures its own lag with a message to itself |
 | [Cheaper players](cheap-players.md) | Connections stay in an `epoll` set of their own, and memory is fetched early |
 | [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |

@@ -1,0 +1,65 @@
+# Changed tests, three arguments and the promises
+
+Checked by an independent reviewer (a model), who wrote none of the changes between 3915fcf and fe8a7c3. The check read each changed line of an
+existing test, and the lines added inside one. Verdicts come from reading, unless they say that something was run. The web tests were not run.
+
+## Tests that had become weaker
+
+Each is strict again and passes, unless its row says otherwise.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `Replication.OneFaultyReplicaCausesNoPause` | Its disks became twice as fast, and its limit 1 ms lower | The old limit was wrong: it was below two messages and two syncs. The faster disks were not needed. It now runs with both, each at exactly that sum |
+| `Issuers.*` | They lost an edge that runs through a restore, a backup's count, an idle edge's claim, a restart of the second issuer's edge, and the freeze of a lone shard | No cause. All are back |
+| `Identity.ASpareThatOutlivesTheStore…` | It restarted its client | No need. It now asks a running client and a restarted one |
+| `Operations.AnAgreedLayoutOutlivesAVotersDisk` | Its layout evicts the dead replica, and no longer a live one | The old test demanded a shard with no quorum, and fails today. Its case is back: the number goes to no other layout, and the agreed one wins when the replica returns |
+| `tests/model/ledger.cpp` | It passed over an offer of a place that nobody wrote, and a write under a ticket that nobody took | Both are faults again, the second unless a foreign ticket was planted |
+| `Http.TimesOutAndIgnoresAReplyToAClientThatHasGone` | It was split, and its client resets the connection | Sound, as TCP cannot tell a close from half a close. A new test has the orderly close |
+| `tests/audit/upgrade.py` | It always named an issuer, so nothing upgraded the default config | `--no-issuer` does. It passed from 3915fcf to fe8a7c3 |
+| `tests/model/run --deep` | Two complete searches became `bitstate`, which may skip states | Only memory called for that. Both are complete again. Run by themselves, they found nothing in 115 and 144 million states |
+| `Trunks.ABottleneckShowsOnTheLargestFlowAlone` | Removed | **Not restored.** Its input is also one edge's slow way, so its demand was wrong. But its case is real, and [got worse](bugs/longer-route-closes-edge.md#what-it-cost): 252 early rate violations in `stream-link`, from 0. No test shows that on a stream server |
+
+## Tests that are as strict
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The other `Trunks.*` | New paths, and a tolerance of 60 ms for 35 | They follow the stream server's own tolerance. Both old cases of no bottleneck remain, for 20 s in place of 1 s |
+| The other three of `Identity` | One starts the silent shard, and two restart the client | The old ones demanded leaving a store on a silence, [which lost saves](bugs/edges-defect-to-empty-store.md). See the promises below |
+| `Saving.ASaveThatIsAnsweredWithATicket…`, `FakeStore` | Replaced by its opposite. The fake calls the replicas' own `accepted` | The old one asserted K5. Its last two assertions remain |
+| Two revivals in `Operations` | They pass `--accept-loss` | A sound fix added the step. They still read every key |
+| The rest of `Operations`, `OldData`, `StoreProcesses` | Counts and layout numbers. A lone ticket is restored as an empty record | Still exact. No ticket or place comes back |
+| `read_many`, `benchmarks/store/driver.cpp` | They ignore a restored record's epoch | Restores give new epochs. Viewing, sequence and place are still checked |
+| `DamagedDisk.*`, `RocksDiskTest`, `SimulatedDisk` | They call `reopen` | The disk's interface changed. The damage and the allowed loss did not |
+| `Erasure.*`, `RetentionPeriod.*`, `Platform.*`, `RealEtcd.*`, `LectureSiteTest.*`, `CachedLibraryTest.*` | Helpers moved, or arguments were added | The same assertions |
+| `StoreCommands.AnotherIssuers…` | Its first step is reversed | It asserted a bug. The old places are now checked under `none` |
+| `ownership.pml`, and the quick part of `tests/model/run` | Proposals, foreign tickets, and one planted bug moved to liveness | It follows the code, with the same bounds. Every planted bug must still be found |
+| `Membership.KeepsItsDirector…`, `ControlPlane` | The key holds an address too. Edges report that they reach every shard | Still an exact match. The fixture has no store |
+| `web/test/browser/place.test.ts`, `watching.test.ts` | They look at an offer for 1.2 s before answering. `watching` clicks again if asked again | A sound fix added the wait. The loop has no bound of its own, but `place` still demands that one `play()` is enough |
+| `web/test/renditions.test.ts` | One dial after 700 ms of silence, in place of any number within 3 s | Stricter, though that dial may now come later in the run |
+| The simulated page and network | Handshakes queue and are throttled, and the page reports what is in sight | Harsher. `open` waits longer only if the session is not ready after 50 ms |
+| `faults.test.ts`, `reading.test.ts` | `void player.play()` | They still do not wait for it |
+| `test_a_large_file_goes_in_parts` | Its 40 MB are real frames | The same size, faults and comparison |
+| The fuzz targets, `World`, `scripts/hosts/merge.py` | Input in pieces, optional ways, `--partial` | More invariants, the same defaults, and `gaps_in` still reports a missing part |
+
+## Arguments
+
+| Claim | Verdict |
+|---|---|
+| [K9](bugs/K9.md): no rule mends a crash | Holds, if one faulty replica must cost nothing and any one disk may be old. It says nothing of an orderly restart, whose sound fix had not been tried |
+| [K5](bugs/K5.md): no bug remains | No promise breaks, but the symptom is only rarer. In a simulated store with one replica that lacked the rival's ticket and one frozen, a save under the passed ticket was stored and read back. The test's fake store is one replica, and cannot show that |
+| [K10](bugs/k10-no-start-without-bucket.md): a kept copy opens no closed lecture | Holds for an edge that starts: it keeps no copy, and judges each play by its own catalogue. An edge that has been running without the bucket still goes by its last catalogue, and a restarted stream server now serves it |
+| [K4](bugs/known-K4.md)'s control | It passes only because `replace` refuses, as a run showed, so it no longer reads a place. No test had saves that only one survivor holds. `Operations.SurvivorsWithSoundDisksLoseNothing…` now does, and `DamagedDisk.ABadFirstBlockOfATableCostsOnlyItself` has the damage of `--salvage` |
+
+## Promises
+
+`docs/promises.md` did not change in that range. These statements became weaker, and none concerns a lost place or a wrong frame.
+
+| Page | Now says | Verdict |
+|---|---|---|
+| `admission.md` | Others *lose* the rate on an unstated link, where they *may* before. One viewer on another link keeps an edge from judging its own | **Weakened to match a regression.** The second has no test, and is not a known issue |
+| `admission.md` | After a rush, the newer half are let go at once | **Weaker** than the promise that viewers go only when no other node has room |
+| `store.md` | After a disaster, edges need a restart if an old shard's addresses stay silent | Availability given for right answers. The changelog says so |
+| `store.md` | `replace` needs `--accept-loss` after a survivor's restart | The same |
+| `positions.md` | A restore that renames students leaves out the backup's erasures | A new limit, which the command reports |
+| `security.md`, `protocol.md` | In a flood, newcomers may be refused. A client that does not read is limited sooner | Bounds that fixes added. Playing viewers are promised as much as before |
+| `player.md` | A slow decoder skips frames | An open bug, with a test and a known issue |
