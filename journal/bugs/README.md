@@ -5,7 +5,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skips, and plays on in a pause | open | none |
-| [K10-director](K10-director.md) | An edge that restarts with no director serves nobody | open | none |
 | [K12](K12.md) | An edge that is cut off from the store keeps its viewers if there is no director or no room | open | availability: those viewers' places are not saved, and a stream server's failure sends them back |
 | [K13](K13.md) | K13: the audit's `burst` refuses plays while over 6% of the slots are free | open | none |
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | open | none |
@@ -13,23 +12,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | none |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
-| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | open | none |
 | [K20](K20.md) | Starts miss 500 ms near a failure | open | none |
+| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | open | none |
 | [K21](K21.md) | Recovery takes just over 3 s when faults coincide | open | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | open | none |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
-| [K27](K27.md) | Whoever reached etcd could drain a node or name a director | partly fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K29](K29.md) | K29: three tests each failed once | open | none |
 | [K30](K30.md) | K30: tests that were loosened after a failing run | open | none |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
+| [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
+| [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | open | none |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | open | none |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | open | none |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | open | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | open | none |
+| [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
+| [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
@@ -85,6 +87,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
 | [high-control-in-sub](high-control-in-sub.md) | U+0085 was accepted in a name | fixed | A student or course whose id has a character from U+0080 to U+009F is now refused. |
 | [high-epoch-locks-student](high-epoch-locks-student.md) | One save with a huge epoch ended a student's saving for good | fixed | none |
+| [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
 | [hung-disk-counts-as-serving](hung-disk-counts-as-serving.md) | A replica whose disk hung said that it served | fixed | none |
 | [idle-closed-at-20s](idle-closed-at-20s.md) | A connection that was never admitted was closed after 20 s, not 60 s | fixed | none |
 | [ingest-drops-braced-caption-text](ingest-drops-braced-caption-text.md) | Ingest deleted braced text from captions | fixed | styling orders that are not on its list show as text |
@@ -92,14 +95,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ingest-vanishes-without-claims](ingest-vanishes-without-claims.md) | In a bucket that lacked a claim, ingest confirmed a lecture and stored none | fixed | a new id costs two more listings |
 | [ipv6-listen-loses-link-rate](ipv6-listen-loses-link-rate.md) | Listening on IPv6 lost the link rate, multicast and local metrics | fixed | none |
 | [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
+| [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
 | [k11-four-hung-files](k11-four-hung-files.md) | K11: four hung lectures stopped every other lecture | fixed | three threads for each hung lecture, which stay until the server stops |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
+| [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
-| [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
-| [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
@@ -130,8 +133,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
-| [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
+| [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
 | [no-descriptors-empties-room](no-descriptors-empties-room.md) | A reading that failed emptied an edge's room | fixed | none |
 | [no-descriptors-kills-stream-server](no-descriptors-kills-stream-server.md) | Silent connections took a node's last files | fixed | Availability: a 32nd of the limit on open files, up to 4,096, is not given to accepted connections. |
