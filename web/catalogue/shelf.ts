@@ -1,6 +1,7 @@
 import { type Api, type Lecture, type Start } from "../player/api.js";
 import { messageForFinalError } from "../player/ui/messages.js";
 import { formatTime } from "../player/ui/time.js";
+import { Posters } from "./posters.js";
 
 type Listed = Lecture & { release?: string | null };
 type Page = { lectures: Listed[]; more: boolean };
@@ -32,7 +33,11 @@ export class Shelf {
   /** Each with the description that it was made from. */
   private cards = new Map<number, { made: string; element: Element }>();
 
-  constructor(private readonly api: Api) {}
+  private readonly posters: Posters;
+
+  constructor(private readonly api: Api) {
+    this.posters = new Posters(api);
+  }
 
   search(title: string): Promise<void> {
     this.title = title;
@@ -63,6 +68,7 @@ export class Shelf {
         const element = this.renew(lecture);
         if (list.children[at] !== element) list.insertBefore(element, list.children[at] ?? null);
       }
+      void this.posters.load();
       part("#more").hidden = !more;
       const nothing = this.title ? "No title matches." : "There are no recordings here yet.";
       part("#message").textContent = lectures.length === 0 ? nothing : "";
@@ -85,6 +91,7 @@ export class Shelf {
   /** Takes a description that is newer than the list's. */
   update(lecture: Lecture): void {
     if (this.cards.has(lecture.id)) this.renew(lecture);
+    void this.posters.load();
   }
 
   async showSamples(): Promise<void> {
@@ -125,13 +132,7 @@ export class Shelf {
     part(".facts", card).textContent = factsOf(lecture);
     part(".length", card).textContent = formatTime(lecture.frames);
     part(".poster", card).style.setProperty("--hue", String((210 + lecture.id * 47) % 360));
-    if (lecture.picture) this.loadPoster(lecture.id, part("img", card)).catch(console.error);
+    if (lecture.picture) this.posters.want(part("img", card), lecture.id);
     return card.firstElementChild!;
-  }
-
-  private async loadPoster(id: number, image: HTMLImageElement): Promise<void> {
-    image.src = URL.createObjectURL(await this.api.blob(`lectures/${id}/poster`));
-    await image.decode().finally(() => URL.revokeObjectURL(image.src));
-    image.hidden = false;
   }
 }

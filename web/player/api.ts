@@ -119,6 +119,13 @@ export class Api {
     pageEdges().set(this.home, [...new Set(edges)]);
   }
 
+  /** For a page that has been given no route. */
+  async findEdges(): Promise<void> {
+    if (this.knowsEdges) return;
+    const map = await this.json<{ edges: { address: string }[] }>("map").catch(() => undefined);
+    if (map) this.learnEdges(map.edges.map(({ address }) => address));
+  }
+
   /** Whether the edge is there, and would take the token. */
   async reaches(edge: string, lecture: number): Promise<boolean> {
     try {

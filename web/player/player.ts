@@ -7,6 +7,7 @@ import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
+import { Speakers } from "./media/speakers.js";
 import { PageSockets } from "./page-sockets.js";
 import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
@@ -29,6 +30,7 @@ const LOOKS_AT_A_MISSING_LECTURE = 10;
 // Shared by all elements, as a page may replace one with another for the same lecture.
 const departures = new Departures();
 const sockets = new PageSockets();
+const speakers = new Speakers(new URL(import.meta.url));
 
 export interface Diagnostics {
   edge?: string;
@@ -69,6 +71,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private lifetime?: AbortController;
   /** Play is wanted, and waits for the lecture or for the sound. */
   private playWhenReady = false;
+  private playAskedAt = 0;
   private readonly playPromise = new PlayPromise();
   private announced = "pause";
   private animation = 0;
@@ -135,6 +138,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   play(): Promise<void> {
     const promise = this.playPromise.get();
+    this.playAskedAt = performance.now();
     this.startPlaying();
     return promise;
   }
@@ -148,7 +152,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const sound = this.presentation?.sound;
     sound?.wake();
     const play = (): void => {
-      session.play(began);
+      session.play(began, this.playAskedAt);
       this.playPromise.resolve();
     };
     if (!sound?.mayBeBlocked) return play();
@@ -284,6 +288,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         const final = messageForFinalError(error);
         this.controls.notice.show(final ?? MESSAGES.unreachable);
         if (error instanceof HttpError && error.opensIn !== undefined) {
+          void api.findEdges();
           await this.awaitRelease(error.opensIn, signal);
           continue;
         }
@@ -336,7 +341,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.presentation = new Presentation(api, session.lecture, {
       canvas: this.controls.part("picture"),
       captionBox: this.controls.part("captions"),
-      scripts: new URL(import.meta.url),
+      speakers,
       onPainted: (frame) => this.dispatchEvent(new CustomEvent("frame", { detail: frame })),
       onTick: () => session.tick(),
       onSilenced: () => session.pause(),
@@ -397,6 +402,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private offerNewRecording(): void {
     const run = (): void => {
       this.playWhenReady = true;
+      this.playAskedAt = performance.now();
       this.reload();
     };
     this.controls.notice.show(MESSAGES.replaced, { action: { label: "Play it", run } });

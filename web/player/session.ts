@@ -173,11 +173,12 @@ export class Session implements Environment {
     else this.refuseUnplayed("replaced");
   }
 
-  play(began = this.now()): void {
+  /** `askedAt` is earlier than now if the play has waited for the lecture or its sound. */
+  play(began = this.now(), askedAt = this.now()): void {
     if (this.offer) this.otherPlace.choose(began);
     this.options.sockets.onUsed(this);
     if (this.position >= this.lecture.frames) this.seek(0);
-    if (!this.viewing || this.viewing.stopped) this.beginViewing();
+    if (!this.viewing || this.viewing.stopped) this.beginViewing(askedAt);
     else this.act((viewing) => viewing.resume());
   }
 
@@ -219,7 +220,7 @@ export class Session implements Environment {
     this.beginViewing();
   }
 
-  private beginViewing(): void {
+  private beginViewing(actedAt?: number): void {
     const { lecture, position, options } = this;
     const frame = this.viewing?.id ? position : this.chosenFrame();
     const { speed, limits } = options;
@@ -230,6 +231,7 @@ export class Session implements Environment {
       lecture,
       frame,
       near: position,
+      actedAt,
       speed,
       limits,
       ladder: this.ladder,

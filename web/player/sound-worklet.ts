@@ -10,7 +10,9 @@ export interface Timeline {
 }
 
 export type SoundMessage =
-  { type: "samples"; start: number; samples: Stereo } | { type: "timeline"; timeline?: Timeline };
+  | { type: "samples"; start: number; samples: Stereo }
+  | { type: "timeline"; timeline?: Timeline }
+  | { type: "close" };
 
 declare const currentTime: number;
 declare function registerProcessor(name: string, processor: new () => unknown): void;
@@ -26,16 +28,19 @@ class SoundProcessor extends AudioWorkletProcessor {
   private timeline?: Timeline;
   private used = HOP;
   private hops = 0;
+  private closed = false;
 
   constructor() {
     super();
     this.port.onmessage = ({ data }: MessageEvent<SoundMessage>) => {
       if (data.type === "samples") this.stretcher.add(data.start, data.samples);
-      else this.timeline = data.timeline;
+      else if (data.type === "timeline") this.timeline = data.timeline;
+      else this.closed = true;
     };
   }
 
   process(_inputs: unknown, [[left, right]]: [Stereo]): boolean {
+    if (this.closed) return false;
     for (let index = 0; index < left.length; index++, this.used++) {
       if (this.used === HOP) this.renderHop(currentTime + index / SAMPLE_RATE);
       left[index] = this.hop[0][this.used]!;

@@ -51,6 +51,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   /** Absent means the saved position, which is probably `near`. */
   frame?: number;
   near: number;
+  /** When the student asked to play, if that was before now. */
+  actedAt?: number;
   speed: number;
   limits: BufferLimits;
   /** What the page has learnt of its link. */
@@ -142,7 +144,7 @@ export class Viewing implements FeedListener {
     this.playhead = this.place.playhead;
     this.backoff = new Backoff(environment);
     this.playingSpeed = speed;
-    this.actedAt = environment.now();
+    this.actedAt = options.actedAt ?? environment.now();
     this.askJump({ target: frame, speed, optional: false });
   }
 

@@ -4,14 +4,14 @@ import type { Session } from "../session.js";
 import { Captions } from "./captions.js";
 import { Painter, type PictureSource } from "./painter.js";
 import { Sound } from "./sound.js";
+import type { Speakers } from "./speakers.js";
 import { SYNTHETIC_SIZE, SyntheticSource } from "./synthetic-source.js";
 import { VideoSource } from "./video-source.js";
 
 export interface Stage {
   canvas: HTMLCanvasElement;
   captionBox: HTMLElement;
-  /** Where the player came from. Its other scripts lie beside it. */
-  scripts: URL;
+  speakers: Speakers;
   onPainted: (frame: number) => void;
   onTick: () => void;
   onFailure: (part: "picture" | "sound" | "captions") => void;
@@ -73,7 +73,7 @@ export class Presentation {
       stage.onPainted(frame);
     });
     if (lecture.sound) {
-      this.sound = new Sound(stage.onSilenced);
+      this.sound = new Sound(stage.speakers, stage.onSilenced);
       void this.loadSound(this.sound);
     }
   }
@@ -110,9 +110,9 @@ export class Presentation {
   private async loadSound(sound: Sound): Promise<void> {
     const { stage } = this;
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
-    for (let attempt = 0; !this.closed; attempt++) {
+    while (!this.closed) {
       try {
-        await sound.load(stage.scripts, attempt, stage.onTick);
+        await sound.load(stage.onTick);
         return stage.onMended("sound");
       } catch {
         stage.onFailure("sound");

@@ -5,8 +5,9 @@ import { nominalPeriod, NORMAL_SPEED } from "../core/protocol.js";
 import type { Viewing } from "../core/viewing.js";
 import type { SoundMessage, Timeline } from "../sound-worklet.js";
 import { splitPayload } from "./payload.js";
-import { findDecoder, type MakeDecoder, type SoundDecoder } from "./sound-decoders.js";
-import { makeStereo, SAMPLE_RATE, SAMPLES_PER_FRAME } from "./stretcher.js";
+import type { MakeDecoder, SoundDecoder } from "./sound-decoders.js";
+import type { Speakers } from "./speakers.js";
+import { makeStereo, SAMPLES_PER_FRAME } from "./stretcher.js";
 
 const DECODE_AHEAD_FRAMES = 40;
 // An Opus decoder that starts in the middle needs 80 ms to settle.
@@ -19,10 +20,10 @@ const LONGEST_START_MS = 600;
 
 /** Decodes an ingested lecture's sound, and keeps it on the playhead. */
 export class Sound {
-  private readonly context = new AudioContext({ sampleRate: SAMPLE_RATE });
-  private readonly gain = new GainNode(this.context);
+  private readonly context: AudioContext;
+  private readonly gain: GainNode;
+  private readonly lifetime = new AbortController();
   private node?: AudioWorkletNode;
-  private worklet?: Promise<void>;
   private makeDecoder?: MakeDecoder;
   private decoder?: SoundDecoder;
   private cut?: Place["cut"];
@@ -31,13 +32,19 @@ export class Sound {
   private volume = 1;
 
   /** `onSilenced` means that the system has taken the sound away, as for a phone call. */
-  constructor(onSilenced: () => void) {
+  constructor(
+    private readonly speakers: Speakers,
+    onSilenced: () => void,
+  ) {
     // Without this, an iPhone's silent switch mutes Web Audio as it does a game's.
     const { audioSession } = navigator as { audioSession?: { type: string } };
     if (audioSession) audioSession.type = "playback";
-    this.context.onstatechange = () => {
+    this.context = speakers.take();
+    this.gain = new GainNode(this.context);
+    const onChange = (): void => {
       if (this.sounding && this.volume > 0 && this.context.state !== "running") onSilenced();
     };
+    this.context.addEventListener("statechange", onChange, { signal: this.lifetime.signal });
   }
 
   /** No click or key stands behind this call, and the student has not chosen silence. */
@@ -55,28 +62,15 @@ export class Sound {
   }
 
   /** Rejects if the browser cannot make sound, or a script has not come. */
-  async load(scripts: URL, attempt: number, onTick: () => void): Promise<void> {
-    // A browser never fetches a module again from an address that has failed.
-    const query = attempt === 0 ? "" : `?attempt=${attempt}`;
-    [this.makeDecoder] = await Promise.all([
-      findDecoder(new URL(`opus.js${query}`, scripts)),
-      (this.worklet ??= this.addWorklet(new URL(`sound-worklet.js${query}`, scripts))),
-    ]);
+  async load(onTick: () => void): Promise<void> {
+    this.makeDecoder = await this.speakers.decoder();
+    if (this.lifetime.signal.aborted) return;
     this.node = new AudioWorkletNode(this.context, "convoy-sound", {
       numberOfInputs: 0,
       outputChannelCount: [2],
     });
     this.node.port.onmessage = onTick;
     this.node.connect(this.gain).connect(this.context.destination);
-  }
-
-  private async addWorklet(script: URL): Promise<void> {
-    try {
-      await this.context.audioWorklet.addModule(script);
-    } catch (error) {
-      this.worklet = undefined;
-      throw error;
-    }
   }
 
   /** Browsers allow sound only after a click or a key. */
@@ -111,9 +105,11 @@ export class Sound {
   }
 
   close(): void {
-    this.context.onstatechange = null;
+    this.lifetime.abort();
     this.decoder?.close();
-    void this.context.close();
+    this.tell({ type: "close" });
+    this.gain.disconnect();
+    this.speakers.release();
   }
 
   private setTimeline(timeline: Timeline | undefined): void {
