@@ -107,6 +107,8 @@ std::optional<double> bytes_sent_on(const std::string& interface) {
   return std::nullopt;
 }
 
+}  // namespace
+
 std::optional<double> idle_seconds_of_usable_cores() {
   cpu_set_t usable;
   sched_getaffinity(0, sizeof usable, &usable);
@@ -126,11 +128,10 @@ std::optional<double> idle_seconds_of_usable_cores() {
   return ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
-}  // namespace
-
 MachineGauges::MachineGauges(Time now, const std::string& host, double link_mbit_s,
-                             std::size_t threads, std::function<Own()> own)
+                             std::size_t threads, std::function<Own()> own, Idle idle)
     : own_(std::move(own)),
+      idle_(std::move(idle)),
       interface_(interface_for(host)),
       link_mbit_s_(link_mbit_s > 0 || interface_.empty() ? link_mbit_s
                                                          : mbit_s_stated_by(interface_)),
@@ -143,7 +144,7 @@ MachineGauges::Counts MachineGauges::count(Time now) const {
           .ran = seconds_on(CLOCK_PROCESS_CPUTIME_ID),
           .deciding = seconds_on(CLOCK_THREAD_CPUTIME_ID),
           .greeting = own.greeting_seconds,
-          .idle = idle_seconds_of_usable_cores(),
+          .idle = idle_(),
           .bytes = interface_.empty() ? std::optional(own.bytes_sent) : bytes_sent_on(interface_)};
 }
 

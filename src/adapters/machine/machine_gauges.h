@@ -8,6 +8,9 @@
 
 namespace convoy::machine {
 
+// For how long the cores that this thread may use have been idle. Absent if Linux cannot be asked.
+std::optional<double> idle_seconds_of_usable_cores();
+
 // Reads from Linux what this process and its network interface have done. Make it and read it on
 // the thread that decides.
 class MachineGauges final : public Gauges {
@@ -18,10 +21,12 @@ class MachineGauges final : public Gauges {
     double greeting_seconds = 0;
   };
 
+  using Idle = std::function<std::optional<double>()>;
+
   // `host` is where the node listens, which tells its interface. A rate of 0 means the interface's.
   // `threads` share the node's lasting work.
   MachineGauges(Time now, const std::string& host, double link_mbit_s, std::size_t threads,
-                std::function<Own()> own);
+                std::function<Own()> own, Idle idle = idle_seconds_of_usable_cores);
   Usage read(Time now) override;
 
  private:
@@ -39,6 +44,7 @@ class MachineGauges final : public Gauges {
   Counts count(Time now) const;
 
   std::function<Own()> own_;
+  Idle idle_;
   std::string interface_;  // Empty for loopback.
   double link_mbit_s_;
   std::size_t threads_;

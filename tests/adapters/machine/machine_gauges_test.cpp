@@ -84,5 +84,19 @@ TEST(MachineGauges, SeeTheWorkOfAnyThreadButNotItsGreetings) {
   EXPECT_LT(gauges.read(start + 600ms).processor, 0.1);
 }
 
+// A node is sure of half a core, however little was left idle.
+TEST(MachineGauges, TellAPartOfACoreToWithinATenth) {
+  double idle = 0;
+  const Time start = monotonic_now();
+  MachineGauges gauges(
+      start, "127.0.0.1", 0, 1, [] { return MachineGauges::Own(); }, [&idle] { return idle; });
+  run_for_200_ms();
+  idle += 0.6;
+  EXPECT_NEAR(gauges.read(start + 800ms).processor, 0.25, 0.025);
+  run_for_200_ms();
+  EXPECT_NEAR(gauges.read(start + 1600ms).processor, 0.5, 0.05);
+  EXPECT_LT(gauges.read(start + 2400ms).processor, 0.05);
+}
+
 }  // namespace
 }  // namespace convoy::machine
