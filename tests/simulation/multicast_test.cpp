@@ -68,6 +68,13 @@ class Multicast : public ::testing::Test {
  protected:
   static constexpr int kClass = 100;
 
+  Multicast() : Multicast({.slots = 300}) {}
+  explicit Multicast(const Shape& shape) : simulation_(kSeed, with_air(shape)) {}
+  Shape with_air(Shape shape) {
+    shape.edge.multicast = &air_;
+    return shape;
+  }
+
   std::size_t add(Trace trace, Duration end, Duration timeshift = kDefaultTimeshift) {
     Host& machine = simulation_.machine_of(networks_.size());
     auto& network = networks_.emplace_back(machine, aerials_.emplace_back(air_, machine), kSeed);
@@ -99,7 +106,7 @@ class Multicast : public ::testing::Test {
   Air air_;
   std::deque<Air::Aerial> aerials_;
   std::deque<player::MulticastNetwork> networks_;
-  Simulation simulation_{kSeed, {.edge = {.multicast = &air_}, .slots = 300}};
+  Simulation simulation_;
   Cluster& cluster_ = simulation_.cluster();
 };
 
@@ -154,6 +161,25 @@ TEST_F(Multicast, DatagramsThatStopGoUnnoticed) {
   finish_with_no_harm_to(simulation_, {behind, add_class(50s, 100)});
   EXPECT_GE(total(cluster_, &EdgeStats::fallbacks), 2 * kClass);
   EXPECT_EQ(simulation_.verdict(behind).unexplained_outages, 0);
+}
+
+class MulticastOnAStatedLink : public Multicast {
+ protected:
+  MulticastOnAStatedLink()
+      : Multicast({.edges = 1, .slots = 300, .frame_bytes = 1000, .gauges = true}) {}
+};
+
+TEST_F(MulticastOnAStatedLink, AdmitsNoMoreThanCouldFallBackToCopies) {
+  constexpr double kFortyCopies = 40 * 25.7 * 1000;
+  cluster_.edges[0].host().machine().set_link(kFortyCopies, kFortyCopies);
+  TraceBuilder builder(kSeed);
+  for (Duration at = 1s; at < 30s; at += 300ms)
+    builder.add(at, builder.add_student(), Action::kPlay, 0, frames_in(at, kNormalSpeed));
+  const std::size_t viewers = add(builder.build(), 55s);
+  simulation_.run_until(40s);
+  EXPECT_LT(share_sent(), 0.5);
+  air_.shared_loss = 1;
+  finish_with_no_harm_to(simulation_, {viewers});
 }
 
 TEST_F(Multicast, DatagramsThatComeUnevenlyGoUnnoticed) {

@@ -178,12 +178,63 @@ TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {
 INSTANTIATE_TEST_SUITE_P(Table, Unstated, ::testing::Values(kHiddenEdgeLink, kHiddenServerLink));
 
 // As many come in each second as the link holds.
-TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
+TEST(Shortage, ASteepRushOnAnEdgesUnstatedLinkCostsEarlierViewersNothing) {
   Crowded crowded(kHiddenEdgeLink, 1, 30);
+  finish_with_no_harm_to(crowded.simulation, {crowded.early});
+}
+
+TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
+  Crowded crowded(kHiddenServerLink, 1, 30);
   crowded.simulation.finish();
   const check::Verdict early = crowded.simulation.verdict(crowded.early);
-  EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);
+  EXPECT_EQ(early.violations[check::Promise::kOrder], 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
+}
+
+TEST(KnownBug, AnUnstatedLinkIsFoundOnlyByLettingViewersGo) {
+  Crowded crowded(kHiddenEdgeLink, 1);
+  const std::uint64_t let_go = crowded.count(&EdgeStats::let_go_for);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(let_go, 0), "let_go");
+}
+
+// As with TCP, one edge's flow bears the whole of the server's backlog.
+TEST(Shortage, AWayThatARushOverfillsClosesItsServerForAMomentAndIsShedAlone) {
+  Simulation simulation(kSeed, {.edges = 2,
+                                .stream_servers = 1,
+                                .slots = 10'000,
+                                .frame_bytes = kFrameBytes,
+                                .gauges = true});
+  Cluster& cluster = simulation.cluster();
+  const Address& server = cluster.stream_servers[0].name();
+  simulation.world().way(server, cluster.edges[0].name()).bytes_per_second = kLinkRate;
+  TraceBuilder builder(kSeed);
+  builder.add_loners(400, 0s, 12s, 0);
+  simulation.add({builder.build(), 25s});
+  simulation.run_until(20s);
+  const EdgeStats narrow = cluster.edges[0]->edge.stats();
+  const EdgeStats other = cluster.edges[1]->edge.stats();
+  EXPECT_GT(narrow.let_go_for.of(Shortage::kLink), 0);
+  EXPECT_LE(narrow.fed_viewers, kNodeHolds);
+  EXPECT_GT(other.refused_for.of(Shortage::kLink), 0);
+  EXPECT_EQ(other.cut_short, 0);
+  EXPECT_GT(other.fed_viewers, 170);
+}
+
+// With small frames a handshake is worth most of a second of play.
+TEST(Shortage, AStatedLinkKeepsRoomForTheHandshakesOfVictims) {
+  constexpr double kRate = 1'250'000;
+  Simulation simulation(
+      kSeed, {.edges = 2, .slots = 300, .frame_bytes = 128, .tls = true, .gauges = true});
+  for (EdgeNode& edge : simulation.cluster().edges) {
+    edge.host().machine().set_link(kRate, kRate);
+    edge.host().machine().set_handshake_time(100us);
+  }
+  TraceBuilder builder(kSeed);
+  builder.add_loners(600, 0s, 15s, 0);
+  const std::size_t viewers = simulation.add({builder.build(), 40s});
+  simulation.run_until(25s);
+  simulation.cluster().kill(simulation.cluster().busiest_edge());
+  finish_with_no_harm_to(simulation, {viewers});
 }
 
 TEST(KnownBug, AHalvedLinkOrCoreCostsThoseWhoStayTheRate) {

@@ -8,12 +8,31 @@ namespace {
 
 // A transit is known only to the nearest look, and a rise is two of those.
 constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms, .backlog = 25ms};
+// A failure brings its victims' handshakes all at once. So each place also keeps the bytes of one,
+// over the time that a recovery may take. That is little beside video, and much beside slides.
+constexpr double kSpareBytes = 3000 / to_seconds(promise::kRecovery);
 // One in this many is enough to say that frames are late, or that victims are rushing in.
 constexpr int kTelling = 10;
 // The share of the streams that may go in small messages falls to nothing in this many reviews,
 // and comes back in the second.
 constexpr int kReviewsToStopSteering = 8;
 constexpr int kReviewsToResumeSteering = 64;
+// Lead-ins go out at once, ahead of other viewers' frames. This much fits any link's queue.
+constexpr Duration kLongestLeadIns = 40ms;
+// What a link has left when owed demand has taken all that it may.
+constexpr double kLeastSpareLink = 0.05;
+
+// Only of a viewer's own action, which can be refused while what they have plays on.
+double lead_in_bytes(const Viewer::Request& request) {
+  const wire::Play& play = request.play;
+  const bool own =
+      play.reason == wire::PlayReason::kStart ||
+      (play.reason == wire::PlayReason::kSeek && !play.after_failure && play.patience == 0s);
+  if (!own || !play.feed || !play.lead_in || play.switching) return 0;
+  const Frame interval = request.lecture.key_interval;
+  const Work second = work_of_sending(request.lecture, kNormalSpeed);
+  return second.bytes / second.frames * (play.frame ? *play.frame % interval : interval / 2);
+}
 
 }  // namespace
 
@@ -21,6 +40,7 @@ Admission::Admission(const Network& network, const EdgeDirectory& directory,
                      const EdgeSettings& settings, StreamTable& table, const EdgeStats& stats)
     : directory_(directory),
       ceiling_(settings.capacity),
+      multicasts_(settings.multicast != nullptr),
       table_(table),
       stats_(stats),
       room_(network, settings.gauges, kTolerance) {}
@@ -30,12 +50,29 @@ Work Admission::booked() const {
   return places_ + streams() + each_stream_ * promised;
 }
 
+Room::Load Admission::load_of(const Work& work, Demand demand) const {
+  return room_.load(work, demand, kSpareBytes * static_cast<double>(places_taken_));
+}
+
 Shortage Admission::take_place(Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  // A connection for saving alone costs next to nothing.
+  if (!request.needs_place()) return Shortage::kNone;
+  const double lead_in = lead_in_bytes(request);
+  if (lead_in > 0 && lead_ins_ > room_.link_rate() * to_seconds(kLongestLeadIns))
+    return Shortage::kLink;
+  const Shortage short_of = book(viewer);
+  if (short_of == Shortage::kNone) lead_ins_ += lead_in;
+  return short_of;
+}
+
+Shortage Admission::book(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
-  // A connection for saving alone costs next to nothing.
-  if (!request.needs_place() || (owed && place.held_)) return Shortage::kNone;
+  const Work copy = work_of_sending(request.lecture, request.play.speed);
+  const bool grows = copy.bytes > place.work_.bytes;
+  if (owed && place.held_ && !grows) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     // A victim has nowhere better to be, whereas one who moves is playing.
@@ -43,12 +80,11 @@ Shortage Admission::take_place(Viewer& viewer) {
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
   }
 
-  const Work copy = work_of_sending(request.lecture, request.play.speed);
   const Work stream = work_of_receiving(request.lecture, request.play.speed);
   if (each_stream_.processor == 0) each_stream_ = stream;
-  Room::Load load = room_.load(booked() + copy + stream + place.work_ * -1, request.demand);
-  // A seek costs the link nothing, unless it is to a higher rate.
-  if (copy.bytes <= place.work_.bytes) load.link = 0;
+  Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
+  // Beyond its lead-in a seek costs the link nothing, unless it is to a higher rate.
+  if (!grows) load.link = 0;
   if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
@@ -76,7 +112,8 @@ void Admission::watch(Time now, const Viewer& viewer) {
 }
 
 bool Admission::look(Time now) {
-  if (reviewed_ == kNever) reviewed_ = now;
+  if (reviewed_ == kNever) reviewed_ = looked_ = now;
+  send_lead_ins(now - std::exchange(looked_, now));
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
@@ -91,16 +128,29 @@ bool Admission::look(Time now) {
   return must_shed;
 }
 
+void Admission::send_lead_ins(Duration elapsed) {
+  const double rate = room_.link_rate();
+  const double spare = std::max(rate - carried_.flowing.bytes, kLeastSpareLink * rate);
+  lead_ins_ = std::isfinite(rate) ? std::max(lead_ins_ - spare * to_seconds(elapsed), 0.0) : 0;
+}
+
 void Admission::review_streams(Time now) {
   Work sending;
   Work receiving;
   Work steering;
+  carried_.spared_processor = 0;
   for (const auto& [id, stream] : table_.streams()) {
     const SpeedPercent speed = stream.group().speed;
     const auto members = static_cast<double>(stream.members().size());
-    sending += work_of_sending(stream.lecture(), speed) * members;
+    const Work copy = work_of_sending(stream.lecture(), speed);
+    const Work steered = work_of_steering(speed, stream.batch());
+    sending += copy * members;
     receiving += work_of_receiving(stream.lecture(), speed);
-    steering += work_of_steering(speed, stream.batch()) * members;
+    steering += steered * members;
+    if (!multicasts_) continue;
+    const auto listeners = static_cast<double>(std::ranges::count_if(
+        stream.members(), [](const Viewer* viewer) { return viewer->listening.hears(); }));
+    carried_.spared_processor += (copy + steered).processor * std::max(listeners - 1, 0.0);
   }
   carried_.flowing = sending + receiving + steering;
   if (!table_.streams().empty()) each_stream_ = receiving * (1.0 / table_.streams().size());
@@ -116,7 +166,7 @@ void Admission::review_streams(Time now) {
 
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked
   // and handshakes do not need.
-  const Room::Load load = room_.load(work + steering, Demand::kNew);
+  const Room::Load load = load_of(work + steering, Demand::kNew);
   const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
@@ -127,8 +177,8 @@ void Admission::describe(EdgeStats& stats) const {
   const Work each = (Work{processor_.value(), bytes_.value()} + work_of_sending({}, kNormalSpeed) +
                      work_of_receiving({}, kNormalSpeed)) *
                     (1 / (viewers_.value() + 1));
-  const Room::Load of_each = room_.load(each, Demand::kNew);
-  const Room::Load load = room_.load(booked(), Demand::kNew);
+  const Room::Load of_each = room_.load(each, Demand::kNew, kSpareBytes);
+  const Room::Load load = load_of(booked(), Demand::kNew);
   const double room = of_each.share() > 0 ? std::clamp(1 / of_each.share(), 1.0, 1e9) : 0;
   stats.viewers = places_taken_;
   stats.room = std::llround(room);

@@ -31,10 +31,15 @@ class Admission {
  private:
   Work streams() const { return each_stream_ * static_cast<double>(table_.streams().size()); }
   Work booked() const;
+  Room::Load load_of(const Work& work, Demand demand) const;
+  Shortage book(Viewer& viewer);
+  // In what the streams leave of the link.
+  void send_lead_ins(Duration elapsed);
   void review_streams(Time now);
 
   const EdgeDirectory& directory_;
   std::size_t ceiling_;
+  bool multicasts_;
   StreamTable& table_;
   const EdgeStats& stats_;
   Room room_;
@@ -42,7 +47,9 @@ class Admission {
   Work places_;       // Of all who hold one.
   Work each_stream_;  // The mean.
   Room::Carried carried_;
-  double victims_ = 0;  // Of the last few seconds.
+  double victims_ = 0;   // Of the last few seconds.
+  double lead_ins_ = 0;  // Bytes that the link has not had time for yet.
+  Time looked_;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;

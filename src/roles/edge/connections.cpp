@@ -249,6 +249,10 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Save& save) {
 
 void Connections::on_running(Time now, SharedStream& stream) { plays_.on_running(now, stream); }
 
+void Connections::on_shed(Time now, SharedStream& stream) {
+  for (Viewer* viewer : stream.audience()) shedding_.undo_admission(now, *viewer);
+}
+
 void Connections::on_no_slot(Time now, SharedStream& stream, Shortage short_of) {
   if (!end_if_withdrawn(now, stream)) plays_.on_no_slot(now, stream, short_of);
 }

@@ -29,6 +29,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
  private:
   void on_running(Time now, SharedStream& stream) override;
+  void on_shed(Time now, SharedStream& stream) override;
   void on_no_slot(Time now, SharedStream& stream, Shortage short_of) override;
   void on_source_lost(Time now, SharedStream& stream) override;
   void on_deserted(Time now, SharedStream& stream) override;

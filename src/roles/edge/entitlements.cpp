@@ -27,7 +27,9 @@ Demand Entitlements::judge(Time now, Viewer& viewer) const {
   if (play.reason == PlayReason::kStart) return Demand::kNew;
   const Duration clock = directory_.cluster_clock(now);
   std::optional<Pass>& pass = viewer.place.pass_;
-  if (!pass) pass = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
+  // Another edge may have served the viewer since this connection was last used.
+  const auto shown = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
+  if (shown && (!pass || shown->issued > pass->issued)) pass = shown;
   if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
   if (!pass) return Demand::kNew;
   const bool moves_paused = play.reason == PlayReason::kHandover && !play.feed;

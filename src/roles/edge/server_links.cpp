@@ -134,6 +134,14 @@ bool ServerLinks::misses_a_server() const {
   });
 }
 
+std::vector<LinkId> ServerLinks::guarded() const {
+  std::vector<LinkId> links;
+  for (const auto& [address, server] : servers_) {
+    if (server.answering && server.guarded) links.push_back(server.link);
+  }
+  return links;
+}
+
 void ServerLinks::hurry(Server& server) { server.urgent = any_urgent_ = true; }
 
 void ServerLinks::drop_all(Time now) {
@@ -234,6 +242,7 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
   server.margin_millislots = delivery_.margin_millislots();
   server.promised_millislots = delivery_.promised_millislots();
   server.congested = delivery_.congested();
+  server.guarded = delivery_.guarded();
   server.tightest = static_cast<wire::Shortage>(
       std::min(delivery_.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {

@@ -33,6 +33,7 @@ class ServerLinks : public LinkHandler {
     double newcomer_level = 0;  // The share of its room that new demand may fill.
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
+    bool guarded = false;
     std::set<StreamId> streams;  // Open or opening here, by their ids on this link.
     stream_link::Orders orders;
     bool urgent = false;  // The orders should not wait for the next beat.
@@ -70,6 +71,7 @@ class ServerLinks : public LinkHandler {
   std::uint64_t millislots_for_newcomers() const;
   // What limits most of the servers.
   wire::Shortage tightest() const;
+  std::vector<LinkId> guarded() const;
   // A server has just failed, and the others cannot take all that it carried.
   bool short_for_victims(Time now) const { return now < short_until_; }
   void set_congested(bool congested) { congested_ = congested; }

@@ -57,6 +57,14 @@ std::vector<Viewer*> Shedding::choose_newest() {
   return fed;
 }
 
+bool Shedding::just_came(Time now, const Viewer& viewer) const {
+  return entitlements_.age(now, viewer) < 2 * kTimeToMove;
+}
+
+void Shedding::undo_admission(Time now, Viewer& viewer) {
+  if (just_came(now, viewer)) entitlements_.revoke(now, viewer);
+}
+
 void Shedding::shed(Time now) {
   const std::vector<Viewer*> newest = choose_newest();
   const Time began = std::exchange(began_, kNever);
@@ -66,10 +74,8 @@ void Shedding::shed(Time now) {
                wire::name_of(short_of_), newest.size());
   // If those who have only just come are most of the cause, they should have been refused. Moving
   // them would keep everyone late for longer, and in a rush would only fill the next edge.
-  const auto just_came = [&](const Viewer* viewer) {
-    return entitlements_.age(now, *viewer) < 2 * kTimeToMove;
-  };
-  const bool may_move = !just_came(newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
+  const bool may_move =
+      !just_came(now, *newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
@@ -98,7 +104,7 @@ void Shedding::shed(Time now) {
     letting_go_until_ = now + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) {
-      if (just_came(viewer)) entitlements_.revoke(now, *viewer);
+      undo_admission(now, *viewer);
       let_go(now, *viewer);
     }
   }

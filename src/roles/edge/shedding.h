@@ -30,11 +30,15 @@ class Shedding {
   enum class Fate : std::uint8_t { kOpen, kStays, kGoes, kWaits };
   Fate fate_of(Time now, const Viewer& asking) const;
   void let_go(Time now, Viewer& viewer);
+  // One who is shed just after they came should have been refused, and is owed nothing. They would
+  // otherwise come straight back, past every guard.
+  void undo_admission(Time now, Viewer& viewer);
   Shortage short_of() const { return short_of_; }
   Time poll(Time now);
 
  private:
   std::vector<Viewer*> choose_newest();
+  bool just_came(Time now, const Viewer& viewer) const;
   void shed(Time now);
   Duration latest_retry() const { return std::max<Duration>(2s, 3 * soonest_retry_); }
   void free_slots_of_unreachable(Time now);

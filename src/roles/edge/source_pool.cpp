@@ -227,10 +227,14 @@ void SourcePool::relieve(Time now, const ServerLinks::Server& server, double sha
   }
   std::ranges::sort(newest_first, std::greater{});
   newest_first.resize(std::ceil(share * static_cast<double>(newest_first.size())));
+  // A refusal would come behind its server's backlog, while the stream went on adding to this
+  // one's.
+  std::vector<LinkId> closed = links_.guarded();
+  closed.push_back(server.link);
   // If the other servers cannot take them all, the oldest of these move.
   for (auto next = newest_first.rbegin(); next != newest_first.rend(); ++next) {
     Source& source = *sources_.at(next->second);
-    source.evicted_from = {server.link};
+    source.evicted_from = closed;
     rehouse(now, next->second, source);
   }
 }
@@ -241,6 +245,7 @@ void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
     return;
   }
   close(stream);
+  listener_.on_shed(now, stream);
   listener_.on_no_slot(now, stream, links_.tightest());
 }
 

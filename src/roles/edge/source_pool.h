@@ -26,6 +26,8 @@ class SourcePool : ServerLinks::Listener {
     virtual void on_frames(Time now, StreamId stream, Frame first,
                            std::span<const std::string_view> payloads) = 0;
     virtual void on_frames_done(Time now, StreamId stream) = 0;
+    // A server has shed it, and no other takes it. `on_no_slot` follows.
+    virtual void on_shed(Time now, StreamId stream) = 0;
     // After either of these two, the stream is closed.
     virtual void on_no_slot(Time now, StreamId stream, wire::Shortage short_of) = 0;
     virtual void on_source_lost(Time now, StreamId stream) = 0;
@@ -81,7 +83,7 @@ class SourcePool : ServerLinks::Listener {
     Tap trial;
     std::vector<LinkId> tried;
     std::vector<LinkId> starved_on;  // Servers that could not read what it needs next.
-    // A server that cannot carry it, and those that have been asked to take it since.
+    // A server that cannot carry it, and those that would not take it or have been asked to.
     std::vector<LinkId> evicted_from;
     Time starving_since = kNever;
     std::optional<Schedule> schedule;

@@ -134,6 +134,10 @@ struct Viewer {
   };
 
   class Listening {
+   public:
+    bool hears() const { return hears_; }
+
+   private:
     friend class MulticastLastHop;
     Time ready_at_ = kNever;  // From then on it may be offered a channel.
     std::uint64_t channel_ = 0;

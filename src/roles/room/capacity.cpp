@@ -26,9 +26,9 @@ void SlowSum::add(double value, Duration elapsed) {
   sum_ = sum_ * fading(elapsed) + value * to_seconds(elapsed);
 }
 
-double Capacity::load(double work, Demand demand) const {
+double Capacity::load(double work, Demand demand, double spare) const {
   const double room = demand == Demand::kOwed ? (1 + usable_) / 2 : usable_;
-  return std::max(price_ * work / room, overload(work));
+  return std::max(price_ * (work + spare) / room, overload(work));
 }
 
 bool Capacity::being_tested() const { return ceiling_lasts_ > 0s && ceiling_lasts_ <= kTest; }
@@ -59,6 +59,7 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   // The list stands until the readings disprove it, either way.
   const double for_work = (peak_share_ - kIdleShare) / (kTellingShare - kIdleShare) * kTellingShare;
   price_ = std::min(mean_price, std::max(price_, mean_price * for_work / peak_share_));
+  price_ = std::max(price_, reading.least_price);
 }
 
 }  // namespace convoy

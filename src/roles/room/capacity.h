@@ -24,13 +24,15 @@ class Capacity {
     double done = 0;        // Work in each second since the last reading,
     double share = 0;       // and the share of the resource that this took.
     double list_price = 0;  // The share that a unit of work takes on paper.
+    double least_price = 0;
   };
 
   // `usable` is the share of the resource that can be filled with nobody noticing.
   explicit Capacity(double usable) : usable_(usable) {}
 
   // The share of its room that `work` takes. Owed demand may also use half of the margin.
-  double load(double work, Demand demand) const;
+  // `spare` is kept free beside it, except below a ceiling, which was found with none.
+  double load(double work, Demand demand, double spare = 0) const;
   // By what was found in trouble alone. Above 1, work must go.
   double overload(double work) const { return work / ceiling_; }
 

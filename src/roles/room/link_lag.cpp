@@ -29,11 +29,13 @@ void LinkLag::look(Time now, const PathState& path, Duration tolerance) {
   const auto arrived = [&] {
     return !marks_.empty() && path.acknowledged_bytes > marks_.front().offset;
   };
+  // What arrived during a stall of this process may have done so at its start.
+  const Time arrival = std::min(now, std::exchange(looked_, now) + tolerance * 2 / 3);
   if (arrived()) {
     // The newest tells how long the way is now. Older ones may have waited out an outage.
     Time sent;
     for (; arrived(); marks_.pop_front()) sent = marks_.front().sent;
-    note_transit(now, now - sent, tolerance);
+    note_transit(now, std::max<Duration>(arrival - sent, 0s), tolerance);
     note_progress(now);
   }
   const bool overdue = !marks_.empty() && now - marks_.front().sent > level_ + tolerance;

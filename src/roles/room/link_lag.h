@@ -15,9 +15,9 @@ class LinkLag {
   static constexpr Duration kEvidenceLasts = 3s;
 
   LinkLag(Time now, const PathState& path)
-      : last_(path), heard_(now), disturbed_(now), at_loss_(path) {}
+      : last_(path), looked_(now), heard_(now), disturbed_(now), at_loss_(path) {}
 
-  // Looks come at an even pace, which is less than `tolerance`.
+  // Looks come at an even pace, which is two thirds of `tolerance` at most.
   void look(Time now, const PathState& path, Duration tolerance);
 
   bool delayed(Time now) const { return rises_ >= 1 && now - levelled_ < kEvidenceLasts; }
@@ -40,6 +40,7 @@ class LinkLag {
   void note_transit(Time now, Duration transit, Duration tolerance);
 
   PathState last_;
+  Time looked_;
   Time heard_;
   Time disturbed_;
   std::deque<Mark> marks_;  // Not yet acknowledged.

@@ -28,6 +28,10 @@ constexpr double kHiccupCarries = 0.55;
 constexpr Duration kDegradation = 1min;
 // Pauses and departures make a steady load vary by less.
 constexpr double kRush = 1.05;
+// A load that is this far above that of the last seconds, by more than a handful of viewers, would
+// pass a full link by a tenth before the proof was in.
+constexpr double kSteepRush = 1.2;
+constexpr double kHandful = 8 * kFramesPerSecond;
 // When still less gets through, it shows the collapse and not the capacity, and those who stay need
 // room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
@@ -45,8 +49,8 @@ Room::Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& t
       processor_(kUsableProcessor),
       link_(kUsableLink) {}
 
-Room::Load Room::load(const Work& work, Demand demand) const {
-  return {processor_.load(work.processor, demand), link_.load(work.bytes, demand)};
+Room::Load Room::load(const Work& work, Demand demand, double spare_bytes) const {
+  return {processor_.load(work.processor, demand), link_.load(work.bytes, demand, spare_bytes)};
 }
 
 Room::Load Room::overload(const Work& work) const {
@@ -59,10 +63,14 @@ double Room::link_rate() const {
   return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
+bool Room::troubled() const { return trouble_ >= kBrief; }
+
 Shortage Room::guard() const {
-  if (trouble_ >= kBrief) return short_of_;
-  // A link that was full a moment ago is more likely to be full again than to have grown longer.
-  return links_.delayed() && link_.being_tested() ? Shortage::kLink : Shortage::kNone;
+  if (troubled()) return short_of_;
+  // A link that was full a moment ago, or meets a rush, is more likely to be full than to have
+  // grown longer. Refusals end a rush, and with it this suspicion.
+  return links_.delayed() && (link_.being_tested() || in_steep_rush_) ? Shortage::kLink
+                                                                      : Shortage::kNone;
 }
 
 bool Room::look(Time now, const Carried& carried) {
@@ -71,7 +79,7 @@ bool Room::look(Time now, const Carried& carried) {
   links_.look(now);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
              static_cast<double>(carried.frames), links_.bytes()};
-  if (now - at_reading_.time >= kReadEvery) calibrate();
+  if (now - at_reading_.time >= kReadEvery) calibrate(carried.spared_processor);
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
   // backlog moves there. Otherwise, frames that are late with time to spare are not its doing.
@@ -84,11 +92,13 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
+  const double flowing = carried.flowing.frames;
+  const double weight = to_seconds(step) / to_seconds(promise::kRecovery);
+  recent_frames_ = std::lerp(recent_frames_, flowing, weight);
+  in_steep_rush_ = flowing > std::max(kSteepRush * recent_frames_, recent_frames_ + kHandful);
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
-  if (calm)
-    calm_frames_ = std::lerp(calm_frames_, carried.flowing.frames,
-                             to_seconds(step) / to_seconds(promise::kRecovery));
+  if (calm) calm_frames_ = std::lerp(calm_frames_, flowing, weight);
   if (calm || now < patient_until_) start_afresh();
   return troubled && judge_trouble(carried);
 }
@@ -101,16 +111,18 @@ Work Room::done_since(const Totals& then) const {
   return expected * (progress / to_seconds(totals_->time - then.time));
 }
 
-void Room::calibrate() {
+void Room::calibrate(double spared_processor) {
   const Duration elapsed = totals_->time - at_reading_.time;
   // A reading that spans a stall says nothing about what work costs.
   const Work done = elapsed < kLasting ? done_since(at_reading_) : Work{};
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = share_of_a_byte(usage_);
-  processor_.calibrate(
-      elapsed, {done.processor, usage_.processor, gauges_ != nullptr ? 1 / usage_.cores : 0});
-  link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte});
+  const double per_core = gauges_ != nullptr ? 1 / usage_.cores : 0;
+  processor_.calibrate(elapsed,
+                       {done.processor, usage_.processor + spared_processor * per_core, per_core});
+  // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
+  link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte});
 }
 
 void Room::expect_victims(Time now) {

@@ -29,16 +29,20 @@ class Room {
     Work flowing;
     std::uint64_t frames = 0;  // Sent so far.
     bool late = false;         // Much of its work leaves behind schedule.
+    // What multicast saves of `flowing` for now. Any viewer may need their copy again.
+    double spared_processor = 0;
   };
 
   // With no gauges, only trouble limits the node.
   Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& tolerance);
 
-  Load load(const Work& work, Demand demand) const;
+  Load load(const Work& work, Demand demand, double spare_bytes = 0) const;
   // What handshakes take of the processor's room just now. They are not booked.
   double greeting_load() const;
   // Against what got through in lasting trouble. Above 1, work must go.
   Load overload(const Work& work) const;
+  bool troubled() const;
+  bool in_steep_rush() const { return in_steep_rush_; }
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
   // Peers should allow for long delays before they take this node for dead, and it for them.
@@ -71,7 +75,7 @@ class Room {
 
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
-  void calibrate();
+  void calibrate(double spared_processor);
   void start_afresh();
   bool judge_trouble(const Carried& carried);
 
@@ -84,10 +88,12 @@ class Room {
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;
-  Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
-  double most_behind_ = 0;  // In seconds of work, during it.
-  Work fits_;               // What got through, in each second.
-  double calm_frames_ = 0;  // What flowed in the last few seconds before it.
+  Duration trouble_{};        // How long it has lasted, less the time since in which it has not.
+  double most_behind_ = 0;    // In seconds of work, during it.
+  Work fits_;                 // What got through, in each second.
+  double calm_frames_ = 0;    // What flowed in the last few seconds before it.
+  double recent_frames_ = 0;  // The same, in trouble too.
+  bool in_steep_rush_ = false;
   bool overfilled_ = false;
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();

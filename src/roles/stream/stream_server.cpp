@@ -140,8 +140,8 @@ void StreamServer::review_room(Time now) {
     const bool telling = !edge.congested && !edge.streams.empty();
     telling ? room_.links().offer(now, link) : room_.links().drop(link);
     // Trouble that every edge shares is judged once, as the server's.
-    telling&& room_.guard() == Shortage::kNone ? edge.way.links().offer(now, link)
-                                               : edge.way.links().drop(link);
+    const bool apart = telling && !room_.troubled();
+    apart ? edge.way.links().offer(now, link) : edge.way.links().drop(link);
     if (!edge.way.look(now, {edge.work, edge.frames})) continue;
     edge.shed_share = excess(edge.way, edge.work);
     // A way that has shrunk may recover at any time, and until then its edge's newcomers would be
@@ -150,6 +150,11 @@ void StreamServer::review_room(Time now) {
     spdlog::warn("the way to one edge cannot carry its {} streams: shedding {:.0f}% of them",
                  edge.streams.size(), 100 * edge.shed_share);
   }
+  // TCP shares a full link out equally, so at first only the largest flow falls behind.
+  suspects_link_ = (suspects_link_ || room_.in_steep_rush()) &&
+                   std::ranges::any_of(edges_, [](const auto& entry) {
+                     return entry.second.way.links().queueing();
+                   });
   if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
@@ -160,7 +165,7 @@ void StreamServer::review_room(Time now) {
 
 Shortage StreamServer::guard(const EdgeLink& edge) const {
   if (room_.guard() != Shortage::kNone) return room_.guard();
-  return edge.way.overload(edge.work).share() >= 1 ? Shortage::kLink : edge.way.guard();
+  return suspects_link_ || edge.full() ? Shortage::kLink : edge.way.guard();
 }
 
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
@@ -213,6 +218,8 @@ bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
   const Demand demand = request.has_newcomer_level() ? Demand::kNew : Demand::kOwed;
   const std::uint64_t room = room_millislots(demand);
   if (stats_.used_millislots + millislots > room) return false;
+  // Those who were shed come back as owed demand.
+  if (edge.full()) return false;
   return demand == Demand::kOwed ||
          (guard(edge) == Shortage::kNone &&
           fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
@@ -312,6 +319,7 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_promised_millislots(promised_millislots());
   delivery_.set_tightest(
       static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : tightest()));
+  delivery_.set_guarded(guard(edge) != Shortage::kNone);
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
   Bytes message = make_bytes(delivery_.SerializeAsString());

@@ -121,6 +121,73 @@ TEST_F(KnownBug, APassAlsoServesTheStudentsOtherViewings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.frames.empty()), "second.frames.empty()");
 }
 
+TEST_F(Admitting, AKeptConnectionHonoursALaterPass) {
+  fill_up_to_the_reserve();
+  wire::Play seek{.lecture = 7, .frame = 60'000, .reason = PlayReason::kSeek, .viewing = 5};
+  seek.pass = pass_at(1000, "ann");
+  Client& kept = connect(seek, "ann");
+  world.run_for(5s);
+  ASSERT_EQ(kept.told<wire::Refused>().size(), 1U);
+  kept.send(recovery(60'100, pass_at(60'100, "ann")));
+  world.run_for(2s);
+  EXPECT_FALSE(kept.frames.empty());
+}
+
+class AdmittingOnAStatedLink : public Admitting {
+ protected:
+  static constexpr double kRate = 250e3;
+
+  void fill(LectureId lecture) {
+    edge_host.machine().set_link(kRate, kRate);
+    start(2, 500, {.gauges = &edge_host.machine()});
+    world.run_for(1s);
+    for (Frame i = 0; i < 60; ++i) connect({.request = 1, .lecture = lecture, .frame = i * 1000});
+    world.run_for(3s);
+    ASSERT_GT(edge->stats().refused, 0U);
+    for (Client& client : clients) {
+      if (!client.frames.empty()) playing.push_back(&client);
+    }
+  }
+  std::ptrdiff_t refused() const {
+    return std::ranges::count_if(
+        playing, [](const Client* client) { return !client->told<wire::Refused>().empty(); });
+  }
+
+  std::vector<Client*> playing;
+};
+
+TEST_F(AdmittingOnAStatedLink, AFasterStreamNeedsRoomEvenIfItIsOwed) {
+  fill(7);
+  for (Client* client : playing) {
+    wire::Play faster = seek(*client, client->next());
+    faster.speed = 200;
+    faster.patience = 5s;
+    client->send(faster);
+    world.run_for(100ms);
+  }
+  world.run_for(10s);
+  EXPECT_GT(refused(), 0);
+  EXPECT_LT(edge->stats().link_load, 1.1);
+}
+
+TEST_F(AdmittingOnAStatedLink, SeeksAreRefusedWhileLeadInsFillIt) {
+  fill(0);
+  const auto all_seek = [&](Frame past_key, Duration apart) {
+    for (Client* client : playing) {
+      wire::Play move = seek(*client, client->frames.front().frame + 500 + past_key);
+      move.lecture = 0;
+      client->send(move);
+      world.run_for(apart);
+    }
+    world.run_for(2s);
+  };
+  all_seek(0, 1ms);
+  all_seek(24, 100ms);
+  EXPECT_EQ(refused(), 0);
+  all_seek(49, 1ms);
+  EXPECT_GT(refused(), std::ssize(playing) / 2);
+}
+
 TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {
   fill_up_to_the_reserve();
   world.run_for(100s);

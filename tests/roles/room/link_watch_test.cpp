@@ -1,6 +1,6 @@
 #include "roles/room/link_watch.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/room/paths.h"
 
@@ -81,6 +81,18 @@ TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
   paths.set_shares(1);
   queues_within(4s);
   EXPECT_FALSE(queues_within(30s));
+}
+
+using KnownBug = Trunks;
+
+// It cannot be told from one campus's trouble, which one viewer at home is spared.
+TEST_F(KnownBug, OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest) {
+  for (LinkId link = 4; link <= 40; ++link) paths.ways[link];
+  queues_within(5s);
+  paths.set_shares(0.6);
+  paths.ways[1].share = 1;
+  const bool found = queues_within(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "roles/room/paths.h"
 
 namespace convoy::testing {
@@ -27,6 +29,80 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   // It measures anew once those who were shed have had time to go.
   EXPECT_FALSE(sheds_within(3s + 900ms));
   EXPECT_TRUE(sheds_within(1s));
+}
+
+struct FixedGauges : Gauges {
+  Usage read(Time) override { return usage; }
+  Usage usage;
+};
+
+// The load after a minute in which half of each resource was booked, and a tenth was used.
+Room::Load load_while_less_is_sent(double spared_processor) {
+  Paths paths(0);
+  FixedGauges gauges;
+  gauges.usage = {
+      .processor = 0.1, .cores = 1, .bytes_per_second = 1e5, .link_bytes_per_second = 1e6};
+  Room room(paths, &gauges, {.least_links = 8});
+  Room::Carried carried{.flowing = {.processor = 0.5, .bytes = 5e5, .frames = 1000},
+                        .spared_processor = spared_processor};
+  for (const Time end = paths.now + 1min; paths.now < end; carried.frames += 40) {
+    paths.step();
+    room.look(paths.now, carried);
+  }
+  return room.load(carried.flowing, Demand::kNew);
+}
+
+TEST(Room, TakesAStillSlideForNoWiderLink) {
+  EXPECT_NEAR(load_while_less_is_sent(0).link, 0.5 / 0.85, 0.01);
+}
+
+TEST(Room, KeepsTheProcessorTimeThatMulticastSaves) {
+  EXPECT_NEAR(load_while_less_is_sent(0.4).processor, 0.5 / 0.8, 0.01);
+}
+
+class RoomWithALongerRoute : public ::testing::Test {
+ protected:
+  // For how much of it the guard is closed, while so many more viewers come in each second.
+  Duration run(Duration length, double newcomers) {
+    Duration closed{};
+    for (const Time end = paths.now + length; paths.now < end;) {
+      for (const auto& [link, way] : paths.ways) room.links().offer(paths.now, link);
+      paths.step();
+      const bool open = room.guard() == Shortage::kNone;
+      closed += open ? 0s : Paths::kStep;
+      carried.flowing.frames += open ? newcomers * kFramesPerSecond * to_seconds(Paths::kStep) : 0;
+      carried.frames += std::llround(carried.flowing.frames * to_seconds(Paths::kStep));
+      EXPECT_FALSE(room.look(paths.now, carried));
+    }
+    return closed;
+  }
+  void lengthen() {
+    for (auto& [link, way] : paths.ways) way.delay = 120ms;
+  }
+
+  Paths paths{8};
+  Room room{paths, nullptr, {.least_links = 8, .delay = 60ms, .backlog = 25ms}};
+  Room::Carried carried;
+};
+
+TEST_F(RoomWithALongerRoute, RefusesForAMomentInASteepRushAndLetsNobodyGo) {
+  EXPECT_EQ(run(8s, 15), 0s);
+  lengthen();
+  EXPECT_GT(run(4s, 15), 1s);
+  EXPECT_EQ(run(20s, 15), 0s);
+}
+
+TEST_F(RoomWithALongerRoute, RefusesNobodyWhileItFillsSlowly) {
+  run(40s, 15);
+  lengthen();
+  EXPECT_EQ(run(20s, 15), 0s);
+}
+
+TEST_F(RoomWithALongerRoute, TakesNoStallOfItsOwnForADelay) {
+  for (auto& [link, way] : paths.ways) way.delay = Paths::kStep;
+  run(8s, 15);
+  paths.now += 300ms;
+  EXPECT_EQ(run(2s, 15), 0s);
 }
 
 }  // namespace
