@@ -82,6 +82,7 @@ TEST_F(Http, ALecturesStartGivesItsRouteAndTheStudentsOwnPosition) {
   save({{"ada", 1234}});
   const json start = json::parse(get(edge(), "/v1/lectures/7/start", token_for({"ada"})).body);
   EXPECT_EQ(start.at("position"), 1234);
+  EXPECT_GT(start.at("version"), 0);
   EXPECT_EQ(start.at("route").at("bands").at(0).at("edges").at(0), edge());
 
   const std::string other = token_for({"bob", std::vector<LectureId>{7, 99'999}});

@@ -71,20 +71,26 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   const auto* saved = std::get_if<wire::Saved>(&message);
   if (saved != nullptr) ledger_.on_saved(from.viewing, *saved);
   const auto* ticket = std::get_if<wire::Ticket>(&message);
-  if (ticket != nullptr) ledger_.on_ticket(from.viewing, *ticket);
+  if (ticket != nullptr) ledger_.on_told(from.viewing, ticket->position);
+  const auto* unsaved = std::get_if<wire::Unsaved>(&message);
+  if (unsaved != nullptr) ledger_.on_told(from.viewing, unsaved->position);
+  const auto* admitted = std::get_if<wire::Admitted>(&message);
+  if (admitted != nullptr && admitted->frame != 0) {
+    ledger_.on_told(admitted->viewing, admitted->frame);
+  }
   if (from.sitting != sitting_) return;
   player::Saver& saver = saver_.value();
   if (saved != nullptr) saver.on_saved(now, *saved);
   if (saved != nullptr && saved->sequence >= acknowledged_.sequence) acknowledged_ = *saved;
   if (ticket != nullptr) saver.on_ticket(now, *ticket);
-  if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
+  if (unsaved != nullptr) {
     saver.on_unsaved(now, *unsaved);
     if (unsaved->reason == wire::UnsavedReason::kSuperseded) ++times_superseded_;
   }
-  const auto* admitted = std::get_if<wire::Admitted>(&message);
   if (admitted == nullptr || link != link_) return;
   from.viewing = viewing_ = context_.device.id = admitted->viewing;
   link_ready_ = true;
+  saver.on_stored(admitted->version);
   saver.on_link_changed(now);
 }
 

@@ -38,11 +38,11 @@ void Ledger::on_saved(std::uint64_t viewing, const wire::Saved& saved) {
   highest_ = std::max(highest_, version);
 }
 
-void Ledger::on_ticket(std::uint64_t viewing, const wire::Ticket& ticket) {
-  if (!ticket.position) return;
-  const auto written = written_as_.find(*ticket.position);
+void Ledger::on_told(std::uint64_t viewing, std::optional<Frame> place) {
+  if (!place) return;
+  const auto written = written_as_.find(*place);
   if (written == written_as_.end()) {
-    return complain(fmt::format("frame {} is offered, though nobody wrote it", *ticket.position));
+    return complain(fmt::format("frame {} is offered, though nobody wrote it", *place));
   }
   offered_[viewing] = std::max(offered_[viewing], written->second);
 }

@@ -22,7 +22,8 @@ class Ledger {
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }
   void on_sent(std::uint64_t viewing, const wire::Save& save);
   void on_saved(std::uint64_t viewing, const wire::Saved& saved);
-  void on_ticket(std::uint64_t viewing, const wire::Ticket& ticket);
+  // An edge has named this place to the viewing.
+  void on_told(std::uint64_t viewing, std::optional<Frame> place);
   void on_write(const PositionRecord& record);
   // A read must give at least what this gave when the read began.
   PositionVersion highest_acknowledged() const { return highest_; }

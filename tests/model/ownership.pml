@@ -33,6 +33,7 @@
 #define ACKNOWLEDGE_WHAT_THE_ANSWER_HOLDS 8
 #define ACCEPT_ANY_PROPOSAL 9
 #define COUNT_A_REFUSAL_AS_A_VOTE 10
+#define REPLACE_WHAT_WAS_HEARD_IN_A_PAUSE 11
 #ifndef BUG
 #define BUG NO_BUG
 #endif
@@ -49,7 +50,8 @@ typedef Record { byte ticket; byte owner; byte sequence };
 
 typedef Device {
   bit playing; bit claiming; bit superseded;
-  byte epoch; byte sequence; byte pressed_after
+  byte epoch; byte sequence; byte pressed_after;
+  byte replaces /* The other device's save that it has heard of, and played after. */
 };
 
 mtype = { IDLE, WRITE, START, CLAIM, RENEW, SAVED, OFFER, SUPERSEDED };
@@ -59,7 +61,7 @@ typedef Edge {
   /* The connection. */
   bit device; byte epoch; byte offer; byte latest;
   /* The save in hand. */
-  byte sequence; bit claim; byte tries;
+  byte sequence; bit claim; byte replaces; byte tries;
   /* The store's client. `stored` is what the votes so far add up to. */
   Record request; Record stored; bit votes; bit proposed; bit refused
 };
@@ -134,14 +136,15 @@ inline tidy() {
     if
     :: SPENT ->
       device[i].playing = 0; device[i].claiming = 0; device[i].superseded = 0; heard[i] = 0;
-      device[i].epoch = 0; device[i].sequence = 0; device[i].pressed_after = 0
+      device[i].epoch = 0; device[i].sequence = 0; device[i].pressed_after = 0;
+      device[i].replaces = 0
     :: else
     fi;
     if
     :: SPENT && (edge[i].step == IDLE || edge[i].step == OFFER || edge[i].step == SUPERSEDED) ->
       edge[i].step = IDLE; edge[i].device = 0; edge[i].epoch = 0; edge[i].offer = 0;
       edge[i].latest = 0; edge[i].sequence = 0; edge[i].claim = 0; edge[i].tries = 0;
-      clear(edge[i].stored)
+      edge[i].replaces = 0; clear(edge[i].stored)
     :: else
     fi
   }
@@ -153,6 +156,7 @@ inline tidy() {
 #define ME edge[e]
 #define OWN TICKET(ME.epoch, ME.device)
 #define OUTRANKED (ME.stored.owner != 0 && HOLDER(ME.stored.owner) != ME.device)
+#define UNKNOWN_RIVAL (OUTRANKED && ME.stored.sequence != ME.replaces)
 
 inline submit(next) { ME.step = next; clear(ME.stored) }
 
@@ -168,7 +172,8 @@ inline drop_votes(k) {
 inline drop_request() { clear(ME.request); ME.proposed = 0; drop_votes(e) }
 
 inline finish() {
-  ME.step = IDLE; ME.sequence = 0; ME.claim = 0; ME.tries = 0; clear(ME.stored); drop_request()
+  ME.step = IDLE; ME.sequence = 0; ME.claim = 0; ME.replaces = 0; ME.tries = 0;
+  clear(ME.stored); drop_request()
 }
 
 /* A stray proposal counts as if it were accepted, unless no replica ever would. */
@@ -200,7 +205,7 @@ inline seek_ticket() {
     :: ME.offer > ME.epoch && ME.offer >= EPOCH(HIGHEST(ME.stored)) -> ME.step = OFFER
     :: else -> take_ticket(CLAIM)
     fi
-  :: OUTRANKED && !ME.claim -> ME.step = SUPERSEDED
+  :: UNKNOWN_RIVAL && !ME.claim -> ME.step = SUPERSEDED
   :: else -> take_ticket(RENEW)
   fi
 }
@@ -210,11 +215,16 @@ inline seek_ticket() {
 
 inline hear() {
   if
+  :: ME.step != SAVED && OUTRANKED && (IT.claiming || BUG == REPLACE_WHAT_WAS_HEARD_IN_A_PAUSE) ->
+    IT.replaces = ME.stored.sequence
+  :: else
+  fi;
+  if
   :: ME.step == SAVED ->
     IT.epoch = MAX(IT.epoch, ME.epoch);
     if
     :: ME.stored.sequence > IT.pressed_after ->
-      IT.claiming = 0; answered = answered || (calm && ME.device == 0)
+      IT.claiming = 0; IT.replaces = 0; answered = answered || (calm && ME.device == 0)
     :: else
     fi
   :: ME.step == OFFER ->
@@ -273,7 +283,8 @@ inline conclude() {
       fi;
       finish()
     :: ME.step == CLAIM -> ME.offer = EPOCH(j); ME.step = OFFER
-    :: ME.step == RENEW && (!OUTRANKED || BUG == RENEW_OVER_A_RIVAL) -> ME.epoch = EPOCH(j); write()
+    :: ME.step == RENEW && (!UNKNOWN_RIVAL || BUG == RENEW_OVER_A_RIVAL) ->
+      ME.epoch = EPOCH(j); write()
     :: else -> seek_ticket()
     fi
   fi
@@ -320,7 +331,9 @@ inline connect(d) {
 
 /* The device. */
 
+/* It has heard of the save that a quorum holds, as a page does when it opens. */
 inline press(d) {
+  device[d].replaces = (HOLDER(replica[1].owner) != d -> replica[1].sequence : 0);
   device[d].playing = 1; device[d].claiming = BUG != NEVER_CLAIM;
   device[d].superseded = 0;
   device[d].pressed_after = device[d].sequence;
@@ -341,6 +354,7 @@ inline send(d) {
   fi;
   witness[d * 16 + device[d].sequence] = heard[d];
   ME.sequence = device[d].sequence; ME.claim = device[d].claiming;
+  ME.replaces = (ME.claim -> 0 : device[d].replaces);
   ME.latest = MAX(ME.latest, ME.sequence); ME.epoch = MAX(ME.epoch, device[d].epoch);
   if
   :: ME.epoch != 0 -> write()

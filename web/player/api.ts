@@ -27,6 +27,7 @@ export function captionLanguage(lecture: Lecture, wanted?: string): string | und
 export interface Start {
   route: Route;
   position: number | null;
+  version?: number;
 }
 
 export interface Credentials {

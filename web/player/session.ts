@@ -5,7 +5,7 @@ import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
 import { type Offer, OtherPlace, type Sight } from "./core/other-place.js";
 import { RateLimit } from "./core/pacing.js";
-import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
+import type { PlayerMessage, RefusalReason, Stored } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
@@ -54,6 +54,8 @@ export class Session implements Environment {
   private readonly timers: number[];
   /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
   private savedPosition: number;
+  /** As an edge last named it. */
+  private stored: Stored;
   private readonly otherPlace: OtherPlace;
   /** What `otherPlace` has been told of the viewing. */
   private seen: { id?: number; saved?: number; elsewhere?: number } = {};
@@ -97,6 +99,7 @@ export class Session implements Environment {
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
     this.savedPosition = this.continuation(start.position ?? 0);
+    this.stored = { position: start.position ?? undefined, version: start.version };
     const unsaved = options.departures.unsavedPosition(this.record);
     this.otherPlace = new OtherPlace(lecture.frames);
     this.otherPlace.note(unsaved ?? this.savedPosition, "earlier");
@@ -238,6 +241,7 @@ export class Session implements Environment {
       still: () => this.still?.buffer,
       device: this.device,
       mayReplace: (stored) => this.mayReplace(stored),
+      onStored: (stored) => (this.stored = stored),
       onTrouble,
     });
     this.tick();
@@ -324,6 +328,9 @@ export class Session implements Environment {
       otherPlace.note(elsewhere, "elsewhere");
     // The student has come to that place by playing or seeking.
     if (place.shownAny && !this.offer) otherPlace.settle();
+    const { position: stored = 0, version } = this.stored;
+    const known = this.options.unattended || otherPlace.needsNoAsking(stored, position);
+    if (place.shownAny && known) saver.passOver(version);
   }
 
   /** The position that the store must hold, unless somebody else has saved one. */
@@ -363,8 +370,9 @@ export class Session implements Environment {
       this.api.learnEdges(this.routes.all());
       const own = this.paused ? this.ownPlace() : undefined;
       const { saved } = this.seen;
-      const { route, position } = await this.api.json<Start>(path);
+      const { route, position, version } = await this.api.json<Start>(path);
       this.routes.learn(route);
+      if (version) this.stored = { position: position ?? undefined, version };
       const outdated = (this.seen.saved ?? 0) !== (saved ?? 0);
       if (own !== undefined && position !== null && !outdated) this.onStored(position, own);
     } catch (error) {

@@ -142,18 +142,55 @@ test("a paused player leaves alone what another on its page has saved", async (t
   assert.equal(page.stored, upper.position);
 });
 
-describe("KnownBug", () => {
-  test("a first save that an outage has delayed past a pause is lost", async (t) => {
-    const page = new Devices(t);
-    page.phoneSaves(100);
-    const session = await page.open(500);
+describe("a first save that an outage has delayed past a pause", () => {
+  async function pausesInAnOutage(page: Devices, session: Session): Promise<void> {
     page.a.saveFailure = "no_quorum";
     await page.playAdvisedly(session);
     session.pause();
+  }
+
+  async function outageEnds(page: Devices): Promise<void> {
     page.a.saveFailure = undefined;
     await page.run(10_000);
-    const check = (): void => assert.equal(page.stored, session.position, "the pause is not saved");
-    assert.throws(check, /the pause is not saved/);
+  }
+
+  test("replaces the place that was on offer", async (t) => {
+    const page = new Devices(t);
+    page.phoneSaves(100);
+    const session = await page.open(500);
+    await pausesInAnOutage(page, session);
+    await outageEnds(page);
+    assert.deepEqual([page.stored, session.viewing!.placeTrouble], [session.position, undefined]);
+  });
+
+  test("leaves a later save alone, even one of the same frame", async (t) => {
+    const page = new Devices(t);
+    page.phoneSaves(100);
+    const session = await page.open(500);
+    await pausesInAnOutage(page, session);
+    page.phoneSaves(100);
+    await outageEnds(page);
+    assertAsks(page, session, 100);
+  });
+
+  test("leaves a place alone whose offer was out of sight", async (t) => {
+    const page = new Devices(t);
+    page.phoneSaves(100);
+    page.inSight = false;
+    const session = await page.open(500);
+    await pausesInAnOutage(page, session);
+    await outageEnds(page);
+    assertAsks(page, session, 100);
+  });
+
+  test("offers a place that the store could not tell before", async (t) => {
+    const page = new Devices(t);
+    page.phoneSaves(100);
+    page.a.saveFailure = "no_quorum";
+    const session = await page.open(500);
+    await pausesInAnOutage(page, session);
+    await outageEnds(page);
+    assertAsks(page, session, 100);
   });
 });
 

@@ -5,6 +5,7 @@
 #include "app/node/numbers.h"
 #include "app/site/lecture_site.h"
 #include "app/site/token_refusal.h"
+#include "protocol/positions/entry.h"
 #include "protocol/routing/short_route.h"
 
 namespace convoy::node {
@@ -68,6 +69,8 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                 nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
                                      {"position", nullptr}};
                 if (const auto place = result.place()) start["position"] = *place;
+                if (const auto version = store::version_for_players(result.record))
+                  start["version"] = version;
                 reply({.body = start.dump()});
               });
 }

@@ -105,6 +105,12 @@ std::optional<PositionRecord> decode_value(const Value& value) {
                         .day = endian::load_big_u16(&value[46])};
 }
 
+std::uint64_t version_for_players(const std::optional<PositionRecord>& record) {
+  if (!record || record->origin == PositionRecord::Origin::kNone) return 0;
+  const Value save = encode_value({record->version, record->position, record->origin});
+  return 1 + (XXH3_64bits(save.data(), save.size()) >> 12);
+}
+
 std::optional<Value> parse_value(std::string_view bytes) {
   if (bytes.size() == kFormat1Bytes && bytes[0] == kFormat1) {
     Value value{};

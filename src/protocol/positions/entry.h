@@ -39,6 +39,8 @@ inline constexpr Value kAbsent{};
 
 Value encode_value(const PositionRecord& record);
 std::optional<PositionRecord> decode_value(const Value& value);
+// What players call the record's save or erasure: below 2^53, and 0 if it has neither.
+std::uint64_t version_for_players(const std::optional<PositionRecord>& record);
 // A value in either format that has been stored. Nothing if it is malformed.
 std::optional<Value> parse_value(std::string_view bytes);
 Value merged(const Value& one, const Value& other);

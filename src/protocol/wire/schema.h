@@ -50,6 +50,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("interrupted", save.interrupted);
   io.required("epoch", save.epoch);
   io.optional("claim", save.claim);
+  io.optional("replaces", save.replaces);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -117,6 +118,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("due_in_ms", admitted.due_in);
   io.optional("stamp", admitted.stamp);
   io.optional("pass", admitted.pass);
+  io.optional("version", admitted.version);
 }
 
 void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }
@@ -139,12 +141,14 @@ void fields(auto& io, Is<Unsaved> auto& unsaved) {
   io.required("sequence", unsaved.sequence);
   io.required("reason", unsaved.reason);
   io.optional("position", unsaved.position);
+  io.optional("version", unsaved.version);
 }
 
 void fields(auto& io, Is<Ticket> auto& ticket) {
   io.required("sequence", ticket.sequence);
   io.required("epoch", ticket.epoch);
   io.optional("position", ticket.position);
+  io.optional("version", ticket.version);
 }
 
 void fields(auto& io, Is<Source> auto& source) { io.required("server", source.server); }

@@ -32,6 +32,7 @@ struct Save {
   std::optional<Frame> interrupted;
   std::uint64_t epoch = 0;  // The player's ticket, or 0.
   bool claim = false;
+  std::uint64_t replaces = 0;  // A `version` that the player was told, and has played after.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -123,7 +124,8 @@ struct Admitted {
   std::uint64_t viewing = 0;
   Duration due_in{};
   std::string pass;
-  Stamp stamp = 0;  // For a play that reports.
+  Stamp stamp = 0;            // For a play that reports.
+  std::uint64_t version = 0;  // Of the stored save, for a play that named no frame.
 };
 
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.
@@ -167,12 +169,14 @@ struct Unsaved {
   std::uint64_t sequence = 0;
   UnsavedReason reason = UnsavedReason::kNoQuorum;
   std::optional<Frame> position;  // What the device that superseded this one has saved.
+  std::uint64_t version = 0;      // Of that save.
 };
 
 struct Ticket {
   std::uint64_t sequence = 0;
   std::uint64_t epoch = 0;
   std::optional<Frame> position;  // Another device's, which a save under this ticket displaces.
+  std::uint64_t version = 0;      // Of that save.
 };
 
 // Names the stream server behind the frames, so that a client's record shows whom a failure hit.

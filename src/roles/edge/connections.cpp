@@ -204,7 +204,8 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .viewing = viewing,
                               .due_in = due_in,
                               .pass = entitlements_.on_admitted(now, viewer, request),
-                              .stamp = play.reports ? wire::stamp_of(now) : 0});
+                              .stamp = play.reports ? wire::stamp_of(now) : 0,
+                              .version = request.version});
   routes_.send_if_owed(now, viewer);
 }
 

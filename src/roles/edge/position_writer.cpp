@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "protocol/positions/entry.h"
 
 namespace convoy {
 namespace {
@@ -81,18 +82,19 @@ void PositionWriter::seek_ticket(Time now) {
       return offer_ticket(now);
     return take_ticket(now, &PositionWriter::offer_ticket);
   }
-  if (has_rival()) return judge_renewal(now);
+  if (has_unknown_rival()) return judge_renewal(now);
   take_ticket(now, &PositionWriter::judge_renewal);
 }
 
 // The answer that granted the ticket showed every save that a lower one can have acknowledged.
 void PositionWriter::judge_renewal(Time now) {
-  if (!has_rival()) {
+  if (!has_unknown_rival()) {
     epoch_ = stored_.ticket.epoch;
     return write(now);
   }
   if (in_hand_->claim) return seek_ticket(now);
-  finish(now, wire::Unsaved{in_hand_->sequence, wire::UnsavedReason::kSuperseded, stored_.place()});
+  finish(now, wire::Unsaved{in_hand_->sequence, wire::UnsavedReason::kSuperseded, stored_.place(),
+                            store::version_for_players(stored_)});
 }
 
 // With no rival's save to displace, it is as good as a renewal.
@@ -104,8 +106,9 @@ void PositionWriter::keep_offer(Time now) {
 // Only the player knows whether it is still playing, now that the ticket is granted.
 void PositionWriter::offer_ticket(Time now) {
   offer_ = highest_epoch_;
-  finish(now,
-         wire::Ticket{in_hand_->sequence, offer_, has_rival() ? stored_.place() : std::nullopt});
+  const PositionRecord rival = has_rival() ? stored_ : ticket_alone({});
+  finish(now, wire::Ticket{in_hand_->sequence, offer_, rival.place(),
+                           store::version_for_players(rival)});
 }
 
 // The first try may be too low. It then costs what a read would, and its answer tells the next.
@@ -144,6 +147,10 @@ void PositionWriter::note(const PositionRecord& record) {
 
 bool PositionWriter::has_rival() const {
   return (stored_.place() || stored_.owner() != Ticket{}) && stored_.version.viewing != viewing_;
+}
+
+bool PositionWriter::has_unknown_rival() const {
+  return has_rival() && in_hand_->replaces != store::version_for_players(stored_);
 }
 
 // A save that has waited for the start's ticket has waited for a quorum long enough.

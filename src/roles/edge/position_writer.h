@@ -42,6 +42,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // Whether another viewing's save is stored, or an erasure.
   bool has_rival() const;
+  // The same, unless it is the one that the save in hand replaces.
+  bool has_unknown_rival() const;
 
   PositionStore& store_;
   PositionKey key_;

@@ -1,5 +1,6 @@
 #include "roles/edge/saving.h"
 
+#include "protocol/positions/entry.h"
 #include "roles/edge/recovery.h"
 
 namespace convoy {
@@ -20,6 +21,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
                 const Frame saved = result.place().value_or(0);
                 if (result.record) asker->request->highest_epoch = result.record->highest_epoch();
+                asker->request->version = store::version_for_players(result.record);
                 asker->request->play.frame = saved < asker->request->lecture.frames ? saved : 0;
                 listener_.serve(then, *asker);
               });

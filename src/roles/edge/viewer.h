@@ -48,6 +48,7 @@ struct Viewer {
     Time arrived;
     SharedStream* stream = nullptr;   // Opening for it. Null while the saved position is read.
     std::uint64_t highest_epoch = 0;  // As that read found it.
+    std::uint64_t version = 0;        // Of the save that it found.
     Demand demand = Demand::kNew;
     LectureInfo lecture;  // In the rendition asked for.
 

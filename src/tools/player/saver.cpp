@@ -15,6 +15,7 @@ Time Saver::send_due() const {
 void Saver::press() {
   superseded_ = false;
   claiming_ = true;
+  replaces_ = heard_of_;
   pressed_after_ = context_.device.last_sequence;
   repeats_ = false;
 }
@@ -41,10 +42,20 @@ wire::Save Saver::take(Time now) {
     awaited_sequence_ = ++context_.device.last_sequence;
     context_.events.on_save_sent(now, awaited_sequence_, position);
   }
-  return {.sequence = awaited_sequence_, .position = position, .epoch = epoch_, .claim = claiming_};
+  return {.sequence = awaited_sequence_,
+          .position = position,
+          .epoch = epoch_,
+          .claim = claiming_,
+          .replaces = claiming_ ? 0 : replaces_};
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
+
+void Saver::on_stored(std::uint64_t version) {
+  if (version == 0) return;
+  heard_of_ = version;
+  if (claiming_) replaces_ = version;
+}
 
 void Saver::on_saved(Time now, const wire::Saved& saved) {
   context_.events.on_saved(now, saved.sequence, saved.position);
@@ -53,7 +64,10 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
   epoch_ = std::max(epoch_, saved.epoch);
-  if (saved.sequence > pressed_after_) claiming_ = false;
+  if (saved.sequence > pressed_after_) {
+    claiming_ = false;
+    heard_of_ = replaces_ = 0;
+  }
   if (saved.sequence == awaited_sequence_) wanted_.reset();
 }
 
@@ -69,6 +83,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   if (superseded) {
     superseded_ = true;
     claiming_ = false;
+    on_stored(unsaved.version);
     wanted_.reset();
   } else if (unsaved.sequence == awaited_sequence_) {
     send_at_ = backoff_.after_failure(now, timing::kQuorumRetry, context_.random);
@@ -77,6 +92,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
 
 // A device that has stopped playing leaves the ticket unused, and saves again without claiming.
 void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
+  on_stored(ticket.version);
   if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
   if (ticket.sequence != awaited_sequence_) return;
   send_at_ = now;

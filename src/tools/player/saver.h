@@ -25,7 +25,7 @@ class Saver {
 
   // The student has asked this device to play, which entitles it to the position.
   void press();
-  // It has stopped playing. If it does not own the position by now, it will not take it.
+  // It has stopped playing. From now on it replaces only a save that it has already heard of.
   void release() { claiming_ = false; }
   void want(Time now, Frame position);
   // Brings the next periodic save forward by a random time. A failure makes all its victims save
@@ -36,6 +36,8 @@ class Saver {
   wire::Save take(Time now);
   // The answer to a save that is on its way will not come.
   void on_link_changed(Time now);
+  // An edge has named the stored save, unless `version` is 0.
+  void on_stored(std::uint64_t version);
   void on_saved(Time now, const wire::Saved& saved);
   void on_unsaved(Time now, const wire::Unsaved& unsaved);
   void on_ticket(Time now, const wire::Ticket& ticket);
@@ -50,6 +52,8 @@ class Saver {
   std::optional<Frame> acknowledged_;
   std::uint64_t epoch_ = 0;
   std::uint64_t pressed_after_ = 0;  // The last sequence that was sent before the latest press.
+  std::uint64_t heard_of_ = 0;       // The version of the stored save that was last named.
+  std::uint64_t replaces_ = 0;       // The last that it has played after.
   bool claiming_ = false;            // Playing, and not acknowledged since that press.
   bool repeats_ = false;             // The awaited save needs only to be sent again.
   bool superseded_ = false;

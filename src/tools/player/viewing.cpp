@@ -254,6 +254,7 @@ Frame Viewing::standing_place() const {
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
   if (id_ == 0) id_ = context_.device.id = admitted.viewing;
+  saver_.on_stored(admitted.version);
   if (!play.feed) {
     // Losing this link loses no frames, so nothing else would slow the next attempt.
     if (connect_at_ <= now) back_off(now, {});

@@ -189,6 +189,25 @@ TEST_F(Saving, AViewingThatBeganInAnOutageAndHasStoppedIsToldInstead) {
   EXPECT_EQ(continues_at(), 900U);
 }
 
+TEST_F(Saving, AStoppedViewingReplacesTheSaveThatItNamesAndNoLaterOneOfTheSameFrame) {
+  Client& phone = watch_and_save(100);
+  const auto pauses_at = [&](Client& client, Frame position) {
+    const std::uint64_t version = client.told<wire::Admitted>().at(0).version;
+    client.send(wire::Save{.sequence = 1, .position = position, .replaces = version});
+    world.run_for(1s);
+  };
+  Client& early = play(std::nullopt, "ana");
+  world.run_for(100ms);
+  save(phone, 100);
+  Client& late = play(std::nullopt, "ana");
+  world.run_for(100ms);
+  pauses_at(early, 500);
+  expect_superseded_by(early, 100);
+  pauses_at(late, 600);
+  EXPECT_EQ(late.told<wire::Saved>().size(), 1U);
+  EXPECT_EQ(continues_at(), 600U);
+}
+
 TEST_F(Saving, AViewingWithNoTicketIsToldTheRivalsLatestPositionEachTime) {
   Client& first = start_in_an_outage(100);
   Client& rival = watch_and_save(900);

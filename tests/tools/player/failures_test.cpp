@@ -176,6 +176,22 @@ TEST_F(Failures, OnlyAPlayerThatIsPlayingTakesUpATicket) {
   EXPECT_FALSE(a.saves.back().claim);
 }
 
+TEST_F(Failures, APauseReplacesOnlyASaveThatThePlayerHasPlayedAfter) {
+  a.acknowledges = false;
+  watch(0, 10);
+  a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded, 900, 41});
+  wait();
+  player->pause(now());
+  player->resume(now());
+  stream(a, 10);
+  player->pause(now());
+  wait();
+  a.say(wire::Ticket{a.saves.back().sequence, 12, 950, 42});
+  wait();
+  EXPECT_FALSE(a.saves.back().claim);
+  EXPECT_EQ(a.saves.back().replaces, 41);
+}
+
 TEST_F(Failures, ASupersededViewingClaimsAgainWhenPlayIsPressed) {
   a.shared = true;
   watch(0, 10);

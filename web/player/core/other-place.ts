@@ -59,11 +59,9 @@ export class OtherPlace {
     return { frame: noted.frame, kind: noted.kind };
   }
 
-  /** The start and the end of a lecture are no places to go back to. */
   note(frame: number, kind: Offer["kind"]): void {
-    const worthIt = frame > 0 && frame < this.lectureFrames && frame !== this.settled;
     const reading = this.noted?.frame === frame ? this.noted.reading : new Reading();
-    this.noted = worthIt ? { frame, kind, reading } : undefined;
+    this.noted = this.isWorthOffering(frame) ? { frame, kind, reading } : undefined;
   }
 
   /** Call at each refresh of the screen, and when the page is hidden. */
@@ -116,6 +114,16 @@ export class OtherPlace {
   /** For a student at `position`. If not, `stored` is on offer. */
   mayReplace(stored: number, position: number): boolean {
     this.note(stored, this.noted?.frame === stored ? this.noted.kind : "elsewhere");
-    return this.insisting || isNear(stored, this.consent) || !this.offerAt(position);
+    return this.needsNoAsking(stored, position);
+  }
+
+  needsNoAsking(stored: number, position: number): boolean {
+    const chosen = this.insisting || isNear(stored, this.consent);
+    return chosen || isNear(stored, position) || !this.isWorthOffering(stored);
+  }
+
+  /** The start and the end of a lecture are no places to go back to. */
+  private isWorthOffering(frame: number): boolean {
+    return frame > 0 && frame < this.lectureFrames && frame !== this.settled;
   }
 }

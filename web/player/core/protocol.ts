@@ -9,6 +9,12 @@ export function nominalPeriod(speed: number): number {
   return 1000 / ((FRAMES_PER_SECOND * speed) / 100);
 }
 
+/** What an edge says of the stored save. An erasure has no position. */
+export interface Stored {
+  position?: number;
+  version?: number;
+}
+
 export interface Save {
   sequence: number;
   position: number;
@@ -18,6 +24,8 @@ export interface Save {
   epoch: number;
   /** The student has pressed play, is still playing, and has had no acknowledgement since. */
   claim: boolean;
+  /** The `version` of a stored save that the student knew of, and has played after. */
+  replaces?: number;
 }
 
 export interface Play {
@@ -97,6 +105,7 @@ export type EdgeMessage =
       due_in_ms?: number;
       pass?: string;
       stamp?: number;
+      version?: number;
     }
   | { type: "pass"; pass: string }
   | {
@@ -109,8 +118,8 @@ export type EdgeMessage =
       everywhere?: boolean;
     }
   | { type: "saved"; sequence: number; position: number; epoch: number }
-  | { type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded"; position?: number }
-  | { type: "ticket"; sequence: number; epoch: number; position?: number }
+  | ({ type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" } & Stored)
+  | ({ type: "ticket"; sequence: number; epoch: number } & Stored)
   | { type: "interrupted"; frame: number }
   | { type: "rewound"; frame: number }
   | { type: "detached"; reason: string; retry_ms: number; short_of?: string }

@@ -1,6 +1,6 @@
 import type { Environment } from "./environment.js";
 import { Backoff, RateLimit } from "./pacing.js";
-import type { Message, Save } from "./protocol.js";
+import type { Message, Save, Stored } from "./protocol.js";
 import { QUORUM_RETRY_MS, RECOVERY_MS, SAVE_GAP_MS, SAVE_INTERVAL_MS } from "./timing.js";
 
 /** What makes one player's viewings a single writer to the store, and so never rivals. */
@@ -15,6 +15,8 @@ export interface SaverOptions {
   playing: () => boolean;
   /** Asked before another device's position is taken over. False leaves it as it is. */
   mayReplace?: (position: number) => boolean;
+  /** An edge has named the stored save. */
+  onStored?: (stored: Stored) => void;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -40,6 +42,7 @@ export class Saver {
   private awaited = 0;
   /** The last sequence sent before the latest press, until a later save is acknowledged. */
   private pressedAfter?: number;
+  private replaces?: number;
 
   constructor(
     private readonly environment: Environment,
@@ -65,6 +68,11 @@ export class Saver {
     this.superseded = false;
     this.elsewhere = undefined;
     this.pressedAfter = this.options.device.lastSequence;
+  }
+
+  /** The student knows of this stored save. If they are playing, a later pause may replace it. */
+  passOver(version: number | undefined): void {
+    if (this.claims) this.replaces = version;
   }
 
   want(position: number): void {
@@ -93,7 +101,8 @@ export class Saver {
     this.awaited = ++this.options.device.lastSequence;
     const { awaited: sequence, unsettled: position, interrupted, epoch } = this;
     this.interrupted = undefined;
-    return { sequence, position, interrupted, epoch, claim: this.claims };
+    const save = { sequence, position, interrupted, epoch, claim: this.claims };
+    return save.claim || !this.replaces ? save : { ...save, replaces: this.replaces };
   }
 
   /** The answer to a save that is on its way will not come. */
@@ -105,6 +114,7 @@ export class Saver {
   onAnswer(answer: Message<"saved" | "unsaved" | "ticket">): void {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
     if (answer.type === "saved") return this.onSaved(answer);
+    if (answer.version) this.options.onStored?.(answer);
     if (answer.type === "ticket") {
       // A page that has stopped playing leaves the ticket unused, and saves without claiming.
       if (this.claims) this.takeUp(answer);
@@ -126,7 +136,7 @@ export class Saver {
     this.acknowledgedSequence = sequence;
     this.acknowledged = position;
     this.epoch = Math.max(this.epoch, epoch);
-    if (sequence > (this.pressedAfter ?? 0)) this.pressedAfter = undefined;
+    if (sequence > (this.pressedAfter ?? 0)) this.pressedAfter = this.replaces = undefined;
     if (sequence === this.awaited) this.unsettled = undefined;
     this.waitingSince = this.unsettled === undefined ? Infinity : this.environment.now();
   }

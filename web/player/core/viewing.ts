@@ -335,6 +335,8 @@ export class Viewing implements FeedListener {
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
     if (this.id === 0) this.id = this.options.device.id = admitted.viewing;
+    const { frame: position, version } = admitted;
+    if (version) this.options.onStored?.({ position, version });
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.lost = this.missing = false;

@@ -203,16 +203,17 @@ export class Connection implements Socket {
     this.recovery = undefined;
   }
 
-  private save({ sequence, position, epoch, claim }: Save, isPlace: boolean): void {
+  private save({ sequence, position, epoch, claim, replaces }: Save, isPlace: boolean): void {
     if (this.recovery && isPlace) this.recovery.sequence = sequence;
     this.network.later(() => {
-      const [rival, { stored }] = [this.network.rivalOf(this.viewing), this.network];
-      const outranked = rival !== undefined && epoch < rival;
+      const [rival, { stored, version }] = [this.network.rivalOf(this.viewing), this.network];
+      const outranked = rival !== undefined && epoch < rival && !(replaces && replaces === version);
       const reason = this.edge.saveFailure ?? (outranked && !claim ? "superseded" : undefined);
       if (reason) {
-        this.say({ type: "unsaved", sequence, reason, position: outranked ? stored : undefined });
+        const told = outranked ? { position: stored, version } : {};
+        this.say({ type: "unsaved", sequence, reason, ...told });
       } else if (outranked) {
-        return this.say({ type: "ticket", sequence, epoch: rival + 1, position: stored });
+        return this.say({ type: "ticket", sequence, epoch: rival + 1, position: stored, version });
       } else {
         this.network.store(sequence, position, { viewing: this.viewing, epoch });
         this.acknowledged = position;
@@ -275,6 +276,7 @@ export class Network implements Environment {
   stored?: number;
   protected time = 1000;
   private storedSequence = 0;
+  private readonly versions: string[] = [];
   /** The epoch under which another device has saved `stored`. */
   rival?: number;
   /** Once this is set, the store tells the page's own viewings apart too. */
@@ -327,6 +329,13 @@ export class Network implements Environment {
   beginViewing(): number {
     this.storedSequence = 0;
     return ++this.lastViewing;
+  }
+
+  /** Of the save that `stored` is from. */
+  get version(): number | undefined {
+    if (this.stored === undefined) return undefined;
+    const save = JSON.stringify([this.owner, this.rival, this.storedSequence, this.stored]);
+    return this.versions.indexOf(save) + 1 || this.versions.push(save);
   }
 
   rivalOf(viewing: number): number | undefined {

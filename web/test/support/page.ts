@@ -148,7 +148,8 @@ export class Page extends Network {
     const { state, saveFailure } = retired ? new Edge(host) : this.edge(host);
     const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
     const position = saveFailure === "no_quorum" ? null : (this.stored ?? null);
-    const body = path.includes("/start") ? { route: this.route, position } : this.lecture;
+    const version = position === null ? undefined : this.version;
+    const body = path.includes("/start") ? { route: this.route, position, version } : this.lecture;
     const status = retired ? 404 : valid ? 200 : 401;
     const response = {
       ok: status === 200,
