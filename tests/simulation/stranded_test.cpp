@@ -1,7 +1,5 @@
 // Edges that are cut off from the position store.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -112,42 +110,50 @@ TEST(Stranded, NoEdgeIsDrainedWhenTheStoreGoesOrComesBackForAll) {
   finish_with_no_harm_to(simulation, {audience});
 }
 
-// Cuts the busiest edge off from the store, which the others still reach.
-bool viewers_are_saved_after_a_cut(Simulation& simulation) {
-  EdgeNode& edge = simulation.cluster().busiest_edge();
+// Cuts the busiest edge off from some replicas, which the others still reach. Its viewers must
+// stay, be saved, and go on from where they are when their stream server fails.
+void expect_saves_after_a_cut(Simulation& simulation, std::size_t audience, std::size_t replicas) {
+  Cluster& cluster = simulation.cluster();
+  EdgeNode& edge = cluster.busiest_edge();
+  for (std::size_t index = 0; index < replicas; ++index) {
+    cluster.cut(edge.name(), cluster.replicas[index].name(), edge);
+  }
+  simulation.run_until(cluster.elapsed() + 3s);
+  const store::ClientStats before = edge->store.stats();
+  simulation.run_until(cluster.elapsed() + 10s);
   EXPECT_GT(edge.load(), 0);
-  cut_from_two_replicas(simulation.cluster(), edge);
-  simulation.run_until(simulation.cluster().elapsed() + 10s);
-  const std::uint64_t writes = edge->store.stats().writes;
-  simulation.run_until(simulation.cluster().elapsed() + 10s);
-  return edge.load() == 0 || edge->store.stats().writes > writes;
+  EXPECT_GE(edge->store.stats().writes, before.writes + edge.load());
+  cluster.kill(cluster.carrier_of(0));
+  simulation.run_until(cluster.elapsed() + 5s);
+  EXPECT_EQ(edge->store.stats().failures, before.failures);
+  cluster.repair(edge);
+  simulation.run_until(cluster.elapsed() + 3s);
+  EXPECT_EQ(edge->store.shards_reached(edge.host().now()), 1) << "it has left its relays";
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_EQ(simulation.findings(audience).rewinds, 0);
 }
 
-TEST(KnownBug, AnEdgeThatCannotSaveKeepsItsViewersWhileThereIsNoDirector) {
-  for (const bool directors : {true, false}) {
+TEST(Stranded, AnEdgeSavesThroughStreamServersWhileThereIsNoDirector) {
+  for (const std::size_t replicas : {2, 3}) {
     Simulation simulation(kSeed, {});
-    add_cohort(simulation, "c", 30, 40s, 0s);
+    const std::size_t audience = add_cohort(simulation, "c", 30, 40s, 0s);
     simulation.run_until(7s);
     for (DirectorNode& director : simulation.cluster().directors) {
-      if (!directors) simulation.cluster().kill(director);
+      simulation.cluster().kill(director);
     }
-    const bool saved = viewers_are_saved_after_a_cut(simulation);
-    if (directors) {
-      EXPECT_TRUE(saved);
-    } else {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved) << "they go unsaved", "they go unsaved");
-    }
+    expect_saves_after_a_cut(simulation, audience, replicas);
   }
 }
 
-TEST(KnownBug, AnEdgeThatCannotSaveKeepsItsViewersWhileTheOthersLackRoom) {
-  Simulation simulation(kSeed, {.edges = 2, .edge = {.capacity = 40}});
-  TraceBuilder builder(kSeed, "l");
-  builder.add_loners(50, 1s, 3s, 100);
-  simulation.add({builder.build(), 40s});
-  simulation.run_until(7s);
-  const bool saved = viewers_are_saved_after_a_cut(simulation);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved) << "they go unsaved", "they go unsaved");
+TEST(Stranded, AnEdgeSavesThroughStreamServersWhileTheOthersLackRoom) {
+  for (const std::size_t replicas : {2, 3}) {
+    Simulation simulation(kSeed, {.edges = 2, .edge = {.capacity = 40}});
+    TraceBuilder builder(kSeed, "l");
+    builder.add_loners(50, 1s, 3s, 100);
+    const std::size_t audience = simulation.add({builder.build(), 40s});
+    simulation.run_until(7s);
+    expect_saves_after_a_cut(simulation, audience, replicas);
+  }
 }
 
 }  // namespace

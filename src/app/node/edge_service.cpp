@@ -93,6 +93,7 @@ class EdgeService final : public Service {
                         const net::HttpReply& reply) { serve_viewer(request, reply); },
          .tls = tls_},
         edge_);
+    store_.use_relays([this] { return member_.stream_server_addresses(); });
     loop_.add(member_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);

@@ -1,5 +1,6 @@
 #include "adapters/media/disk_library.h"
 #include "app/node/room_readings.h"
+#include "roles/store/relay.h"
 #include "roles/stream/stream_server.h"
 
 namespace convoy::node {
@@ -13,9 +14,11 @@ class StreamService final : public Service {
       : library_(context.config.library, context.name),
         gauges_(make_gauges(context, context.config.stream.link_mbit_s)),
         server_(context.loop, library_, context.capacity(), &gauges_),
+        relay_(context.loop, server_, [this](LinkId link) { server_.disown(link); }),
         member_(context.loop, context.membership(NodeRole::kStream),
                 {.load = [this](Time) { return server_.report(); }}) {
-    context.loop.listen_nodes(context.addresses.listen, server_);
+    context.loop.listen_nodes(context.addresses.listen, relay_);
+    context.loop.add(relay_);
     context.loop.add(server_);
     context.loop.add(member_);
   }
@@ -72,6 +75,7 @@ class StreamService final : public Service {
   media::DiskLibrary library_;
   machine::MachineGauges gauges_;
   StreamServer server_;
+  store::Relay relay_;
   Member member_;
 };
 

@@ -340,6 +340,12 @@ void Member::take_standing(Time now, const control::Standing& standing) {
 }
 
 // A director that sees no stream server at all may be the one that is cut off.
+std::vector<Address> Member::stream_server_addresses() const {
+  std::vector<Address> addresses(stream_servers_.size());
+  std::ranges::transform(stream_servers_, addresses.begin(), &StreamServerEntry::address);
+  return addresses;
+}
+
 void Member::choose_stream_servers() {
   if (config_.self.role != NodeRole::kEdge) return;
   auto subset = server_subset(router_.map(), config_.self.name);

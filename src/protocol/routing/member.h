@@ -57,6 +57,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void drain_self();
   const Router& router() const { return router_; }
   std::string map_json(Time now) const;
+  std::vector<Address> stream_server_addresses() const;
 
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(GroupKey group) const override;

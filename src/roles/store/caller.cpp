@@ -1,7 +1,10 @@
 #include "roles/store/caller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
+#include "roles/store/relay.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
@@ -10,6 +13,8 @@ namespace {
 constexpr Duration kRedialPause = 50ms;
 constexpr Duration kSharePause = 100ms;
 constexpr Duration kScoutPause = 100ms;
+// In an outage of the store every edge tries this often, and the relays pay for the handshakes.
+constexpr Duration kDetourPause = 1s;
 constexpr std::size_t kMaxScouts = 8;
 constexpr std::size_t kMaxWaiting = 8192;
 constexpr std::size_t kMaxBacklogBytes = 8 << 20;
@@ -80,6 +85,7 @@ void Caller::probe(Time now, const Address& address) {
                         if (then > stale)
                           return;  // It waited unread while this process was frozen.
                         if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
+                        if (line.relayed) return;
                         line.last_serving = then;
                         line.store_served = reply->store();
                       });
@@ -117,7 +123,36 @@ void Caller::insist(Time now, const Address& address) {
     silence = std::min(silence, path->since_last_acknowledgement);
     if (path->undelivered_bytes == 0 || silence < kScoutPause + 2 * path->round_trip) return;
   }
-  recall_scouts(line, kMaxScouts - 1);
+  send_scout(address, line, kMaxScouts);
+}
+
+void Caller::try_detour(Time now, const Address& address, const std::vector<Address>& relays) {
+  Line& line = lines_[address];
+  if (!line.next_detour) line.next_detour = now + kDetourPause;
+  if (relays.empty() || network_.read_until(now) < *line.next_detour) return;
+  line.next_detour = now + kDetourPause;
+  recall_detour(line);
+  line.detour = network_.dial_node(relays[detours_++ % relays.size()], *this);
+  addresses_.emplace(line.detour, address);
+  network_.send(line.detour, Encoding::kBinary, relay_request(address));
+}
+
+void Caller::end_detours(Time now) {
+  for (auto& [address, line] : lines_) {
+    if (!line.relayed || now < line.next_scout) continue;
+    line.next_scout = now + kDetourPause / 2;
+    send_scout(address, line, 2);
+  }
+}
+
+void Caller::recall_detour(Line& line) {
+  if (line.detour == 0) return;
+  network_.close(line.detour);
+  addresses_.erase(std::exchange(line.detour, 0));
+}
+
+void Caller::send_scout(const Address& address, Line& line, std::size_t most) {
+  recall_scouts(line, most - 1);
   addresses_.emplace(line.scouts.emplace_back(network_.dial_node(address, *this)), address);
 }
 
@@ -131,10 +166,17 @@ void Caller::recall_scouts(Line& line, std::size_t keep) {
 void Caller::on_open(Time now, LinkId link) {
   const Address address = addresses_.at(link);
   Line& line = lines_.at(address);
+  if (link == line.detour) return;
   std::erase(line.scouts, link);
   recall_scouts(line);
-  if (link == line.link) return;
-  network_.reset(line.link);
+  if (link != line.link) take_over(now, address, link, /*relayed=*/false);
+}
+
+void Caller::take_over(Time now, const Address& address, LinkId link, bool relayed) {
+  Line& line = lines_.at(address);
+  if (relayed && !line.relayed) spdlog::warn("store: {} is in reach only through a relay", address);
+  line.relayed = relayed;
+  if (line.link != 0) network_.reset(line.link);
   addresses_.erase(std::exchange(line.link, link));
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
   probe(now, address);
@@ -159,9 +201,13 @@ Time Caller::poll(Time now) {
 
 void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   const Address address = addresses_.at(link);
+  Line& line = lines_.at(address);
+  if (link == line.detour) {
+    if (is_relay_opened(message)) take_over(now, address, std::exchange(line.detour, 0), true);
+    return;
+  }
   pb::Reply reply;
   const bool parsed = reply.ParseFromArray(message.data(), message.size());
-  Line& line = lines_.at(address);
   line.tried = true;
   if (parsed) line.store = reply.layout_number() != 0 ? reply.store() : kNoStore;
   if (parsed && reply.has_newer_layout()) {
@@ -173,7 +219,9 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return on_close(now, link);
   }
   line.heard = now;
-  recall_scouts(line);
+  line.next_detour = now + kDetourPause;
+  recall_detour(line);
+  if (!line.relayed) recall_scouts(line);
   const auto call = line.waiting.extract(reply.id());
   if (reply.layout_number() < layout_.number &&
       (reply.layout_number() == 0 ? recruits_ : reply.store() == layout_.store)) {
@@ -184,8 +232,13 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 
 void Caller::on_close(Time now, LinkId link) {
   Line& line = lines_.at(addresses_.extract(link).mapped());
+  if (link == line.detour) {
+    line.detour = 0;
+    return;
+  }
   if (std::erase(line.scouts, link) > 0) return;
   recall_scouts(line);
+  line.relayed = false;
   line.link = 0;
   line.tried = true;
   line.next_dial = now + kRedialPause;

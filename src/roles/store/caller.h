@@ -51,7 +51,7 @@ class Caller final : public LinkHandler, public Actor {
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
   void probe(Time now, const Address& address);
-  // When a probe last found it serving that store.
+  // When a probe last found it serving that store, with no relay between.
   Time last_serving(const Address& address, std::uint64_t store) const;
   // The store that it named in its last answer, or kNoStore if its disk was new.
   std::optional<std::uint64_t> store_at(const Address& address) const;
@@ -61,6 +61,11 @@ class Caller final : public LinkHandler, public Actor {
   // After an outage TCP waits for seconds before it sends again. So while nothing gets through to
   // the replica, this dials it anew ten times a second, and the first link that opens takes over.
   void insist(Time now, const Address& address);
+  // If the replica has been silent for a second, asks the next of `relays` for a link to it, which
+  // takes over if it opens. Call it twice a second or so, and `end_detours` as often.
+  void try_detour(Time now, const Address& address, const std::vector<Address>& relays);
+  // Dials each replica that it reaches through a relay. A link that opens takes over.
+  void end_detours(Time now);
 
   Time poll(Time now) override;
   void on_open(Time now, LinkId link) override;
@@ -81,10 +86,16 @@ class Caller final : public LinkHandler, public Actor {
     bool tried = false;
     std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.
     Time next_scout{};
+    bool relayed = false;  // `link` goes to a relay.
+    LinkId detour = 0;     // To a relay that has yet to reach the replica.
+    std::optional<Time> next_detour;
   };
 
   void share_layout(Time now, const Address& address, Line& line);
+  void send_scout(const Address& address, Line& line, std::size_t most);
   void recall_scouts(Line& line, std::size_t keep = 0);
+  void recall_detour(Line& line);
+  void take_over(Time now, const Address& address, LinkId link, bool relayed);
 
   Network& network_;
   const Layout& layout_;
@@ -95,6 +106,7 @@ class Caller final : public LinkHandler, public Actor {
   std::map<LinkId, Address> addresses_;
   std::vector<std::function<void(Time)>> deferred_;
   std::uint64_t last_id_ = 0;
+  std::size_t detours_ = 0;
   Time next_check_ = kNever;
 };
 

@@ -132,6 +132,20 @@ void StoreClient::greet(Time now) {
   for (const auto& addresses : {layout_.addresses(), seeds_}) {
     for (const Address& address : addresses) caller_.probe(now, address);
   }
+  if (relays_) try_detours(now);
+}
+
+// Each replica gets another relay, so a relay's failure leaves a quorum.
+void StoreClient::try_detours(Time now) {
+  caller_.end_detours(now);
+  std::vector<Address> wanted = layout_.known() ? std::vector<Address>() : seeds_;
+  for (const Shard& shard : layout_.shards) {
+    if (!reaches(now, shard))
+      std::ranges::transform(shard, std::back_inserter(wanted), &Member::address);
+  }
+  if (wanted.empty()) return;
+  const std::vector<Address> relays = relays_();
+  for (const Address& address : wanted) caller_.try_detour(now, address, relays);
 }
 
 void StoreClient::hear(Time now, const Layout& layout) {

@@ -44,7 +44,10 @@ class StoreClient final : public PositionStore, public Actor {
                       Callback done) override;
   Time poll(Time now) override;
 
-  // A bit for each shard of which two replicas have lately said that they serve.
+  // For a shard that is out of reach, it tries the nodes that `relays` names. Each runs a Relay.
+  void use_relays(std::function<std::vector<Address>()> relays) { relays_ = std::move(relays); }
+
+  // A bit for each shard of which two replicas have lately said that they serve, with no relay.
   std::uint64_t shards_reached(Time now) const;
   // Two replicas of every shard have said at that time or later that they serve.
   std::optional<Time> last_reached() const;
@@ -86,6 +89,7 @@ class StoreClient final : public PositionStore, public Actor {
   void choose_store(Time now);
   void adopt(const Layout& layout);
   void greet(Time now);
+  void try_detours(Time now);
   void send_queued(Time now);
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
@@ -102,6 +106,7 @@ class StoreClient final : public PositionStore, public Actor {
 
   Network& network_;
   std::vector<Address> seeds_;
+  std::function<std::vector<Address>()> relays_;
   Layout layout_;
   Caller caller_;
   StoreChoice choice_{caller_};

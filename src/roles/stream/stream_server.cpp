@@ -108,6 +108,13 @@ void StreamServer::on_close(Time now, LinkId link) {
   if (const auto found = edges_.find(link); found != edges_.end()) drop_edge(now, found);
 }
 
+void StreamServer::disown(LinkId link) {
+  if (auto edge = edges_.extract(link)) {
+    for (const auto& [id, stream] : edge.mapped().streams) release(edge.mapped(), stream);
+  }
+  stats_.edges = edges_.size();
+}
+
 Time StreamServer::poll(Time now) {
   drop_edges_after_stall(now);
   if (edges_.empty()) return kNever;

@@ -41,6 +41,8 @@ class StreamServer : public LinkHandler, public Actor {
   std::uint64_t room_millislots(Demand demand = Demand::kNew) const;
   Room::Load load() const { return room_.load(work_, Demand::kNew); }
   NodeLoad report() const;
+  // Forgets a link that has turned out to be for something else, and leaves it open.
+  void disown(LinkId link);
 
   void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;

@@ -37,8 +37,10 @@ MemberConfig Node::membership(std::uint32_t capacity) const {
 
 StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& config)
     : server(host, setting.library, setting.shape.slots, gauges_of(setting, host)),
+      relay(host, server, [this](LinkId link) { server.disown(link); }),
       member(host, config, {.load = [this](Time) { return server.report(); }}) {
-  host.listen_for_nodes(server);
+  host.listen_for_nodes(relay);
+  host.add_actor(relay);
   host.add_actor(member);
   host.add_actor(server);
 }
@@ -53,6 +55,7 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
       edge(host, store, member, setting.library, edge_settings(setting, host),
            setting.world.random()()) {
+  store.use_relays([this] { return member.stream_server_addresses(); });
   host.listen_for_viewers(edge);
   host.add_actor(member);
   host.add_actor(edge);

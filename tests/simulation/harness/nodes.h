@@ -5,6 +5,7 @@
 #include "base/core/synthetic_library.h"
 #include "roles/director/director.h"
 #include "roles/edge/edge.h"
+#include "roles/store/relay.h"
 #include "roles/store/store_client.h"
 #include "roles/stream/stream_server.h"
 #include "support/etcd/simulated_etcd.h"
@@ -120,6 +121,7 @@ struct StreamProcess {
   std::uint64_t load() const { return server.stats().streams; }
 
   StreamServer server;
+  store::Relay relay;
   Member member;
 };
 
