@@ -61,13 +61,14 @@ void append(const Shard& shard, Members& members) {
     pb::Layout::Member& added = *members.Add();
     added.set_address(member.address);
     added.set_since(member.since);
+    added.set_replaced(member.replaced);
   }
 }
 
 Shard shard_at(const Members& members, int next) {
   Shard shard;
   for (Member& member : shard) {
-    member = {members[next].address(), members[next].since()};
+    member = {members[next].address(), members[next].since(), members[next].replaced()};
     ++next;
   }
   return shard;

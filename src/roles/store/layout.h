@@ -21,7 +21,11 @@ struct Member {
   Address address;
   // The layout that seated it. An address that leaves and comes back is a new member.
   std::uint64_t since = 0;
-  bool operator==(const Member&) const = default;
+  // Whose seat it took. An earlier release drops this from the layouts that it passes on.
+  Address replaced;
+  bool operator==(const Member& other) const {
+    return address == other.address && since == other.since;
+  }
 };
 
 using Shard = std::array<Member, kReplicas>;

@@ -90,14 +90,13 @@ Step begin_move(const Layout& layout, const Shard& joining, const Caller::Replie
   return {kPropose, "agreeing that the move begins", next};
 }
 
-// Whether an earlier run can have put the member at `seat` in the place of `leaving`.
-bool may_have_replaced(const Layout& layout, const Caller::Replies& replies, Seat seat,
-                       const Address& leaving) {
+// Whether an earlier run has put the member at `seat` in the place of `leaving`. If that has been
+// emptied since, it is more likely meant to take its seat back.
+bool has_replaced(const Layout& layout, const Caller::Replies& replies, Seat seat,
+                  const Address& leaving) {
   const auto reply = replies.find(leaving);
   if (reply != replies.end() && !reply->second.status().disk_has_served()) return false;
-  // The founders of a shard are seated together.
-  return layout.at(seat).since > 1 &&
-         std::ranges::count(layout.shards[seat.shard], layout.at(seat).since, &Member::since) == 1;
+  return layout.at(seat).replaced == leaving;
 }
 
 Step seat_new_shard(const Layout& layout, const Caller::Replies& replies,
@@ -143,7 +142,7 @@ Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
   }
   const std::optional<Seat> taken = layout.seat_of(replacement.joining);
   if (taken && !layout.is_joining(*taken)) {
-    if (!seat && (begun || may_have_replaced(layout, replies, *taken, replacement.leaving))) {
+    if (!seat && (begun || has_replaced(layout, replies, *taken, replacement.leaving))) {
       return await_serving(layout, replies, replacement.joining);
     }
     return {kRefuse, fmt::format("{} is a replica already: name first the node that leaves",
@@ -164,7 +163,7 @@ Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
     }
   }
   Layout next = successor(layout);
-  next.shards[seat->shard][seat->index] = {replacement.joining, next.number};
+  next.shards[seat->shard][seat->index] = {replacement.joining, next.number, replacement.leaving};
   return {kPropose, "agreeing on a layout with the new replica", next};
 }
 

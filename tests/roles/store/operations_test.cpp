@@ -188,6 +188,9 @@ TEST_F(Operations, AFinishedReplacementIsToldFromOneWithItsArgumentsSwapped) {
   ASSERT_TRUE(replace({"c0", "new"}).success);
   EXPECT_TRUE(replace({"c0", "new"}).success);
   EXPECT_THAT(replace({"spare", "new"}).message, HasSubstr("name first the node that leaves"));
+  EXPECT_THAT(replace({"absent", "new"}).message, HasSubstr("name first the node that leaves"));
+  ASSERT_TRUE(replace({"b0", "spare"}).success);
+  EXPECT_THAT(replace({"b0", "new"}).message, HasSubstr("name first the node that leaves"));
 }
 
 TEST_F(Operations, MistakesAreRefusedAndChangeNothing) {
