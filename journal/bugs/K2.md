@@ -1,6 +1,6 @@
 # A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance
 
-**State:** fixed
+**State:** partly fixed. A restore no longer replaces a student's later save
 **Cost:** epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over
 
 Known from [the design](../ownership.md), and seen on real processes. It has no script.
@@ -16,8 +16,24 @@ by the replicas' clocks, or the same, with both tickets taken on that day. So a 
 At first tickets were not renewed. A tab from before the snapshot could then save after the return, under its old ticket, and look older than the backup for the rest of the day.
 No stored byte tells those cases apart, so renewal narrows them to ten minutes.
 
-**What is left.** Saves within ten minutes of each other may be ordered wrongly, if they are of two stores or the store went back between them. So may saves of one day, by an edge's wrong clock.
-A backup of an earlier release names no store, and does not mend one that went back. `restore` counts those as left out.
+## The second fix
+
+That rule still let a restore replace an acknowledged save by an older one: a tab from before the snapshot saved after the return, within its ticket's ten minutes,
+or through an edge whose clock was some hours slow. It asked which ticket was the later. The sound question is whether the stored save can have been made since the return.
+
+The store went back after the backup began. So a backup now records its time, and the stored save gives way only if its day is earlier than the backup's, or its ticket was too old
+by then for any save to be acknowledged under it. A victim's save used to be exempt from renewal, and no longer is past 11 minutes. Tickets and backups take the median of three clocks.
+The restore writes the backup's ticket first and judges again by the answer, as a save could come between its read and its write.
+
+We looked for a rule with no clock. A record would have to name its ancestors or its store's last start, and a running cluster of 3915fcf cannot take a longer value. The replicas' logs
+know what changed since the return, but are trimmed within seconds.
+
+**What is left.** If the stored save's ticket is from within 11 minutes before the backup, the two histories have the same bytes. The store's stays, and `restore` counts the backup's as left out.
+Backups of two unrelated stores rank by their tickets, so within 11 minutes the earlier save may win. Both are still in their files. Two wrong clocks can mislead a restore.
+A backup of an earlier release names no store, and does not mend one that went back.
+
+`KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnIsFromJustBeforeTheBackup` and `KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` show the first two.
 
 **Tests.** `GoneBackInTime.ARestoreBringsBackTheLaterViewing` and `Restoring.OfTwoStoresBackupsTheLaterViewingWins` fail with the fix taken out.
 `Saving.ATicketTellsTheTimeOfItsSavesToTenMinutes` failed before renewal. Two more tests of `GoneBackInTime` show what a restore must keep.
+`GoneBackInTime.ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore` and `NoOneWrongClockTimesATicketOrABackup` cover the second fix.

@@ -7,9 +7,9 @@
 #include "adapters/net/event_loop.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
-#include "roles/store/clock_epoch.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/restore.h"
@@ -161,9 +161,10 @@ std::string change_layout(Console& console, const Change& change) {
 
 std::string back_up(Console& console, const std::string& path) {
   BackupFileWriter file(path);
-  const Backup job(console.session(), [&](const std::string& entries) {
-    console.guard([&] { file.append(entries); });
-  });
+  const Backup job(
+      console.session(),
+      [&](const std::string& entries) { console.guard([&] { file.append(entries); }); },
+      epoch_now());
   std::string message = console.run();
   file.finish();
   return message;

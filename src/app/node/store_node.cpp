@@ -3,6 +3,7 @@
 #include <random>
 
 #include "adapters/rocksdb/rocks_disk.h"
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/replica.h"
 
 namespace convoy::store {
@@ -29,11 +30,11 @@ struct StoreNode::Parts {
 };
 
 StoreNode::StoreNode(net::EventLoop& loop, const StoreNodeOptions& options)
-    : parts_(
-          std::make_unique<Parts>(loop, options.data,
-                                  ReplicaSettings{.self = options.advertise,
-                                                  .first_layout = first_layout(options.shards),
-                                                  .retention = {options.retention_days, today}})) {
+    : parts_(std::make_unique<Parts>(loop, options.data,
+                                     ReplicaSettings{.self = options.advertise,
+                                                     .first_layout = first_layout(options.shards),
+                                                     .retention = {options.retention_days, today},
+                                                     .clock = epoch_now})) {
   loop.listen_nodes(options.listen, parts_->replica);
   loop.add(parts_->replica);
 }

@@ -38,7 +38,9 @@ class PositionStore {
   }
   // New tickets begin here if they can, so that a restore can order two records that share no
   // history. No save's safety rests on it.
-  virtual std::uint64_t epoch_by_the_clock() const { return 0; }
+  virtual std::uint64_t epoch_by_the_clock(Time /*now*/, const PositionKey& /*key*/) const {
+    return 0;
+  }
 };
 
 }  // namespace convoy

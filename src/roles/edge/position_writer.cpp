@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/entry.h"
 
 namespace convoy {
@@ -10,8 +11,8 @@ namespace {
 
 // Only a rival's ticket makes an attempt fail, and each of the rival's saves takes a bounded few.
 constexpr int kMostTickets = 16;
-// An older ticket is renewed, so that a restore can take its time for that of its saves.
-constexpr Duration kTicketLife = 10min;
+// Sooner than it must be, so that a victim's save, which is in haste, seldom has to.
+constexpr Duration kRenewAfter = store::kTicketLife - 1min;
 
 // A player keeps its highest epoch, so a new ticket must be above even a void one. One that is made
 // up must still leave room for the tickets that follow.
@@ -67,8 +68,9 @@ void PositionWriter::write(Time now) {
 void PositionWriter::judge_write(Time now, const PositionRecord& written) {
   if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
       stored_.version >= written.version) {
-    const bool stale = written.version.epoch + kTicketLife / 1us < store_.epoch_by_the_clock();
-    if (stale && !in_haste_) return take_ticket(now, &PositionWriter::judge_renewal);
+    const Duration life = in_haste_ ? store::kTicketLife : kRenewAfter;
+    const bool stale = written.version.epoch + life / 1us < store_.epoch_by_the_clock(now, key_);
+    if (stale) return take_ticket(now, &PositionWriter::judge_renewal);
     const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
     return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
   }
@@ -115,7 +117,7 @@ void PositionWriter::offer_ticket(Time now) {
 void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
   const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
-  const Ticket ticket{std::max(above, store_.epoch_by_the_clock()), viewing_};
+  const Ticket ticket{std::max(above, store_.epoch_by_the_clock(now, key_)), viewing_};
   submit(now, ticket_alone(ticket), [=, this](Time then) {
     invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
     const bool highest = stored_.highest_ticket() == ticket &&

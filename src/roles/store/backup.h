@@ -4,7 +4,8 @@
 
 namespace convoy::store {
 
-// A backup's last entry. Its ticket's viewing is the identity of the store that gave it.
+// A backup's last entry. Its ticket's viewing is the identity of the store that gave it, and its
+// epoch the time at which the backup began.
 inline const PositionKey kSourceOfBackup{
     "\x1f"
     "store",
@@ -13,8 +14,10 @@ inline const PositionKey kSourceOfBackup{
 // Hands over every position that was acknowledged before it began, and ends the session.
 class Backup {
  public:
-  // `keep` takes packed entries. It starts at the session's next poll.
-  Backup(Session& session, std::function<void(const std::string&)> keep);
+  // `keep` takes packed entries, and `epoch_now` is by this machine's clock. It starts at the
+  // session's next poll.
+  Backup(Session& session, std::function<void(const std::string&)> keep,
+         std::uint64_t epoch_now = 0);
 
  private:
   void read(Time now);
@@ -22,6 +25,8 @@ class Backup {
   Session& session_;
   std::function<void(const std::string&)> keep_;
   BulkReader reader_;
+  std::uint64_t epoch_at_start_;
+  Time began_;
   std::uint64_t positions_ = 0;
 };
 

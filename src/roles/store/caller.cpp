@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/relay.h"
 #include "roles/store/store.pb.h"
 
@@ -79,16 +80,23 @@ void Caller::greet(Time now, const Address& address) {
 void Caller::probe(Time now, const Address& address) {
   Line& line = lines_[address];
   if (line.probing) return;
-  line.probing = call(now, address, encode({}),
-                      [&line, stale = now + patience_](Time then, const pb::Reply* reply) {
-                        line.probing = false;
-                        if (then > stale)
-                          return;  // It waited unread while this process was frozen.
-                        if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
-                        if (line.relayed) return;
-                        line.last_serving = then;
-                        line.store_served = reply->store();
-                      });
+  const auto note = [&line, stale = now + patience_](Time then, const pb::Reply* reply) {
+    line.probing = false;
+    if (then > stale) return;  // It waited unread while this process was frozen.
+    if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
+    if (const std::uint64_t clock = std::min(reply->status().clock(), kLatestEpoch); clock != 0) {
+      line.clock_offset = static_cast<std::int64_t>(clock) * 1us - then.time_since_epoch();
+    }
+    if (line.relayed) return;
+    line.last_serving = then;
+    line.store_served = reply->store();
+  };
+  line.probing = call(now, address, encode({}), note);
+}
+
+std::optional<Duration> Caller::clock_offset(const Address& address) const {
+  const auto line = lines_.find(address);
+  return line != lines_.end() ? line->second.clock_offset : std::nullopt;
 }
 
 Time Caller::last_serving(const Address& address, std::uint64_t store) const {

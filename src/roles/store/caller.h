@@ -53,6 +53,8 @@ class Caller final : public LinkHandler, public Actor {
   void probe(Time now, const Address& address);
   // When a probe last found it serving that store, with no relay between.
   Time last_serving(const Address& address, std::uint64_t store) const;
+  // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
+  std::optional<Duration> clock_offset(const Address& address) const;
   // The store that it named in its last answer, or kNoStore if its disk was new.
   std::optional<std::uint64_t> store_at(const Address& address) const;
   // It has answered, or a link to it has failed.
@@ -81,6 +83,7 @@ class Caller final : public LinkHandler, public Actor {
     Time next_share{};
     Time last_serving = Time::min();
     std::uint64_t store_served = 0;
+    std::optional<Duration> clock_offset;
     bool probing = false;
     std::optional<std::uint64_t> store;
     bool tried = false;

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "roles/store/clock_epoch.h"
+#include "protocol/positions/clock_epoch.h"
 
 namespace convoy::store {
 namespace {
@@ -71,7 +71,10 @@ void IssuerStore::write_in_haste(Time now, const PositionKey& key, const Positio
          });
 }
 
-std::uint64_t IssuerStore::epoch_by_the_clock() const { return epoch_now(); }
+std::uint64_t IssuerStore::epoch_by_the_clock(Time now, const PositionKey& key) const {
+  return client_.agreed_epoch(now, {first_.stored_id(issuer_, key.student), key.lecture},
+                              epoch_now());
+}
 
 Time IssuerStore::poll(Time now) {
   if (knows_first()) {

@@ -18,7 +18,7 @@ class IssuerStore final : public PositionStore, public Actor {
              Callback done) override;
   void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
                       Callback done) override;
-  std::uint64_t epoch_by_the_clock() const override;
+  std::uint64_t epoch_by_the_clock(Time now, const PositionKey& key) const override;
   Time poll(Time now) override;
 
  private:

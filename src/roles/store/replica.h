@@ -24,6 +24,7 @@ struct ReplicaSettings {
   RetentionSettings retention;
   // How often a serving replica reads all of its disk and its peers', which finds damage.
   Duration scrub_period = 1h;
+  std::function<std::uint64_t()> clock = [] { return 0; };  // As an epoch.
 };
 
 // One store node. It cannot know that its disk is old, so after every start or disk error it takes

@@ -169,6 +169,7 @@ void Replica::report_status(const Ticket& ticket) {
   reply.set_ok(true);
   pb::Status& status = *reply.mutable_status();
   status.set_phase(static_cast<pb::Phase>(reported_phase()));
+  status.set_clock(settings_.clock());
   if (keeper_.is_new() && !offers_.heard_of_any()) {
     status.set_configured_shards(settings_.first_layout.store);
   }

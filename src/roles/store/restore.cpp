@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/backup.h"
-#include "roles/store/clock_epoch.h"
 
 namespace convoy::store {
 namespace {
@@ -48,16 +48,13 @@ PositionRecord as_restored_erasure(const PositionRecord& erasure) {
   return {{rank, 0, 0}, kNoPosition, Origin::kRestored, {rank, 0}, erasure.day};
 }
 
-// For two live saves of one store. Unless that store has gone back in time, it holds the higher.
-// If it has, its own may also have been made since, and then its day or its ticket is the later.
-bool was_lost(const PositionRecord& backed_up, const PositionRecord& stored) {
-  const auto ticket_is_of_its_day = [](const PositionRecord& record) {
-    return record.day != 0 && day_of_epoch(record.version.epoch) == record.day;
-  };
-  return backed_up.version > stored.version &&
-         (backed_up.day == stored.day
-              ? ticket_is_of_its_day(backed_up) && ticket_is_of_its_day(stored)
-              : backed_up.day > stored.day);
+// For a store that has gone back in time, which it did after the backup began. Its save may have
+// been made since, unless its day or its ticket shows that it is from before.
+bool is_surely_earlier(const PositionRecord& stored, std::uint64_t backup_began) {
+  const std::uint64_t epoch = stored.version.epoch;
+  const bool tells_the_time = stored.day != 0 && day_of_epoch(epoch) == stored.day;
+  return stored.day < day_of_epoch(backup_began) ||
+         (tells_the_time && epoch + kTicketLife / 1us < backup_began);
 }
 
 }  // namespace
@@ -71,6 +68,7 @@ void BackupSummary::add(std::string_view entries) {
       erasures.emplace(student_of(key), *record);
     } else if (student_of(key) == kSourceOfBackup.student) {
       store = record->ticket.viewing;
+      began = record->ticket.epoch;
     } else if (is_about_first_issuer(student_of(key)) && record->origin != Origin::kNone) {
       first_issuer = first_issuer_in(record);
     }
@@ -131,11 +129,32 @@ void Restore::restore(Time now, const Entry& entry, const Done& done) {
   };
   session_.client().read(now, key, now + PositionStore::kWriteDeadline,
                          [=, this, record = *record](Time then, const Result& result) {
-                           const auto wanted = to_write(entry.key, record,
-                                                        result.record.value_or(ticket_alone({})));
-                           if (!result.quorum || !wanted) return finish(then, result);
-                           session_.client().write(then, key, *wanted, finish);
+                           mend(then, entry, key, record, result, finish);
                          });
+}
+
+void Restore::mend(Time now, const Entry& entry, const PositionKey& key,
+                   const PositionRecord& backed_up, const Result& stored,
+                   const PositionStore::Callback& finish) {
+  const PositionRecord held = stored.record.value_or(ticket_alone({}));
+  const std::optional<PositionRecord> wanted = to_write(entry.key, backed_up, held);
+  if (!stored.quorum || !wanted) return finish(now, stored);
+  if (wanted->owner() <= held.highest_ticket()) {
+    return session_.client().write(now, key, *wanted, finish);
+  }
+  // As for any viewing, the answer to its ticket shows every save that a lower one can have made.
+  PositionRecord ticket = ticket_alone(wanted->owner());
+  ticket.day = std::max<Day>(held.day, 1);  // With none, the replicas would date it today.
+  session_.client().write(now, key, ticket, [=, this](Time then, const Result& result) {
+    mend(then, entry, key, backed_up, result, finish);
+  });
+}
+
+// A store that has kept its course holds at least what any backup of it does.
+bool Restore::shows_a_step_back(const PositionRecord& backed_up,
+                                const PositionRecord& stored) const {
+  return backup_.store == session_.layout().store && backed_up.origin == Origin::kLive &&
+         stored.origin == Origin::kLive && backed_up.version > stored.version;
 }
 
 std::optional<PositionRecord> Restore::to_write(std::string_view key,
@@ -148,9 +167,9 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
       later.version.epoch = stored.version.epoch;
       return later.version > stored.version ? std::optional(later) : std::nullopt;
     }
-    const bool comparable =
-        backup_.store == session_.layout().store && backed_up.origin == Origin::kLive;
-    return comparable && was_lost(backed_up, stored) ? std::optional(later) : std::nullopt;
+    const bool lost =
+        shows_a_step_back(backed_up, stored) && is_surely_earlier(stored, backup_.began);
+    return lost ? std::optional(later) : std::nullopt;
   }
   const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
   const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
@@ -175,13 +194,18 @@ void Restore::count(const PositionRecord& backed_up, const PositionRecord& store
   }
   const bool same = stored.version.viewing == backed_up.version.viewing &&
                     stored.version.sequence == backed_up.version.sequence;
-  ++(same ? restored_ : outranked_);
+  const bool in_doubt =
+      shows_a_step_back(backed_up, stored) && stored.version.viewing != backed_up.version.viewing;
+  ++(same ? restored_ : in_doubt ? in_doubt_ : outranked_);
 }
 
 std::string Restore::report() const {
   std::string text = fmt::format("restored {} positions", restored_);
   for (const auto& [number, why] :
        {std::pair(outranked_, "positions, as the store has a later one or a student's own"),
+        std::pair(in_doubt_,
+                  "positions, as the store has a later one, or one from so near the backup that it "
+                  "cannot tell"),
         std::pair(erased_, "positions, as their students were erased"),
         std::pair(expired_, "positions, as they are older than store.retention_days"),
         std::pair(erasures_left_out_,

@@ -14,6 +14,7 @@ struct BackupSummary {
   void add(std::string_view entries);
 
   std::optional<std::uint64_t> store;  // Its source's identity, if it says.
+  std::uint64_t began = 0;             // As an epoch, if it says.
   std::optional<FirstIssuer> first_issuer;
   Forgetting forgetting;
   std::map<StudentId, PositionRecord> erasures;  // By erasure_key().student.
@@ -35,9 +36,13 @@ class Restore {
   void begin(Time now);
   void write_page(Time now);
   void restore(Time now, const Entry& entry, const Done& done);
+  // `stored` is the store's latest answer.
+  void mend(Time now, const Entry& entry, const PositionKey& key, const PositionRecord& backed_up,
+            const PositionStore::Result& stored, const PositionStore::Callback& finish);
   // What to write for a record of the backup, if the store lacks it.
   std::optional<PositionRecord> to_write(std::string_view key, const PositionRecord& backed_up,
                                          const PositionRecord& stored) const;
+  bool shows_a_step_back(const PositionRecord& backed_up, const PositionRecord& stored) const;
   void count(const PositionRecord& backed_up, const PositionRecord& stored);
   std::string report() const;
 
@@ -49,6 +54,7 @@ class Restore {
   std::function<StudentId(const StudentId&)> rename_;
   std::uint64_t restored_ = 0;
   std::uint64_t outranked_ = 0;
+  std::uint64_t in_doubt_ = 0;
   std::uint64_t erased_ = 0;
   std::uint64_t expired_ = 0;
   std::uint64_t erasures_left_out_ = 0;

@@ -113,6 +113,18 @@ std::optional<Time> StoreClient::last_reached() const {
   return reached == Time::min() ? std::nullopt : std::optional(reached);
 }
 
+std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::uint64_t own) const {
+  if (!layout_.known()) return own;
+  std::array<std::uint64_t, kReplicas> clocks{};
+  const Shard& shard = layout_.shards[layout_.route(slot_for(key.student)).source];
+  std::ranges::transform(shard, clocks.begin(), [&](const Member& member) {
+    const std::optional<Duration> offset = caller_.clock_offset(member.address);
+    return offset ? std::max<std::int64_t>((now.time_since_epoch() + *offset) / 1us, 0) : 0;
+  });
+  std::ranges::sort(clocks, std::greater());
+  return clocks[1] == 0 ? own : std::clamp(own, clocks[1], clocks[0]);
+}
+
 bool StoreClient::reaches(Time now, const Shard& shard) const {
   return last_quorum(shard) >= network_.read_until(now) - kOutOfReach;
 }

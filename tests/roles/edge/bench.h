@@ -30,7 +30,7 @@ class FakeStore : public PositionStore {
     answer(key, record, kWriteDeadline, std::move(done));
   }
 
-  std::uint64_t epoch_by_the_clock() const override { return clock / 1us; }
+  std::uint64_t epoch_by_the_clock(Time, const PositionKey&) const override { return clock / 1us; }
 
   Duration clock{};
   std::map<PositionKey, std::optional<PositionRecord>> records;

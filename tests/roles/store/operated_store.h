@@ -35,9 +35,9 @@ class OperatedStore : public StoreCluster {
     return nlohmann::json::parse(run<store::StudentData>(store::StudentData::Action::kExport,
                                                          student, store::StudentData::Options{}));
   }
-  Pages back_up() {
+  Pages back_up(std::uint64_t epoch_now = 0) {
     Pages pages;
-    run<store::Backup>([&](const std::string& page) { pages.push_back(page); });
+    run<store::Backup>([&](const std::string& page) { pages.push_back(page); }, epoch_now);
     return pages;
   }
   std::string restore(const Pages& pages) {

@@ -1,6 +1,7 @@
 // What a restore keeps, replaces and leaves out.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/store/operated_store.h"
 
@@ -175,9 +176,13 @@ class GoneBackInTime : public ::testing::Test {
   }
 
   Pages save_back_up_and_go_back(Day day) {
+    return save_back_up_and_go_back(day, epoch_at(day, 11), epoch_at(day, 11));
+  }
+
+  Pages save_back_up_and_go_back(Day day, std::uint64_t saved, std::uint64_t backed_up) {
     store.set_day(day);
-    play(store, kAda, 50'000, epoch_at(day, 11));
-    Pages backup = store.back_up();
+    play(store, kAda, 50'000, saved);
+    Pages backup = store.back_up(backed_up);
     for (auto& [name, node] : store.nodes) node.stop();
     for (auto& [name, node] : store.nodes) {
       node.disk().contents = snapshot.at(name);
@@ -206,6 +211,62 @@ TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceEvenUnderASlowClock) {
     EXPECT_THAT(store.restore(backup), HasSubstr("left out 1 positions, as the store has a later"));
     EXPECT_EQ(store.place(), 70);
   }
+}
+
+constexpr std::uint64_t kMinute = 1min / 1us;
+
+// The first device was left open, and its ticket is the store's highest again.
+TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore) {
+  const std::uint64_t nine = epoch_at(kMonday, 9);
+  const Pages backup = save_back_up_and_go_back(kMonday, nine + kMinute, nine + 2 * kMinute);
+  store.write(kAda, {{nine, 1000, 2}, 70});
+  EXPECT_THAT(store.restore(backup), HasSubstr("so near the backup that it cannot tell"));
+  EXPECT_EQ(store.place(), 70);
+}
+
+TEST_F(GoneBackInTime, ALaterBackupOrdersTwoSavesOfOneMinute) {
+  store.restore(save_back_up_and_go_back(kMonday, epoch_at(kMonday, 9) + 1, epoch_at(kMonday, 10)));
+  EXPECT_EQ(store.place(), 50'000);
+}
+
+TEST_F(GoneBackInTime, NoOneWrongClockTimesATicketOrABackup) {
+  const std::uint64_t noon = epoch_at(kMonday, 12);
+  for (const std::uint64_t wrong : {epoch_at(kMonday, 3), epoch_at(kMonday, 20)}) {
+    for (const bool own_is_wrong : {false, true}) {
+      for (auto& [name, node] : store.nodes) node.clock = noon;
+      if (!own_is_wrong) store.node("b0").clock = wrong;
+      store.world.run_for(2s);
+      const std::uint64_t own = own_is_wrong ? wrong : noon;
+      BackupSummary summary;
+      for (const std::string& page : store.back_up(own)) summary.add(page);
+      EXPECT_NEAR(summary.began, noon, kMinute);
+      EXPECT_NEAR(store.client.agreed_epoch(store.client_host.now(), kAda, own), noon, kMinute);
+    }
+  }
+}
+
+class GoneBackJustAfterABackup : public GoneBackInTime {
+ public:
+  void TestBody() override {
+    const std::uint64_t nine = epoch_at(kMonday, 9);
+    store.restore(save_back_up_and_go_back(kMonday, nine + kMinute, nine + 2 * kMinute));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 50'000) << "it is left out", "it is left out");
+  }
+};
+
+// The stored save could as well have been made after the store went back.
+TEST(KnownBug, ARestoreLeavesOutASaveIfTheStoresOwnIsFromJustBeforeTheBackup) {
+  GoneBackJustAfterABackup().TestBody();
+}
+
+// The first viewing went on for minutes after the second had begun and ended, in another store.
+TEST(KnownBug, BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves) {
+  const std::uint64_t nine = epoch_at(kMonday, 9);
+  OperatedStore store;
+  store.restore(backup_of({{kAda, {{nine, 1, 100}, 12'500, Origin::kLive, {}, kMonday}}}));
+  store.restore(backup_of({{kAda, {{nine + kMinute, 2, 1}, 70, Origin::kLive, {}, kMonday}}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 12'500) << "the earlier wins",
+                          "the earlier wins");
 }
 
 TEST_F(GoneBackInTime, NoClockLetsAnotherStoresBackupDisplaceAStudentsSave) {

@@ -32,6 +32,7 @@ class SimulatedStoreNode {
   SimulatedDisk& disk() { return disk_; }
 
   store::Day today = 0;
+  std::uint64_t clock = 0;        // As an epoch. It stands still.
   store::Day retention_days = 0;  // From the next start.
 
  private:

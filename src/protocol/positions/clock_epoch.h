@@ -10,10 +10,14 @@
 
 namespace convoy::store {
 
+inline constexpr std::uint64_t kLatestEpoch = std::uint64_t{1}
+                                              << 52;  // In 2112. It fits a message.
+// No save is acknowledged under an older ticket, so its ticket tells when a save was made.
+inline constexpr Duration kTicketLife = 11min;
+
 inline std::uint64_t epoch_now() {
-  constexpr std::int64_t kLatest = std::int64_t{1} << 52;  // In 2112. It must fit a message.
   return std::clamp<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us, 0,
-                                  kLatest);
+                                  kLatestEpoch);
 }
 
 inline std::uint64_t day_of_epoch(std::uint64_t epoch) { return epoch / (24h / 1us); }
