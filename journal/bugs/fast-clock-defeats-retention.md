@@ -9,6 +9,8 @@ Found by an independent tester (a model). A save that one replica dated ten year
 
 **Fix.** Replicas tell each other their dates, and none stamps a day later than both peers'. A silent peer's date is moved on by the time that has passed.
 
-Days that are already stored are left alone. Lowering them would let three slow clocks, as after a power cut, age every position at once.
+Days that 3915fcf had stored were at first left alone, and kept those positions for ever. Lowering them would let three slow clocks, as after a power cut, age every position at once.
+So the day stays. While it is ahead of all three clocks, the record ages by its ticket, and is given a ticket of today if its own tells no time.
+`RetentionPeriod.ADayInTheFutureKeepsNoPositionLonger` and `ThreeSlowClocksAgeNoPosition` show both sides.
 
 **Test.** `RetentionPeriod.OneWrongClockDatesNoSave`, which fails with the bound taken out. The script and its control exit 0.

@@ -2,11 +2,16 @@
 
 #include <xxhash.h>
 
+#include "protocol/positions/clock_epoch.h"
+
 namespace convoy::store {
 namespace {
 
 // For a ticket that only the third replica has seen: a second by the clock, or many counted ones.
 constexpr std::uint64_t kEpochMargin = 1 << 20;
+
+// An epoch from before 2008 was counted, or made up by a restore.
+bool tells_the_time(std::uint64_t epoch) { return day_of_epoch(epoch) >= 14'000; }
 
 }  // namespace
 
@@ -43,6 +48,12 @@ const Value* Forgetting::erasure_of(std::string_view key) const {
   return found == erasures_.end() ? nullptr : &found->second;
 }
 
+// An earlier release let one fast clock date a record. No merge can lower a day, and that is as
+// well, for it may be today's clocks that are wrong.
+bool Forgetting::is_misdated(const PositionRecord& record) const {
+  return expiry_.hide_before != 0 && expiry_.latest != 0 && record.day > expiry_.latest + 1;
+}
+
 Value Forgetting::kept(std::string_view key, const Value& value) const {
   const Value* erasure = erasure_of(key);
   if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
@@ -50,14 +61,19 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
   if (!record) return kAbsent;
   if (expiry_.hide_before != 0 && record->day == 0) record->day = expiry_.today;
   const Day day = record->day;
-  if (day < expiry_.drop_before) return kAbsent;
-  if (day < expiry_.hide_before) record = ticket_alone(record->highest_ticket());
+  // Such a record ages by its ticket, and gets one of today if that tells no time.
+  const bool misdated = is_misdated(*record);
+  const bool timed = tells_the_time(record->highest_epoch());
+  const std::uint64_t written = misdated && timed ? day_of_epoch(record->highest_epoch()) + 1 : day;
+  if (written < expiry_.drop_before) return kAbsent;
+  if (written < expiry_.hide_before) record = ticket_alone(record->highest_ticket());
   if (erasure != nullptr) {
     record->day = 0;
     const Value left = merged(encode_value(*record), *erasure);
     if (left == *erasure) return kAbsent;
     record = decode_value(left).value_or(*record);
   }
+  if (misdated && !timed) record->ticket = {.epoch = expiry_.latest * (24h / 1us)};
   record->day = day;
   return encode_value(*record);
 }

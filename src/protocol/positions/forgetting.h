@@ -24,7 +24,8 @@ PositionRecord erasure_above(const std::vector<PositionRecord>& records, std::ui
 struct Expiry {
   Day hide_before = 0;  // 0 keeps everything.
   Day drop_before = 0;
-  Day today = 0;  // For records with no day, which start to age now.
+  Day today = 0;   // For records with no day, which start to age now.
+  Day latest = 0;  // By any of the shard's clocks, or 0 until all three are known.
   bool operator==(const Expiry&) const = default;
 };
 
@@ -43,6 +44,7 @@ class Forgetting {
   Value shown(std::string_view key, const Value& value) const;
 
  private:
+  bool is_misdated(const PositionRecord& record) const;
   const Value* erasure_of(std::string_view key) const;
 
   std::map<std::string, Value, std::less<>> erasures_;  // By erasure_key().student.

@@ -42,17 +42,20 @@ void Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Repl
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
   Day all_want = wanted();
   Day any_wants = wanted();
+  Day latest = settings_.today();
   Day peers_hide = std::numeric_limits<Day>::max();
   for (const std::optional<Peer>& peer : peers_) {
     all_want = std::min(all_want, peer.value_or(Peer()).wanted);
     any_wants = std::max(any_wants, peer ? peer->wanted : std::numeric_limits<Day>::max());
+    latest = latest != 0 && peer && peer->today != 0 ? std::max(latest, peer->today) : 0;
     peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
   }
   const Day hide_before =
       std::clamp(std::max(expiry_.hide_before, heard.in_force), all_want, any_wants);
   const Expiry expiry{.hide_before = hide_before,
                       .drop_before = std::min(hide_before, peers_hide),
-                      .today = std::max(today(), hide_before)};
+                      .today = std::max(today(), hide_before),
+                      .latest = latest};
   if (expiry == expiry_) return;
   expiry_ = expiry;
   disk_.set_expiry(expiry);

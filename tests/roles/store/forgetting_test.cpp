@@ -329,6 +329,27 @@ TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {
   }
 }
 
+TEST_F(RetentionPeriod, ADayInTheFutureKeepsNoPositionLonger) {
+  const PositionKey misdated{"misdated", 1};
+  PositionRecord record = saved_at(3, 77);
+  record.day = 23'650;
+  store.write(misdated, record);
+  keep_30_days(store.seeds());
+  store.world.run_for(70min);
+  set_day(20'030);
+  EXPECT_EQ(store.place(misdated), 77);
+  set_day(20'032);
+  EXPECT_EQ(store.place(misdated), std::nullopt);
+}
+
+TEST_F(RetentionPeriod, ThreeSlowClocksAgeNoPosition) {
+  keep_30_days(store.seeds());
+  set_day(15'000);
+  store.world.run_for(70min);
+  set_day(20'030);
+  EXPECT_EQ(store.place(), 1000);
+}
+
 TEST_F(RetentionPeriod, AReplicaThatHearsNoPeerGoesByItsOwnClock) {
   for (const Address& from : store.seeds()) {
     for (const Address& to : store.seeds()) store.world.cut(from, to);
