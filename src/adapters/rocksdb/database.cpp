@@ -70,6 +70,7 @@ rocksdb::Options database_options() {
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Reads that miss the recent values are scattered, and the system caches the files anyway.
   table.no_block_cache = true;
+  table.checksum = rocksdb::kXXH3;  // table_blocks.cpp finds the blocks by it.
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   // Reserving space ahead would take tens of megabytes for an empty store.
   options.allow_fallocate = false;

@@ -10,6 +10,7 @@
 #include <queue>
 
 #include "adapters/rocksdb/database.h"
+#include "adapters/rocksdb/table_blocks.h"
 #include "base/core/file.h"
 #include "protocol/positions/forgetting.h"
 
@@ -69,12 +70,32 @@ bool copy_readable(const fs::path& from, const fs::path& to) {
   return whole;
 }
 
+// Makes a new table in `folder` of one whose index or footer is damaged, if it shows anything.
+std::optional<fs::path> copy_blocks(const fs::path& table, const fs::path& folder) {
+  fs::create_directory(folder);
+  const fs::path readable = folder / "readable";
+  const fs::path copy = folder / "copy.sst";
+  copy_readable(table, readable);
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), database_options());
+  require(writer.Open(copy));
+  bool any = false;
+  read_table_blocks(File(readable, O_RDONLY).read(0, fs::file_size(readable)),
+                    [&](std::string_view key, std::string_view value) {
+                      require(writer.Put(key, value));
+                      any = true;
+                    });
+  fs::remove(readable);
+  if (!any) return std::nullopt;
+  require(writer.Finish());
+  return copy;
+}
+
 // One old file, as sorted keys and values.
 class Source {
  public:
   // `scratch` is a new name for a folder.
   Source(fs::path file, const fs::path& scratch) : file_(std::move(file)) {
-    file_.extension() == ".log" ? open_log(scratch) : open_table();
+    file_.extension() == ".log" ? open_log(scratch) : open_table(scratch);
   }
 
   const fs::path& file() const { return file_; }
@@ -114,13 +135,19 @@ class Source {
   }
 
  private:
-  void open_table() {
+  void open_table(const fs::path& scratch) {
+    whole_ = try_table(file_);
+    if (whole_) return;
+    if (const std::optional<fs::path> copy = copy_blocks(file_, scratch)) try_table(*copy);
+  }
+
+  bool try_table(const fs::path& file) {
     rocksdb::Options options = database_options();
     // With no filter, damage to the file's filter costs nothing.
     options.table_factory.reset(rocksdb::NewBlockBasedTableFactory());
     table_ = std::make_unique<rocksdb::SstFileReader>(options);
-    whole_ = intact(table_->Open(file_));
-    if (whole_) cursor_.reset(table_->NewIterator({}));
+    if (intact(table_->Open(file))) cursor_.reset(table_->NewIterator({}));
+    return cursor_ != nullptr;
   }
 
   // RocksDB reads a write-ahead log only for a database, so this gives it an empty one.

@@ -153,8 +153,16 @@ TEST_F(DamagedDisk, ATableSurvivesDamageAnywhere) {
     open();
     if (!try_scan()) reopen();
     const std::size_t count = count_up_to_date();
-    EXPECT_GE(count, disk->identity() == 0 ? kKeys : kKeys / 2);
+    EXPECT_EQ(count, kKeys);
   }
+}
+
+TEST_F(DamagedDisk, ATableThatHasLostItsIndexAndFooterLosesNoPosition) {
+  disk.reset();
+  const fs::path table = largest(".sst");
+  overwrite(table, fs::file_size(table) - 4096, std::string(4096, '\0'));
+  open();
+  expect_salvaged(kKeys);
 }
 
 TEST_F(DamagedDisk, AMissingOrCutTableLeavesTheRest) {
