@@ -1,5 +1,6 @@
 #include "roles/store/peer.h"
 
+#include "roles/store/planted_bugs.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
@@ -9,8 +10,19 @@ constexpr Duration kRetryPause = 50ms;
 
 void Peer::hear(const pb::Hello& hello) {
   if (hello.replaces() != incarnation_) return;
+  holds_its_former_votes_ = has_copied_its_votes();
+  left_ = false;
   incarnation_ = hello.incarnation();
   incarnation_known_ = true;
+}
+
+void Peer::hear_farewell(std::shared_ptr<Follower> follower) {
+  left_ = true;
+  follower_ = std::move(follower);
+}
+
+bool Peer::has_copied_its_votes() const {
+  return left_ && (follower_->level() || planted(Bug::kInheritWithoutCopying));
 }
 
 void Peer::scrub(const std::vector<KeyRange>& ranges) {
@@ -48,7 +60,10 @@ void Peer::take_answer(Time now, const pb::Reply* reply) {
   if (!incarnation_known_) incarnation_ = reply->crash_vector(seat_);
   incarnation_known_ = true;
   known_as_ = reply->crash_vector(self_.seat);
-  if (known_as_ == self_.incarnation) keeper_.recover_votes(*reply);
+  if (known_as_ == self_.incarnation) {
+    keeper_.recover_votes(*reply);
+    holds_our_former_votes_ = reply->has_inherited();
+  }
   next_hello_ = now;
 }
 

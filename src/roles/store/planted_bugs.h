@@ -17,6 +17,7 @@ enum class Bug : std::uint8_t {
   kWriteOnlyToOldShard,
   kIgnoreRivalProposals,
   kIgnoreGaps,
+  kInheritWithoutCopying,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

@@ -40,6 +40,13 @@ TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
   EXPECT_GT(answered, 100 * seeds);
 }
 
+TEST(Storm, NorDoesOneWithOrderlyStops) {
+  const std::uint32_t first = setting("STORE_FIRST_SEED", 1);
+  for (std::uint32_t seed = first; seed < first + setting("STORE_SEEDS", 100); ++seed) {
+    EXPECT_THAT(run_storm(seed, /*orderly=*/true).violations, ::testing::IsEmpty()) << seed;
+  }
+}
+
 TEST(Storm, ASeedReplaysExactly) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
   EXPECT_NE(run_storm(7).fingerprint, run_storm(9).fingerprint);
@@ -55,8 +62,9 @@ TEST_P(PlantedBug, IsCaught) {
   // A store that merely stalls would not count.
   const auto symptom = ::testing::Contains(
       ::testing::HasSubstr(GetParam() == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
+  const bool orderly = GetParam() == Bug::kInheritWithoutCopying;
   for (std::uint32_t seed = 1; seed <= 1000; ++seed) {
-    if (::testing::Value(run_storm(seed).violations, symptom)) {
+    if (::testing::Value(run_storm(seed, orderly).violations, symptom)) {
       std::cout << "caught by seed " << seed << '\n';
       return;
     }
@@ -68,7 +76,8 @@ INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug,
                          ::testing::Values(Bug::kAcknowledgeAfterOne, Bug::kSkipCatchUp,
                                            Bug::kIgnoreCrashVectors, Bug::kSkipWriteBack,
                                            Bug::kAcceptOldLayout, Bug::kWriteOnlyToOldShard,
-                                           Bug::kIgnoreRivalProposals, Bug::kIgnoreGaps),
+                                           Bug::kIgnoreRivalProposals, Bug::kIgnoreGaps,
+                                           Bug::kInheritWithoutCopying),
                          [](const auto& info) { return std::to_string(info.index); });
 
 TEST(History, ObjectsToLostStaleAndInventedRecords) {
