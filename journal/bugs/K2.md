@@ -32,7 +32,7 @@ know what changed since the return, but are trimmed within seconds.
 Backups of two unrelated stores rank by their tickets, so within 11 minutes the earlier save may win. Both are still in their files. Two wrong clocks can mislead a restore.
 A backup of an earlier release names no store, and does not mend one that went back.
 
-`KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnIsFromJustBeforeTheBackup` and `KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` show the first two.
+`KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup` and `KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` show the first two.
 
 **Tests.** `GoneBackInTime.ARestoreBringsBackTheLaterViewing` and `Restoring.OfTwoStoresBackupsTheLaterViewingWins` fail with the fix taken out.
 `Saving.ATicketTellsTheTimeOfItsSavesToTenMinutes` failed before renewal. Two more tests of `GoneBackInTime` show what a restore must keep.

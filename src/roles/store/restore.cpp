@@ -51,10 +51,12 @@ PositionRecord as_restored_erasure(const PositionRecord& erasure) {
 // For a store that has gone back in time, which it did after the backup began. Its save may have
 // been made since, unless its day or its ticket shows that it is from before.
 bool is_surely_earlier(const PositionRecord& stored, std::uint64_t backup_began) {
-  const std::uint64_t epoch = stored.version.epoch;
-  const bool tells_the_time = stored.day != 0 && day_of_epoch(epoch) == stored.day;
-  return stored.day < day_of_epoch(backup_began) ||
-         (tells_the_time && epoch + kTicketLife / 1us < backup_began);
+  if (stored.day < day_of_epoch(backup_began)) return true;
+  // The day is that of the last write, which may be a later ticket's: the lecture was only opened.
+  const std::uint64_t life = kTicketLife / 1us;
+  const bool tells_the_time = stored.version.epoch >= kCountedEpochs &&
+                              day_of_epoch(stored.highest_epoch() + life) >= stored.day;
+  return tells_the_time && stored.version.epoch + life < backup_began;
 }
 
 }  // namespace

@@ -220,8 +220,16 @@ TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore) {
   const std::uint64_t nine = epoch_at(kMonday, 9);
   const Pages backup = save_back_up_and_go_back(kMonday, nine + kMinute, nine + 2 * kMinute);
   store.write(kAda, {{nine, 1000, 2}, 70});
-  EXPECT_THAT(store.restore(backup), HasSubstr("so near the backup that it cannot tell"));
+  EXPECT_THAT(store.restore(backup), HasSubstr("may have been saved since"));
   EXPECT_EQ(store.place(), 70);
+}
+
+TEST_F(GoneBackInTime, ALectureThatWasOnlyOpenedSinceDoesNotKeepTheOlderPlace) {
+  const Pages backup = save_back_up_and_go_back(kMonday + 1);
+  store.set_day(kMonday + 2);
+  store.write(kAda, ticket_alone({epoch_at(kMonday + 2, 8), 5}));
+  EXPECT_EQ(store.restore(backup), "restored 1 positions");
+  EXPECT_EQ(store.place(), 50'000);
 }
 
 TEST_F(GoneBackInTime, ALaterBackupOrdersTwoSavesOfOneMinute) {
@@ -245,18 +253,19 @@ TEST_F(GoneBackInTime, NoOneWrongClockTimesATicketOrABackup) {
   }
 }
 
-class GoneBackJustAfterABackup : public GoneBackInTime {
- public:
-  void TestBody() override {
-    const std::uint64_t nine = epoch_at(kMonday, 9);
-    store.restore(save_back_up_and_go_back(kMonday, nine + kMinute, nine + 2 * kMinute));
+// Either could as well have been saved after the store went back: under a ticket that was still
+// good, or by an earlier release, whose saves tell only their day.
+TEST(KnownBug, ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup) {
+  const std::uint64_t noon = epoch_at(kMonday, 12);
+  for (const std::uint64_t epoch : {noon - 2 * kMinute, std::uint64_t{1}}) {
+    OperatedStore store;
+    store.set_day(kMonday);
+    play(store, kAda, 1000, epoch);
+    Pages backup = store.back_up(noon);
+    backup.insert(backup.begin(), backup_of({{kAda, {{noon - kMinute, 2, 1}, 50'000}}}).front());
+    store.restore(backup);
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 50'000) << "it is left out", "it is left out");
   }
-};
-
-// The stored save could as well have been made after the store went back.
-TEST(KnownBug, ARestoreLeavesOutASaveIfTheStoresOwnIsFromJustBeforeTheBackup) {
-  GoneBackJustAfterABackup().TestBody();
 }
 
 // The first viewing went on for minutes after the second had begun and ended, in another store.
