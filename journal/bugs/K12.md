@@ -1,20 +1,24 @@
-# An edge that is cut off from the store keeps its viewers if there is no director or no room
+# An edge that was cut off from the store left its viewers unsaved, if there was no director or no room
 
-**State:** open
-**Cost:** availability: those viewers' places are not saved, and a stream server's failure sends them back
+**State:** fixed, wherever a stream server reaches the store
+**Cost:** stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica
 
-Known from [stranded-edges](../stranded-edges.md). No acknowledged place is lost.
+Known from [stranded-edges](../stranded-edges.md). No acknowledged place was lost, but a stream server's failure sent those viewers back.
 
-**Cause.** An edge cannot tell its own cut from the store's outage, in which it must play on. Only the director compares edges, and it leaves an edge its viewers
-while the others lack room for all of them.
+**Cause.** The only remedy was to move the viewers. An edge cannot tell its own cut from the store's outage, so that took a director, and room on other edges.
 
-**No fix was built.** These were weighed on paper:
+**Fix.** The edge looks for another path. An edge that serves anybody reaches stream servers, so it asks them to relay its links to the replicas. A relay copies messages and understands none.
+The votes are still the replicas' own, so the store's guarantee owes it nothing, and in a real outage it merely fails too.
 
-| Option | Verdict |
+Relayed links do not count in the edge's reports. So the director still drains the edge where it can, and the operator still hears of the cut.
+
+| Option | Why not |
 |---|---|
-| The edge drains itself when a replica in reach says that its peers serve | If every edge has the same cut, nobody can play. Without a director it knows nothing of the others' room |
-| Move as many viewers as fit | It helps only some, and fills the other edges |
-| The replica in reach passes saves on | Sound, with no director and no room needed. It is a new request, and does nothing for an edge that is cut off from all three |
-| Another edge passes saves on | It would mend every case, and needs links between edges, which do not exist |
+| The edge drains itself | If every edge has the same cut, nobody can play |
+| The replica in reach passes saves on | It does nothing for an edge that is cut off from all three |
+| Another edge passes saves on | Edges have no port for nodes |
 
-**Tests.** `KnownBug.AnEdgeThatCannotSaveKeepsItsViewersWhileThereIsNoDirector` and `KnownBug.AnEdgeThatCannotSaveKeepsItsViewersWhileTheOthersLackRoom` are expected to fail.
+**What is left.** Saves fail for the first 1.5 s of a cut, and are sent again. With no director, a stream server's failure in that time still sends viewers back.
+If the edge's stream servers are cut off from the store too, only the drain helps.
+
+**Tests.** `Stranded.AnEdgeSavesThroughStreamServersWhileThereIsNoDirector` and `…WhileTheOthersLackRoom` were the expected failures. They now also cut all three replicas, and kill a stream server.

@@ -68,6 +68,13 @@ TEST_F(StoreCommands, AnotherIssuersStudentsInheritNoPlaceAndTheFirstOnesKeepThe
   EXPECT_EQ(exported({"--issuer", "https://old.example.edu"}), 77);
   EXPECT_EQ(exported({"--issuer", "none"}), 331);
 
+  serve("https://late.example.edu");
+  save({{"student2", 6}});
+  serve("https://late.example.edu", "https://old.example.edu");
+  EXPECT_THAT(operate({"positions", "export", "student2"}), ::testing::HasSubstr("unused"));
+  EXPECT_THAT(operate({"positions", "erase", "student2"}),
+              ::testing::HasSubstr("erased 1 position"));
+
   serve("https://moved.example.edu", "https://old.example.edu");
   EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 77}}));
   const Outcome mistyped = convoy({"positions", "--config", cluster_.config_file(), "erase",

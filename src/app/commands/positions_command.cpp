@@ -92,6 +92,7 @@ std::string show_status(Console& console, bool json) {
 struct Student {
   StudentId stored_id;
   std::string if_unknown;  // Set if nothing shows that the issuer ever had students here.
+  std::optional<StudentId> unused_id;  // What was saved before `former_issuer` was set has this.
 };
 
 // `named` is the issuer on the command line, if any.
@@ -115,9 +116,11 @@ Student find_student(const Config& config, const std::string& named, const Stude
   session.await_layout(ask);
   console.run();
   const IssuerId id = id_of_issuer(issuer);
-  if (first.gives_plain_ids_to(id) || (issuer == present && !present.empty())) {
-    return {first.stored_id(id, student)};
+  if (issuer == present && !present.empty()) {
+    return {first.stored_id(id, student), "",
+            first.stored_id(id_of_issuer(config.platform.issuer), student)};
   }
+  if (first.gives_plain_ids_to(id)) return {first.stored_id(id, student)};
   return {
       first.stored_id(id, student),
       fmt::format("nothing is stored about {} under the issuer \"{}\", which is not the store's "
@@ -140,7 +143,7 @@ std::string show_position(Console& console, const PositionKey& key) {
 
 std::string handle_student(Console& console, StudentData::Action action, const Student& student) {
   const StudentData job(console.session(), action, student.stored_id,
-                        {epoch_now(), student.if_unknown});
+                        {epoch_now(), student.if_unknown, student.unused_id});
   return console.run();
 }
 

@@ -23,14 +23,19 @@ StudentData::StudentData(Session& session, Action action, StudentId student, Opt
     : session_(session),
       action_(action),
       student_(std::move(student)),
-      options_(std::move(options)) {
+      options_(std::move(options)),
+      ids_{student_, options_.unused_id.value_or(student_)} {
   session_.await_layout([this](Time now) { read_afresh(now); });
 }
 
 void StudentData::read_afresh(Time now) {
-  const Slot slot = slot_for(student_);
+  std::set<Slot> slots;
+  for (const StudentId& id : ids_) slots.insert(slot_for(id));
+  std::vector<KeyRange> ranges;
+  ranges.reserve(slots.size());
+  for (const Slot slot : slots) ranges.push_back({slot_boundary(slot), slot_boundary(slot + 1)});
   records_.clear();
-  reader_.emplace(session_, std::vector<KeyRange>{{slot_boundary(slot), slot_boundary(slot + 1)}});
+  reader_.emplace(session_, ranges);
   read(now);
 }
 
@@ -48,31 +53,33 @@ void StudentData::act(Time now) {
   if (records_.empty() && !options_.if_unknown.empty())
     return session_.end(false, options_.if_unknown);
   if (action_ == Action::kExport) return session_.end(true, describe());
-  const std::map<LectureId, PositionRecord> left = remaining();
+  const std::map<PositionKey, PositionRecord> left = remaining();
   if (erased_ && left.empty()) {
     return session_.end(true,
                         fmt::format("erased {} position{} of {}", erased_->size(),
                                     erased_->size() == 1 ? "" : "s", without_prefix(student_)));
   }
   if (!erased_) erased_.emplace();
-  for (const auto& [lecture, record] : left) {
-    if (record.place()) erased_->insert(lecture);
+  for (const auto& [key, record] : left) {
+    if (record.place()) erased_->insert(key);
   }
-  erase(now);
+  erase(now, ids_.begin());
 }
 
 void StudentData::take(const std::string& entries) {
-  const std::string erasure = encode_key(erasure_key(student_));
-  for (const auto& [key, value] : unpack_trusted(entries)) {
-    if (key == erasure || student_of(key) == student_) records_.emplace(key, value);
+  for (const StudentId& id : ids_) {
+    const std::string erasure = encode_key(erasure_key(id));
+    for (const auto& [key, value] : unpack_trusted(entries)) {
+      if (key == erasure || student_of(key) == id) records_.emplace(key, value);
+    }
   }
 }
 
-std::map<LectureId, PositionRecord> StudentData::remaining() const {
-  std::map<LectureId, PositionRecord> left;
+std::map<PositionKey, PositionRecord> StudentData::remaining() const {
+  std::map<PositionKey, PositionRecord> left;
   for (const auto& [key, value] : records_) {
     const std::optional<PositionRecord> record = decode_value(value);
-    if (record && lecture_of(key) < kErasures) left.emplace(lecture_of(key), *record);
+    if (record && lecture_of(key) < kErasures) left.emplace(decode_key(key), *record);
   }
   return left;
 }
@@ -81,30 +88,31 @@ std::string StudentData::describe() const {
   Json report{{"student", without_prefix(student_)},
               {"positions", Json::array()},
               {"opened", Json::array()}};
-  for (const auto& [lecture, record] : remaining()) {
+  for (const auto& [key, record] : remaining()) {
+    Json row{{"lecture", key.lecture}};
     if (const std::optional<Frame> frame = record.place()) {
-      report["positions"].push_back({{"lecture", lecture},
-                                     {"frame", *frame},
-                                     {"seconds", *frame / double{kFramesPerSecond}},
-                                     {"day", date_of(record.day)}});
-    } else {
-      report["opened"].push_back({{"lecture", lecture}, {"day", date_of(record.day)}});
+      row["frame"] = *frame;
+      row["seconds"] = *frame / double{kFramesPerSecond};
     }
+    row["day"] = date_of(record.day);
+    if (key.student != student_) row["unused"] = true;
+    report[record.place() ? "positions" : "opened"].push_back(row);
   }
   return report.dump(2, ' ', false, Json::error_handler_t::replace);
 }
 
 // It is written even if nothing was found, since a backup or an old disk may hold something.
-void StudentData::erase(Time now) {
+void StudentData::erase(Time now, std::set<StudentId>::const_iterator id) {
+  if (id == ids_.end()) return read_afresh(now);
   session_.set_activity("writing to two replicas of the student's shard");
   std::vector<PositionRecord> all;
   all.reserve(records_.size());
   for (const auto& [key, value] : records_)
     all.push_back(decode_value(value).value_or(PositionRecord()));
-  const auto done = [this](Time then, const PositionStore::Result& result) {
-    result.quorum ? read_afresh(then) : erase(then);
+  const auto done = [this, id](Time then, const PositionStore::Result& result) {
+    erase(then, result.quorum ? std::next(id) : id);
   };
-  session_.client().write(now, erasure_key(student_), erasure_above(all, options_.epoch_now), done);
+  session_.client().write(now, erasure_key(*id), erasure_above(all, options_.epoch_now), done);
 }
 
 }  // namespace convoy::store

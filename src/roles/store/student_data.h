@@ -16,6 +16,8 @@ class StudentData {
     std::uint64_t epoch_now = 0;
     // If set, it fails with this rather than act on a student of whom the store knows nothing.
     std::string if_unknown;
+    // Another stored id of the same person, which no edge uses any more.
+    std::optional<StudentId> unused_id;
   };
 
   // It starts at the session's next poll. An export's message is its JSON.
@@ -26,17 +28,18 @@ class StudentData {
   void read(Time now);
   void act(Time now);
   void take(const std::string& entries);
-  std::map<LectureId, PositionRecord> remaining() const;
+  std::map<PositionKey, PositionRecord> remaining() const;
   std::string describe() const;
-  void erase(Time now);
+  void erase(Time now, std::set<StudentId>::const_iterator id);
 
   Session& session_;
   Action action_;
   StudentId student_;
   Options options_;
+  std::set<StudentId> ids_;
   std::optional<BulkReader> reader_;
-  std::optional<std::set<LectureId>> erased_;  // Those with a position, once it has begun.
-  std::map<std::string, Value> records_;       // With the student's erasure, if there is one.
+  std::optional<std::set<PositionKey>> erased_;  // Those with a position, once it has begun.
+  std::map<std::string, Value> records_;         // With the student's erasure, if there is one.
 };
 
 }  // namespace convoy::store
