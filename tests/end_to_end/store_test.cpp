@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <csignal>
 
 #include "end_to_end/harness.h"

@@ -206,8 +206,8 @@ std::string Restore::report() const {
   for (const auto& [number, why] :
        {std::pair(outranked_, "positions, as the store has a later one or a student's own"),
         std::pair(in_doubt_,
-                  "positions, as the store has a later one, or one from so near the backup that it "
-                  "cannot tell"),
+                  "positions, as the store has a later one, or one that may have been saved since "
+                  "it went back"),
         std::pair(erased_, "positions, as their students were erased"),
         std::pair(expired_, "positions, as they are older than store.retention_days"),
         std::pair(erasures_left_out_,
