@@ -20,6 +20,7 @@ inline std::uint64_t epoch_now() {
                                   kLatestEpoch);
 }
 
+inline std::uint64_t epoch_of_day(std::uint64_t day) { return day * (24h / 1us); }
 inline std::uint64_t day_of_epoch(std::uint64_t epoch) { return epoch / (24h / 1us); }
 
 }  // namespace convoy::store

@@ -73,7 +73,7 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
     if (left == *erasure) return kAbsent;
     record = decode_value(left).value_or(*record);
   }
-  if (misdated && !timed) record->ticket = {.epoch = expiry_.latest * (24h / 1us)};
+  if (misdated && !timed) record->ticket = {.epoch = epoch_of_day(expiry_.latest)};
   record->day = day;
   return encode_value(*record);
 }
