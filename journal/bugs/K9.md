@@ -27,7 +27,8 @@ B stops voting, and sends its peers a farewell with its promises about the next 
 and a write that lacks B's vote needs A's. B's next incarnation must greet A before it can serve, so A knows that no other came between, and says so. B then catches up from A alone,
 and its own disk may be old or empty. A keeps all this in memory, so its own restart voids it.
 
-The `OrderlyStop` tests show it, `Storm.NorDoesOneWithOrderlyStops` mixes it with every other fault, and the storm catches the planted bug `kInheritWithoutCopying`.
+The `OrderlyStop` tests show it, and `Storm.NorDoesOneWithOrderlyStops` mixes it with every other fault. In 1,000 seeds the storm missed a peer that spoke before it had copied,
+so that has a test of its own.
 
 ## What would narrow the rest
 

@@ -18,8 +18,8 @@ namespace {
 constexpr char kPlain = 0;
 constexpr char kLz4 = 4;
 constexpr std::size_t kTrailerBytes = 5;
-// The blocks of positions are near 4 KiB, and the state's may hold a large layout too.
-constexpr std::size_t kLargestBlock = 128 << 10;
+// Most are near 4 KiB, but one entry of the log of changes holds a whole commit.
+constexpr std::size_t kLargestBlock = 64 << 20;
 // After each key: its kind (1), and the number of its write (7).
 constexpr std::size_t kKeySuffixBytes = 8;
 constexpr char kPut = 1;
@@ -48,9 +48,13 @@ std::optional<std::size_t> take_varint(std::string_view& bytes) {
 // The first length that is followed by its own checksum.
 std::optional<std::size_t> length_of_block(std::string_view rest) {
   constexpr std::uint32_t kCompressionFactor = 0x6b9083d9;
-  for (std::size_t end = 1; end < kLargestBlock && end + kTrailerBytes <= rest.size(); ++end) {
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  for (std::size_t hashed = 0, end = 1; end + kTrailerBytes <= rest.size(); ++end) {
     if (rest[end] != kPlain && rest[end] != kLz4) continue;
-    const auto hash = static_cast<std::uint32_t>(XXH3_64bits(rest.data(), end));
+    XXH3_64bits_update(&state, &rest[hashed], end - hashed);
+    hashed = end;
+    const auto hash = static_cast<std::uint32_t>(XXH3_64bits_digest(&state));
     if ((hash ^ rest[end] * kCompressionFactor) == little_endian_at(rest, end + 1)) return end;
   }
   return std::nullopt;

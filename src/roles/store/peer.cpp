@@ -1,6 +1,5 @@
 #include "roles/store/peer.h"
 
-#include "roles/store/planted_bugs.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
@@ -21,9 +20,7 @@ void Peer::hear_farewell(std::shared_ptr<Follower> follower) {
   follower_ = std::move(follower);
 }
 
-bool Peer::has_copied_its_votes() const {
-  return left_ && (follower_->level() || planted(Bug::kInheritWithoutCopying));
-}
+bool Peer::has_copied_its_votes() const { return left_ && follower_->level(); }
 
 void Peer::scrub(const std::vector<KeyRange>& ranges) {
   if (!scrub_) scrub_ = std::make_shared<Pull>(surroundings_, member_.address, ranges);

@@ -17,7 +17,6 @@ enum class Bug : std::uint8_t {
   kWriteOnlyToOldShard,
   kIgnoreRivalProposals,
   kIgnoreGaps,
-  kInheritWithoutCopying,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

@@ -188,6 +188,16 @@ TEST_F(OrderlyStop, DoesNothingForALaterCrash) {
   EXPECT_FALSE(cluster.run_until_ready({"b0"}));
 }
 
+TEST_F(OrderlyStop, CountsForNothingUntilAPeerHasCopied) {
+  cluster.node("a0").disk().latency = 2s;
+  cluster.node("b0").leave();
+  cluster.world.run_for(200ms);
+  EXPECT_TRUE(cluster.node("b0").handing_over());
+  cluster.node("b0").start();
+  cluster.node("a0").disk().latency = 2ms;
+  EXPECT_FALSE(cluster.run_until_ready({"b0"}));
+}
+
 TEST_F(OrderlyStop, EndsSoonAndCountsForNothingIfNoPeerCanCopy) {
   cluster.node("a0").host().freeze();
   stop_in_order("b0");

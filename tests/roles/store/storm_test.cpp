@@ -62,9 +62,8 @@ TEST_P(PlantedBug, IsCaught) {
   // A store that merely stalls would not count.
   const auto symptom = ::testing::Contains(
       ::testing::HasSubstr(GetParam() == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
-  const bool orderly = GetParam() == Bug::kInheritWithoutCopying;
   for (std::uint32_t seed = 1; seed <= 1000; ++seed) {
-    if (::testing::Value(run_storm(seed, orderly).violations, symptom)) {
+    if (::testing::Value(run_storm(seed).violations, symptom)) {
       std::cout << "caught by seed " << seed << '\n';
       return;
     }
@@ -76,8 +75,7 @@ INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug,
                          ::testing::Values(Bug::kAcknowledgeAfterOne, Bug::kSkipCatchUp,
                                            Bug::kIgnoreCrashVectors, Bug::kSkipWriteBack,
                                            Bug::kAcceptOldLayout, Bug::kWriteOnlyToOldShard,
-                                           Bug::kIgnoreRivalProposals, Bug::kIgnoreGaps,
-                                           Bug::kInheritWithoutCopying),
+                                           Bug::kIgnoreRivalProposals, Bug::kIgnoreGaps),
                          [](const auto& info) { return std::to_string(info.index); });
 
 TEST(History, ObjectsToLostStaleAndInventedRecords) {
