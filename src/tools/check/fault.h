@@ -15,7 +15,7 @@ struct Fault {
   std::string node;  // Viewers know a stream server by its name,
   Address address;   // and an edge by the address that they dial.
   Duration at{};
-  Duration until = Duration::max();  // When it came back. It matters for a store replica alone.
+  Duration until = Duration::max();  // When it came back.
   // Nobody noted its end, so a student's save that is acknowledged after it ends it for them.
   bool open_ended = false;
 };

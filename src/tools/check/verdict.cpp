@@ -21,12 +21,14 @@ bool hits(const Fault& fault, const Service& service) {
 
 std::optional<Duration> latest_failure(std::span<const Fault> faults,
                                        const std::vector<Service>& services, Duration from,
-                                       Duration to) {
+                                       Duration to, bool by_its_end = false) {
   std::optional<Duration> latest;
   for (const Fault& fault : faults) {
-    if (fault.at < from || fault.at - kLateNotice > to) continue;
+    const bool held = by_its_end && fault.at < from && fault.until <= fault.at + kRecoveryLimit;
+    const Duration at = held ? fault.until : fault.at;
+    if (at < from || at - kLateNotice > to) continue;
     if (std::ranges::none_of(services, [&](const Service& s) { return hits(fault, s); })) continue;
-    latest = std::max(latest.value_or(fault.at), fault.at);
+    latest = std::max(latest.value_or(at), at);
   }
   return latest;
 }
@@ -53,8 +55,8 @@ bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
   if (suspicion.no_quorum == NoQuorum::kExcusesAlone && store_down) return true;
   if (suspicion.no_quorum == NoQuorum::kNeededToo && !store_down) return false;
   for (Duration shift{}; shift <= suspicion.slide;) {
-    const auto failure =
-        latest_failure(faults, suspicion.services, suspicion.from + shift, suspicion.to + shift);
+    const auto failure = latest_failure(faults, suspicion.services, suspicion.from + shift,
+                                        suspicion.to + shift, suspicion.after_held_frames);
     if (!failure) return false;
     shift = *failure - suspicion.from + 1us;
   }

@@ -13,9 +13,8 @@ void Arrivals::on_admitted(Time now, const wire::Admitted& admitted, bool goes_o
   note_transit(now, admitted.stamp);
   if (!goes_on) recent_.clear();
   for (Arrival& arrival : recent_) arrival.transit.reset();
-  unjudged_ = std::ranges::count_if(
-      recent_, [this](const Arrival& arrival) { return arrival.at >= holds_taken_at_; });
-  judge_at_ = now + timing::kReportEvery;
+  unjudged_ = recent_.size();
+  judge_at_ = goes_on ? now : now + timing::kReportEvery;
   judged_by_ = Duration::min();
   first_report_ = true;
 }
@@ -24,12 +23,11 @@ void Arrivals::renumber(std::int64_t by) {
   for (Arrival& arrival : recent_) arrival.first += by;
 }
 
-std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) {
-  holds_taken_at_ = now;
+std::vector<wire::Late> Arrivals::take_holds(Time now, SpeedPercent speed) const {
   std::vector<wire::Late> holds;
   for (const Arrival& arrival : recent_) {
     const Duration left = arrival.at + promise::kRateWindow - now;
-    if (left <= 0s || arrival.past_mending) continue;
+    if (left <= 0s) continue;
     if (holds.empty() || holds.back().hold.size() == wire::Late::kMostFrames) holds.emplace_back();
     holds.back().hold.push_back(
         std::max<std::int64_t>(arrival.first + promise::most_frames_in_window(speed), 0));

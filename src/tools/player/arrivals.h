@@ -21,7 +21,7 @@ class Arrivals {
   std::vector<wire::Late> take_reports(Time now);
   // For an edge that continues the run, before its first frame. It needs no edge's clock, so a slow
   // answer cannot make a brake let go early.
-  std::vector<wire::Late> take_holds(Time now, SpeedPercent speed);
+  std::vector<wire::Late> take_holds(Time now, SpeedPercent speed) const;
   // The run goes on from another frame, so many later. Its windows reach across that step.
   void renumber(std::int64_t by);
   void prefetch() const { fetch_ends_early(recent_); }
@@ -49,7 +49,6 @@ class Arrivals {
   Duration judged_by_ = Duration::min();  // The slowest that they have been taken to be.
   Time spell_end_;
   int transits_ = 0;
-  Time holds_taken_at_;
   std::vector<Time> losses_;  // The last two reports of one.
   bool first_report_ = false;
 };

@@ -42,7 +42,6 @@ export class Arrivals {
   private judgedBy = -Infinity;
   private windowEnd = -Infinity;
   private transits = 0;
-  private holdsTakenAt = 0;
   /** The last two reports of one. */
   private losses: number[] = [];
   private firstReport = false;
@@ -53,10 +52,10 @@ export class Arrivals {
     this.quickest = [Infinity, Infinity];
     this.transits = 0;
     this.recent = goesOn ? this.recent.map((each) => ({ ...each, transit: undefined })) : [];
-    this.unjudged = this.recent.filter(({ at }) => at >= this.holdsTakenAt).length;
+    this.unjudged = this.recent.length;
     this.judgedBy = -Infinity;
     this.firstReport = true;
-    this.judgeAt = stamp === undefined ? Infinity : now + REPORT_EVERY_MS;
+    this.judgeAt = stamp === undefined ? Infinity : now + (goesOn ? 0 : REPORT_EVERY_MS);
     if (stamp !== undefined) this.noteTransit(now, stamp);
   }
 
@@ -127,11 +126,8 @@ export class Arrivals {
    * cannot make a brake let go early.
    */
   takeHolds(now: number, speed: number): Late[] {
-    this.holdsTakenAt = now;
     const window = Math.floor((RATE_WINDOW_MS * (1 + RATE_TOLERANCE)) / nominalPeriod(speed));
-    const open = this.recent.filter(
-      ({ at, pastMending }) => at + RATE_WINDOW_MS > now && !pastMending,
-    );
+    const open = this.recent.filter(({ at }) => at + RATE_WINDOW_MS > now);
     const holds: Late[] = [];
     while (open.length > 0) {
       const some = open.splice(0, MOST_FRAMES);

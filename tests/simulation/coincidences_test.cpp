@@ -1,0 +1,62 @@
+#include "simulation/scenario.h"
+
+// Two faults that meet on one viewer.
+
+namespace convoy::testing {
+namespace {
+
+EdgeNode* successor_in(Cluster& cluster) {
+  const auto found = std::ranges::find_if(
+      cluster.edges, [](const EdgeNode& edge) { return edge->edge.stats().recovered > 0; });
+  return found == cluster.edges.end() ? nullptr : &*found;
+}
+
+// The successor is cut off as its stream begins. A second later its frames come all at once, with
+// the word that it has lost its servers, and a third edge goes on from there.
+TEST(Coincidences, ABurstFromASuccessorOverfillsNoWindowAtTheNextEdge) {
+  for (Duration length = 980ms; length <= 1040ms; length += 10ms) {
+    Simulation simulation(kSeed, {.edges = 4, .latency = 3ms, .viewer_distance = 40ms});
+    Cluster& cluster = simulation.cluster();
+    const std::size_t audience = add_cohort(simulation, "c", 5, 25s);
+    simulation.run_until(9s);
+    EdgeNode& first = cluster.busiest_edge();
+    cluster.cut("*", first.name(), first);
+    simulation.at(20s, [&] { cluster.repair(first); });
+    EdgeNode* second = nullptr;
+    while (cluster.elapsed() < 12s &&
+           (second == nullptr || (*second)->edge.stats().frames_sent == 0)) {
+      simulation.run_until(cluster.elapsed() + 1ms);
+      second = successor_in(cluster);
+    }
+    ASSERT_NE(second, nullptr);
+    cluster.cut(second->name(), "*", *second);
+    simulation.at(cluster.elapsed() + length, [&] { cluster.repair(*second); });
+    finish_with_no_harm_to(simulation, {audience});
+  }
+}
+
+// Each wait comes on top of the last: for the first edge, for the second, and for the store.
+TEST(Coincidences, AVictimOfTwoEdgesAndTheQuorumGoesOnInTime) {
+  for (const Duration quorum_lost : {1000ms, 9000ms, 9700ms}) {
+    for (const Duration second_fails : {9000ms, 9700ms, 10050ms}) {
+      Simulation simulation(kSeed, {.latency = 3ms, .viewer_distance = 40ms, .tls = true});
+      Cluster& cluster = simulation.cluster();
+      TraceBuilder builder(kSeed);
+      builder.add_loners(30, 2s, 7s, 0);
+      const std::size_t audience = simulation.add({builder.build(), 16s, 0s});
+      const auto freeze = [&](Duration from, Node& node) {
+        simulation.at(from, [&] { cluster.freeze(node); });
+        simulation.at(15s, [&] { cluster.repair(node); });
+      };
+      freeze(quorum_lost, cluster.replicas[0]);
+      freeze(quorum_lost, cluster.replicas[1]);
+      freeze(9s, cluster.edges[0]);
+      freeze(second_fails, cluster.edges[1]);
+      finish_with_no_harm_to(simulation, {audience});
+      EXPECT_GT(simulation.findings(audience).rewinds, 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace convoy::testing
