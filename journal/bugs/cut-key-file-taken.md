@@ -2,18 +2,18 @@
 
 **State:** fixed
 
-**Cost:** A hand-written last line that looks like a generated key, has under 64 digits and no line end is refused, with a message.
+**Cost:** A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it.
 
 Found by an independent tester (a model). Every student got `bad_signature`, and the log did not name the file.
 
 **Cause.** Any secret of 32 characters was taken.
 
-**Fix.** A file that ends inside a generated secret is refused. A running node also refuses one in which a known key has only the
-start of its secret. A new key that is cut and followed by a line end is still taken, since it looks like a short secret.
+**Fix.** A key that looks like a generated one, but for its length, is refused. A running node also refuses a file in which a known
+key has only the start of its secret. The first fix still took a new key that was cut and followed by a line end.
 
-**Tests.** `Tokens.OutlastAKeyFileThatIsCutInsideASecret` failed before the fix.
+**Tests.** `Tokens.OutlastAKeyFileThatIsCutInsideASecret` and `Tokens.AKeyThatIsCutShortIsRefusedThoughItsLineEnds` each failed before
+their fix.
 
-**Scripts.** `cut-key-file-taken` exits 2, and its control 2.
-
-It stops before its trigger: it expects a list from an empty library, which now gives 503. A copy that asks for `/v1/map` instead
-exits 0, and so does its control.
+**Scripts.** `cut-key-file-taken` and its control exit 2, before the trigger: they expect a list from an empty folder, which
+[must give 503](ready-on-empty-folder.md). An independent check (a model) found that to be the only reason. With `lectures/` made in
+that folder, both exit 0.

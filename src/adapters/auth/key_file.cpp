@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <regex>
 #include <sstream>
@@ -18,6 +19,8 @@ namespace {
 constexpr std::string_view kFirstLine = "# convoy token keys, version 1";
 constexpr std::string_view kAdminPrefix = "admin-";
 constexpr std::size_t kIdDigits = 8;
+// With an id, on the line above a key of the operator's own that looks like a stump.
+constexpr std::string_view kVouchesFor = "# whole: ";
 
 [[noreturn]] void throw_errno(const char* verb, const std::filesystem::path& file) {
   throw std::system_error(errno, std::generic_category(),
@@ -56,7 +59,7 @@ std::vector<TokenKey> read_token_keys(const std::filesystem::path& file) {
   std::vector<TokenKey> keys;
   std::istringstream lines(read_file(file));
   int number = 0;
-  for (std::string line; std::getline(lines, line);) {
+  for (std::string above, line; std::getline(lines, line); above = boost::trim_copy(line)) {
     ++number;
     TokenKey key;
     std::string extra;
@@ -68,10 +71,11 @@ std::vector<TokenKey> read_token_keys(const std::filesystem::path& file) {
           fmt::format("{}, line {}: expected a new id and a secret of at least {} characters",
                       file.string(), number, kMinSecretBytes));
     }
-    if (lines.eof() && is_stump(key)) {
-      throw std::runtime_error(
-          fmt::format("{}, line {}: the file ends inside a secret. If that is whole, end the line",
-                      file.string(), number));
+    if (const std::string vouch = std::string(kVouchesFor) + key.id;
+        is_stump(key) && above != vouch) {
+      throw std::runtime_error(fmt::format(
+          "{}, line {}: the secret has lost its end. If not, put the line `{}` above it",
+          file.string(), number, vouch));
     }
     keys.push_back(std::move(key));
   }
@@ -84,7 +88,10 @@ std::string format_token_keys(const std::vector<TokenKey>& keys) {
       "{}\n# Each line is ID SECRET. An id that starts with admin- is for operators' tokens.\n"
       "# All keys verify, and the last of each kind signs.\n",
       kFirstLine);
-  for (const TokenKey& key : keys) text += fmt::format("{} {}\n", key.id, key.secret);
+  for (const TokenKey& key : keys) {
+    if (is_stump(key)) text += fmt::format("{}{}\n", kVouchesFor, key.id);
+    text += fmt::format("{} {}\n", key.id, key.secret);
+  }
   return text;
 }
 

@@ -13,12 +13,43 @@ namespace {
 using nlohmann::json;
 using Keys = std::vector<TokenKey>;
 
+constexpr std::size_t kMostCountersignatures = 4;
+
 const char* name_of(Audience audience) {
   return audience == Audience::kAdmin ? "convoy-admin" : "convoy";
 }
 
 std::string signature_of(const TokenKey& key, std::string_view content) {
   return absl::WebSafeBase64Escape(crypto::hmac_sha256(key.secret, content));
+}
+
+// What is signed has three parts, so it is never a token's own signature.
+std::string countersignature(const TokenKey& key, std::string_view signer,
+                             std::string_view claims) {
+  return signature_of(key, fmt::format("also.{}.{}", signer, claims));
+}
+
+// By the keys that signed before `signer`, for nodes whose file still ends with one of them.
+json countersignatures(const Keys& keys, const TokenKey& signer, std::string_view claims) {
+  json also = json::object();
+  for (auto key = keys.rbegin(); key != keys.rend() && also.size() < kMostCountersignatures;
+       ++key) {
+    if (key->id == signer.id || audience_of(key->id) != audience_of(signer.id)) continue;
+    also[key->id] = countersignature(*key, signer.id, claims);
+  }
+  return also;
+}
+
+// Only the node's newest key counts. Where the token's own key has been retired, that is a later
+// one.
+void require_countersignature(const Jwt& token, const TokenKey* newest) {
+  const auto also = token.header.find("also");
+  require(newest != nullptr && also != token.header.end() && also->contains(newest->id),
+          fault::kUnknownKey);
+  const std::string_view claims = token.signed_part.substr(token.signed_part.find('.') + 1);
+  require(crypto::equal_secrets(countersignature(*newest, token.header.value("kid", ""), claims),
+                                also->value(newest->id, "")),
+          fault::kBadSignature);
 }
 
 std::string sign(const Keys& keys, Audience audience, const std::string& name, WallTime expiry,
@@ -30,12 +61,18 @@ std::string sign(const Keys& keys, Audience audience, const std::string& name, W
     throw std::invalid_argument(
         fmt::format("a name needs 1 to {} bytes and no control character", kMaxStudentBytes));
   }
-  const json header{{"alg", "HS256"}, {"typ", "JWT"}, {"kid", key->id}};
+  json header{{"alg", "HS256"}, {"typ", "JWT"}, {"kid", key->id}};
   claims.update({{"aud", name_of(audience)},
                  {"sub", name},
                  {"exp", std::chrono::system_clock::to_time_t(expiry)}});
-  std::string token =
-      absl::WebSafeBase64Escape(header.dump()) + "." + absl::WebSafeBase64Escape(claims.dump());
+  const std::string encoded = absl::WebSafeBase64Escape(claims.dump());
+  // An edge signs with a new key as soon as it has it, and the student goes on to other edges.
+  if (claims.contains("launched_by")) {
+    if (json also = countersignatures(keys, *key, encoded); !also.empty()) {
+      header["also"] = std::move(also);
+    }
+  }
+  std::string token = absl::WebSafeBase64Escape(header.dump()) + "." + encoded;
   token += "." + signature_of(*key, token);
   if (token.size() > kMaxTokenBytes) {
     throw std::invalid_argument(
@@ -49,7 +86,7 @@ std::string sign(const Keys& keys, Audience audience, const std::string& name, W
 void require_own_signature(const Jwt& token, const Keys& keys, Audience audience) {
   require(token.header.value("alg", "") == "HS256", fault::kBadAlgorithm);
   const auto key = std::ranges::find(keys, token.header.value("kid", ""), &TokenKey::id);
-  require(key != keys.end(), fault::kUnknownKey);
+  if (key == keys.end()) return require_countersignature(token, signing_key(keys, audience));
   require(crypto::equal_secrets(signature_of(*key, token.signed_part), token.signature),
           fault::kBadSignature);
   require(audience_of(key->id) == audience, fault::kWrongAudience);

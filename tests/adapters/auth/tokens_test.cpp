@@ -227,6 +227,38 @@ TEST_F(Tokens, OutlastAKeyFileThatIsCutInsideASecret) {
   EXPECT_EQ(after_writing(whole + "platform " + std::string(32, 'a')), "unknown_key");
 }
 
+TEST_F(Tokens, AKeyThatIsCutShortIsRefusedThoughItsLineEnds) {
+  const TokenKey next = random_token_key(Audience::kViewer);
+  const std::string whole = read_file(folder.token_keys());
+  const std::string line = next.id + " " + next.secret.substr(0, 45) + "\n";
+  write_private_file(folder.token_keys(), whole + line);
+  EXPECT_THAT([&] { TokenKeys::load(folder.token_keys()); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("has lost its end")));
+  // An operator's own key may look like that, and outlasts the commands that write the file anew.
+  write_private_file(folder.token_keys(), whole + "# whole: " + next.id + "\n" + line);
+  folder.add_token_key();
+  EXPECT_EQ(read_token_keys(folder.token_keys()).at(2).secret, next.secret.substr(0, 45));
+}
+
+TEST_F(Tokens, OfALaunchWorkWhereANewKeyHasNotArrivedButNotOnceItIsRetired) {
+  const PlatformKeys platform("https://courses.example.edu");
+  const auto now_on_disk = [&] { return TokenKeys::load(folder.token_keys()); };
+  const auto launch = [&](const char* student) {
+    return now_on_disk().issue_viewer({student}, kLater, platform.issuer());
+  };
+  const std::string second = folder.add_token_key();
+  const std::string token = launch("ada");
+  EXPECT_EQ(outcome(keys.verify_viewer(token, kNow, platform)), "accepted");
+  const std::string other = launch("bob");
+  const std::string mixed = token.substr(0, token.find('.')) + other.substr(other.find('.'));
+  EXPECT_EQ(outcome(keys.verify_viewer(mixed, kNow, platform)), "bad_signature");
+  EXPECT_EQ(outcome(keys.verify_admin(token, kNow)), "unknown_key");
+  folder.add_token_key();
+  EXPECT_EQ(outcome(keys.verify_viewer(launch("ada"), kNow, platform)), "accepted");
+  folder.retire_token_key(second);
+  EXPECT_EQ(outcome(now_on_disk().verify_viewer(token, kNow, platform)), "unknown_key");
+}
+
 TEST(KeyFolder, LosesNoChangeThatIsMadeBesideAnother) {
   const net::TemporaryKeys folder;
   std::vector<std::string> old_ids(8);
