@@ -1,11 +1,14 @@
 #include <fmt/format.h>
+#include <openssl/ssl.h>
 #include <sys/stat.h>
 
 #include <csignal>
 #include <future>
 #include <regex>
+#include <thread>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/auth/signer.h"
 #include "adapters/media/frame_file.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/net/event_loop.h"
@@ -21,13 +24,13 @@ using testing::StartsWith;
 class Proxy : public ClusterTest, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {
-    const Address listen = fmt::format("127.0.0.1:{}", ports_.take_pair());
+    listen_ = fmt::format("127.0.0.1:{}", ports_.take_pair());
     const auth::KeyFolder keys{cluster_.config().keys.folder};
-    cluster_.config().proxy.url = "https://" + listen + "/video";
+    cluster_.config().proxy.url = "https://" + listen_ + "/video";
     cluster_.config().tls.authority = keys.certificate();
     start({.edges = 3, .stream_servers = 2});
     const std::string settings =
-        operate({"proxy", GetParam(), "--listen", listen, "--certificate",
+        operate({"proxy", GetParam(), "--listen", listen_, "--certificate",
                  write("site.pem", read_file(keys.certificate()) + read_file(keys.private_key())),
                  "--authority", write("authority.crt", operate({"keys", "authority"}))});
     proxy_.emplace(command_for(settings), cluster_.log_of("proxy"));
@@ -52,6 +55,26 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
                                 .tls = net::make_client_tls(config.tls.authority)})
         .response.value_or(net::text_response(0, "no answer"));
   }
+
+  // As on a real link, the body comes a little after the headers. Returns the answer's status.
+  std::string post(const std::string& path, const std::string& body) {
+    const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls(SSL_CTX_new(TLS_client_method()),
+                                                                SSL_CTX_free);
+    const std::unique_ptr<BIO, decltype(&BIO_free_all)> link(BIO_new_ssl_connect(tls.get()),
+                                                             BIO_free_all);
+    BIO_set_conn_hostname(link.get(), listen_.c_str());
+    const std::string head =
+        fmt::format("POST /video{} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n", path,
+                    listen_, body.size());
+    BIO_puts(link.get(), head.c_str());
+    std::this_thread::sleep_for(50ms);
+    BIO_puts(link.get(), body.c_str());
+    std::string line(std::size("HTTP/1.1 200") - 1, ' ');
+    BIO_read(link.get(), line.data(), static_cast<int>(line.size()));
+    return line.substr(line.size() - 3);
+  }
+
+  int unused_port() { return ports_.take_pair(); }
 
   // A proxy that chose edges itself would spread the class over all of them.
   std::string wait_for_sharing() {
@@ -94,6 +117,7 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
   }
 
   local::PortPool ports_{0};
+  Address listen_;
   std::optional<local::Process> proxy_;
 };
 
@@ -190,6 +214,30 @@ TEST_P(Proxy, AnEdgeThatHasNoLecturesYetIsPassedOver) {
     return get("/edges/edge-1/v1/lectures", token).body.starts_with("This edge cannot");
   });
   for (int request = 0; request < 9; ++request) EXPECT_EQ(get("/v1/lectures", token).status, 200);
+}
+
+// Only edge-1 knows of a platform, so the others show themselves by a 404.
+TEST_P(Proxy, ALaunchThatComesInPiecesPassesOverAnEdgeWithoutThePlatformsKeys) {
+  cluster_.stop("edge-1");
+  const std::string away = fmt::format("http://127.0.0.1:{}/", unused_port());
+  const local::Process keyless(
+      {"env", "CONVOY_PLATFORM_ISSUER=courses", "CONVOY_PLATFORM_CLIENT_ID=tool",
+       "CONVOY_PLATFORM_KEYS_URL=" + away, "CONVOY_PLATFORM_LOGIN_URL=" + away, CONVOY_PROGRAM,
+       "edge", "--config", cluster_.config_file(), "--name", "edge-1"},
+      cluster_.log_of("edge-1"));
+  net::HttpFields login;
+  wait_until("the proxy uses it", [&] {
+    login = get("/lti/login?iss=courses&login_hint=1&target_link_uri=a").headers;
+    return !login["set-cookie"].empty();
+  });
+  const std::string cookie = login["set-cookie"].substr(0, login["set-cookie"].find(';'));
+  const std::string launch =
+      fmt::format("id_token={}&state={}&secret={}",
+                  auth::Signer::curve("main").sign({{"iss", "courses"}}, nlohmann::json::object()),
+                  net::percent_encode(net::parse_form(login["location"])["state"]),
+                  cookie.substr(cookie.find('=') + 1));
+  ASSERT_EQ(post("/edges/edge-1/lti/launch", launch), "503");
+  for (int student = 0; student < 3; ++student) EXPECT_EQ(post("/lti/launch", launch), "404");
 }
 
 INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),

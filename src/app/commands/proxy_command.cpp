@@ -104,6 +104,8 @@ backend convoy_any_edge
   balance roundrobin
   option httpchk GET /readyz
   option redispatch 1
+  # Only a request that has come whole can be sent again.
+  option http-buffer-request
   # A retry avoids only the edge that failed last, so one that refuses is left out at once.
   default-server observe layer4 error-limit 1 on-error mark-down
   retries {retries}
