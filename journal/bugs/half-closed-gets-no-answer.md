@@ -14,5 +14,5 @@ Found by an independent tester (a model). 179 of 180 requests followed by `shutd
 close from half a close, so the test of a client that has gone, `Http.IgnoresAReplyToAClientThatHasGone`, now resets its
 connection.
 
-**Later,** an empty library began to answer its list with 503, so the script and its control both exit 1 for that path. A copy
-that asks for `/v1/map` instead exits 0, and so does its control.
+**Later,** an empty folder began to [answer its list with 503](ready-on-empty-folder.md), so the script and its control both exit 1 for
+that path. An independent check (a model) found that to be the only reason. With `lectures/` made in that folder, the script exits 0.

@@ -18,5 +18,10 @@ A node that starts on an empty folder is still ready, and sends viewers of inges
 folder from a new one, on which it must serve synthetic lectures.
 
 Three other scripts ask for the list of an empty folder as a sign of life, and so no longer reach their verdict: `withdrawn-key-still-trusted`, `cut-key-file-taken` and `half-closed-gets-no-answer`.
-Copies that ask `/v1/map` exit 0, with their controls. The project has `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt`, `Tokens.OutlastAKeyFileThatIsCutInsideASecret` and
+With `lectures/` made in that folder they exit 0. The project has `CoursePlatform.ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt`, `Tokens.OutlastAKeyFileThatIsCutInsideASecret` and
 `Flood.AClientThatHasShutItsSendingHalfIsAnswered` for them.
+
+**Why they cannot pass as they are.** They start a new cluster on an empty folder, and want an empty list. A new cluster whose library
+was ingested beforehand, and is not mounted, has the same bytes in every folder, in etcd and in the store, and an empty list would be
+wrong there. So no node can tell the two apart, even by asking the others or by a note in etcd that a library was once seen. It refuses,
+until the first ingest or the operator has made `lectures/`.

@@ -15,6 +15,7 @@ Found by an independent tester (a model). The scripts are `withdrawn-keys-still-
 covers a running edge.
 
 **Scripts.** `withdrawn-keys-still-trusted` exits 0, and its control 0. `withdrawn-key-still-trusted` exits 2, and its control 2.
-The one that exits 2 stops before its trigger: it expects a list from an empty library, which now gives 503.
+The one that exits 2 stops before its trigger: it expects a list from an empty folder, which [must give 503](ready-on-empty-folder.md).
+An independent check (a model) found that to be the only reason. With `lectures/` made in that folder, it exits 0.
 
-A copy that asks for `/v1/map` instead exits 0, and so does its control.
+That check also found the test of a running edge less strict than the script, as it made no launch with the withdrawn key. It now does.

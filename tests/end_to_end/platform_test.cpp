@@ -121,6 +121,7 @@ TEST_F(CoursePlatform, ReplacesAKeyUnderItsOldIdAndThenWithdrawsIt) {
   EXPECT_EQ(status_with(token_of(next)), 200);
   publish({});
   EXPECT_EQ(launch(key_, log_in()).status, 401);
+  EXPECT_EQ(launch(next, log_in()).status, 401);
   EXPECT_EQ(status_with(token_of(next)), 401);
 }
 
