@@ -2,26 +2,23 @@
 
 **State:** open
 
-**Cost:** none
+**Cost:** Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms.
 
-Known from [the proxy's](../one-host-name.md) and [the browser's](../browser-failures.md) fault work. These are milliseconds from the
-click to the first picture, in Chromium behind nginx, on four cores of a busy machine. The last row's edge was not really frozen:
-the page dropped all that followed `admitted`.
+Known from [the proxy's](../one-host-name.md) and [the browser's](../browser-failures.md) fault work. In Chromium behind nginx, a
+start that had to dial a frozen edge took 453 to 502 ms. One whose edge fell silent after `admitted` took 776 to 826 ms for a
+recording.
 
-| The first edge | Synthetic lecture | Recording |
-|---|---|---|
-| Is well | 211, 178, 231, 197 | 223, 241, 261, 244 |
-| Is frozen, and the page is connected to it | 394, 440, 401, 445 | 440, 428, 426, 438 |
-| Is frozen, and must be dialled | 476, 479, **502**, 473 | 461, 476, 477, 453 |
-| Falls silent after `admitted` | 428, 396, 412, 413 | **826, 776, 824, 826** |
+**Cause.** Behind a proxy the rival's handshake waits for the frozen one, which had two thirds of the time. After `admitted`, the
+player allowed a key frame the time that it needs at 200 kbit/s, until frames had measured the link. A browser shows nothing of a
+message before its end, so a slow link and a frozen edge look alike.
 
-**Causes.** Behind a proxy the rival's handshake waits for the frozen one, which gets 150 ms more before it is cancelled. After
-`admitted`, the player allows a key frame the time that it needs at 200 kbit/s, until it has measured the link. A browser shows
-nothing of a message before its end, so a slow link and a frozen edge look alike.
+**Fix.** The first dial has half of the time. Until frames have come, the link's speed is taken as half that of the page's fastest
+download from the edge, such as the poster or the script.
 
-**Why they stay.** Each shorter wait would cancel healthy starts: on a crowded edge in the first case, on a weak link in the second.
-Those are far more common than a freeze in that moment. Neither was tried, as only the links benchmark could show the cost. Timing the
-poster's download might give the link's speed in advance.
+**What stays.** A page that had all its files in the browser's cache knows nothing of its link, and its first start is as late as
+before. Doubting every edge in time for a rival would restart healthy starts on slow links, which `web/test/renditions.test.ts`
+forbids. A small message from the edge just before the first frame would tell the two apart only in a TLS record of its own, and
+was not built. The links benchmark was not run again.
 
-**Tests.** The suite `KnownBug` in `web/test/connections.test.ts` has both cases. Two tests beside it hold the same starts to 500 ms with no
-proxy, and with small frames.
+**Tests.** In `web/test/connections.test.ts`, "nor does it behind a proxy, …" and "nor does one that freezes before a recording's
+first frame, …" fail without the fix. Its suite `KnownBug` has the page that has downloaded nothing.

@@ -82,7 +82,10 @@ async function run(token: string): Promise<void> {
     // Not otherwise under an open lecture, where a whole class may be waiting for its release.
     if (!player || shelf.outOfReach) refresh();
   }, REFRESH_MS);
+  const signIn: unknown = history.state;
   window.onpopstate = () => {
+    // That page of the history was opened with another course's token.
+    if (history.state !== signIn) return location.reload();
     player = showLecture(token, shelf);
     refresh();
   };

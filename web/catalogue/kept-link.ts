@@ -35,12 +35,20 @@ export async function keepLinkIfRefused(api: Api): Promise<void> {
   if ([401, 403].includes(error.status) && location.search === search) keepLink();
 }
 
+/** It need not be released yet. */
+function isPermitted(api: Api, lecture: string): Promise<boolean> {
+  return api.json(`lectures/${lecture}`).then(
+    () => true,
+    (error: unknown) => error instanceof HttpError && error.opensIn !== undefined,
+  );
+}
+
 /** Puts a kept link into the address, if this student may follow it and chose no other lecture. */
 export async function followKeptLink(api: Api): Promise<void> {
   const [, lecture, t] = new RegExp(`${COOKIE}=(\\d+)(?:@([\\d:]+))?`).exec(document.cookie) ?? [];
   const chosen = new URLSearchParams(location.search).get("lecture");
   if (!lecture || (chosen ?? lecture) !== lecture) return;
-  if (!chosen && !(await api.json(`lectures/${lecture}`).catch(() => undefined))) return;
+  if (!chosen && !(await isPermitted(api, lecture))) return;
   setCookie("", 0);
   history.replaceState(history.state, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
 }

@@ -19,6 +19,7 @@ export interface StudentOptions {
   token: string;
   /** The address that its WebSockets are dialled from. */
   localAddress?: string;
+  /** Without it nothing is painted, and the playhead is the screen. */
   onShown?: (frame: number, payload: Uint8Array) => void;
   onDialled?: () => void;
 }
@@ -75,7 +76,7 @@ export class Student {
     const painter = new Painter({ prepare() {}, paint, close() {} }, () => undefined);
     this.display = setInterval(() => {
       session.tick();
-      if (session.viewing) painter.refresh(session.viewing);
+      if (session.viewing && onShown) painter.refresh(session.viewing);
     }, REFRESH_MS);
     return (this.session = session);
   }

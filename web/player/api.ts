@@ -1,4 +1,4 @@
-import { expiryOf, studentOf } from "./claims.js";
+import { expiryOf, permitTheSame, studentOf } from "./claims.js";
 import type { Rendition } from "./core/ladder.js";
 import type { Route } from "./core/protocol.js";
 
@@ -79,6 +79,9 @@ export class Api {
   /** The one that answered last. */
   private host: string;
   private ownToken = "";
+  /** The latest that permits the same as one that an edge has taken. */
+  private provenToken?: string;
+  private left = false;
   private named?: string;
   private renewal = Promise.resolve();
   private renewedAt = -Infinity;
@@ -93,7 +96,8 @@ export class Api {
   /** The page's token, or the last before the page went on to another student. */
   get token(): string {
     this.keepToken();
-    return this.ownToken;
+    const { left, provenToken } = this;
+    return left && provenToken && expiryOf(provenToken) > Date.now() ? provenToken : this.ownToken;
   }
 
   /** Whom the first token with a name was for. */
@@ -110,9 +114,24 @@ export class Api {
     return pageEdges().has(this.home);
   }
 
+  /** In kbit/s, of the page's fastest download from the server, such as a poster. 0 if it had none. */
+  get downloadRate(): number {
+    const rates = (performance.getEntriesByType("resource") as PerformanceResourceTiming[])
+      .filter(({ name }) => name.startsWith(`${this.server.origin}/`))
+      .map((each) => (8 * each.transferSize) / Math.max(each.responseEnd - each.requestStart, 1));
+    return Math.max(0, ...rates);
+  }
+
   /** Call when the page has set one. */
   keepToken(): void {
     if (!this.studentChanged) this.ownToken = this.credentials.token.trim();
+    if (this.provenToken && permitTheSame(this.provenToken, this.ownToken))
+      this.provenToken = this.ownToken;
+  }
+
+  /** The page's token may now be for its next lecture alone, and a last save may be owed. */
+  leaveLecture(): void {
+    this.left = true;
   }
 
   /** A few of these are asked too when the server does not answer. */
@@ -213,7 +232,9 @@ export class Api {
   }
 
   private async ask(host: string, path: string): Promise<Response> {
+    const { token } = this;
     const response = await this.fetchFrom(host, path);
+    if (response.ok) this.provenToken = token;
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
     if (!answered) throw new HttpError(503);
     this.host = host;

@@ -4,6 +4,9 @@ interface Claims {
   iss?: string;
   sub?: string;
   exp?: number;
+  lectures?: unknown;
+  courses?: unknown;
+  preview?: unknown;
 }
 
 function claimsOf(token: string): Claims {
@@ -25,4 +28,11 @@ export function expiryOf(token: string): number {
 export function studentOf(token: string): string | undefined {
   const { iss, sub } = claimsOf(token);
   return sub === undefined ? undefined : JSON.stringify([iss, sub]);
+}
+
+export function permitTheSame(one: string, other: string): boolean {
+  const [first, second] = [one, other]
+    .map(claimsOf)
+    .map(({ lectures, courses, preview }) => JSON.stringify([lectures, courses, preview]));
+  return first === second;
 }

@@ -91,7 +91,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   get paused(): boolean {
-    return this.session?.paused ?? true;
+    return !this.playWhenReady && (this.session?.paused ?? true);
   }
 
   get duration(): number {
@@ -99,7 +99,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   get currentTime(): number {
-    return (this.session?.position ?? 0) / FRAMES_PER_SECOND;
+    return (this.session?.position ?? this.startFrame() ?? 0) / FRAMES_PER_SECOND;
   }
 
   set currentTime(seconds: number) {
@@ -172,9 +172,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.session?.pause();
   }
 
-  private cancelPlay(): void {
+  private cancelPlay(error = "AbortError", why = "The play was interrupted."): void {
     this.playWhenReady = false;
-    this.playPromise.reject("AbortError", "The play was interrupted.");
+    this.playPromise.reject(error, why);
   }
 
   onPreferences({ muted, volume, language }: Preferences): void {
@@ -206,7 +206,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { signal } = (this.lifetime = new AbortController());
     document.addEventListener("visibilitychange", () => this.onVisibilityChange(), { signal });
     window.addEventListener("focus", () => this.session?.checkPlace(), { signal });
-    window.addEventListener("pagehide", () => this.session?.savePlace(), { signal });
+    // On its way to another site, Firefox ends a page's connections before `pagehide`.
+    for (const leaving of ["beforeunload", "pagehide"])
+      window.addEventListener(leaving, () => this.session?.savePlace(), { signal });
     this.addEventListener("pointerup", () => this.presentation?.sound?.wake(), { signal });
     this.resizes.observe(this.controls.part("picture"));
     // After the page's script has finished setting attributes.
@@ -217,12 +219,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.unload();
     this.lifetime = undefined;
     this.resizes.disconnect();
+    // A page that only moves the element has put it back by then.
+    queueMicrotask(() => this.isConnected || this.cancelPlay());
   }
 
   attributeChangedCallback(name: string, _old: string | null, value: string | null): void {
     if (name === "token") return this.onToken();
     if (name !== "start") return this.lifetime && this.reload();
-    this.startMoment.set(parseTime(value), null);
+    const frame = parseTime(value);
+    this.startMoment.set(frame, null);
+    if (frame !== undefined && !this.session?.viewing) this.session?.startAt(frame);
     // It belongs to the lecture that is named when the page's script has finished.
     queueMicrotask(() => this.startFrame());
   }
@@ -267,7 +273,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private async load(signal: AbortSignal): Promise<void> {
     const lecture = this.getAttribute("lecture");
     if (lecture === null || signal.aborted) return;
-    if (!/^\d{1,9}$/.test(lecture)) return this.controls.notice.show(MESSAGES.notFound);
+    if (!/^\d{1,9}$/.test(lecture)) return this.refuseLoad(MESSAGES.notFound);
     const api = new Api(new URL(this.getAttribute("server") ?? "./", import.meta.url), this);
     this.api = api;
     this.tokenNotice = () => api.refusal || MESSAGES.expired;
@@ -282,7 +288,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (decodable && !signal.aborted) return this.present(api, session);
         session.close();
         if (signal.aborted) return;
-        return this.controls.notice.show(isSecureContext ? MESSAGES.picture : MESSAGES.insecure);
+        return this.refuseLoad(isSecureContext ? MESSAGES.picture : MESSAGES.insecure);
       } catch (error) {
         if (signal.aborted) return;
         const final = messageForFinalError(error);
@@ -296,11 +302,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         this.controls.render();
         // The page's `refreshToken` may do better next time.
         const renewable = error instanceof HttpError && error.status === 401 && this.refreshToken;
-        this.loadRefused = final !== undefined && !renewable && token === api.token;
-        if (this.loadRefused) return this.playPromise.reject("NotSupportedError", final!);
+        if (final !== undefined && !renewable && token === api.token) return this.refuseLoad(final);
         await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }
+  }
+
+  private refuseLoad(why: string): void {
+    this.loadRefused = true;
+    this.controls.notice.show(why);
+    this.cancelPlay("NotSupportedError", why);
   }
 
   private awaitRelease(opensIn: number, signal: AbortSignal): Promise<void> {
@@ -370,7 +381,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
     if (state === this.announced) return;
-    const events = state === "ended" && this.announced === "play" ? ["pause", state] : [state];
+    // Only what was playing can pause.
+    const events = this.announced === "play" ? ["pause"] : [];
+    if (state !== "pause") events.push(state);
     this.announced = state;
     if (state === "play") this.startMoment.spend(this.getAttribute("lecture")!);
     // A listener may call the player, which is in the middle of a tick.

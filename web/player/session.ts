@@ -83,7 +83,12 @@ export class Session implements Environment {
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
-    this.ladder = new Ladder(lecture.renditions ?? [], lecture.key_interval, this.routes.path);
+    this.ladder = new Ladder(
+      lecture.renditions ?? [],
+      lecture.key_interval,
+      this.routes.path,
+      () => api.downloadRate,
+    );
     this.dialler = new Dialler(api, options.sockets, lecture.id, () => this.tick());
     this.record = JSON.stringify([api.server, api.student, lecture.id]);
     // The warm connection is kept for the play.
@@ -255,6 +260,7 @@ export class Session implements Environment {
   /** The connection stays until the last save is answered. */
   close(): void {
     this.closed = true;
+    this.api.leaveLecture();
     this.options.sockets.onClosed(this);
     this.retire();
     if (this.device) this.options.departures.releaseDevice(this.device);

@@ -12,6 +12,7 @@ export interface Timeline {
 export type SoundMessage =
   | { type: "samples"; start: number; samples: Stereo }
   | { type: "timeline"; timeline?: Timeline }
+  | { type: "ticks"; wanted: boolean }
   | { type: "close" };
 
 declare const currentTime: number;
@@ -28,6 +29,7 @@ class SoundProcessor extends AudioWorkletProcessor {
   private timeline?: Timeline;
   private used = HOP;
   private hops = 0;
+  private ticks = false;
   private closed = false;
 
   constructor() {
@@ -35,6 +37,7 @@ class SoundProcessor extends AudioWorkletProcessor {
     this.port.onmessage = ({ data }: MessageEvent<SoundMessage>) => {
       if (data.type === "samples") this.stretcher.add(data.start, data.samples);
       else if (data.type === "timeline") this.timeline = data.timeline;
+      else if (data.type === "ticks") this.ticks = data.wanted;
       else this.closed = true;
     };
   }
@@ -57,7 +60,7 @@ class SoundProcessor extends AudioWorkletProcessor {
     );
     this.used = 0;
     // The page's own timers are throttled while its tab is hidden. This clock is not.
-    if (line && ++this.hops % HOPS_PER_TICK === 0) this.port.postMessage("tick");
+    if (this.ticks && ++this.hops % HOPS_PER_TICK === 0) this.port.postMessage("tick");
   }
 }
 

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
+import { SILENCE_MS } from "../player/core/timing.js";
 import type { Session } from "../player/session.js";
 import { LECTURE, routeTo } from "./support/network.js";
 import { Page } from "./support/page.js";
@@ -180,20 +181,39 @@ test("nor does a frozen edge whose rival has a slow handshake", async (t) => {
   assertOnTime(await timeToStart(page, 0));
 });
 
+test("nor does it behind a proxy, where the rival must wait for its turn", async (t) => {
+  const page = new Page(t);
+  page.route = routeTo("site/edges/a", "site/edges/b");
+  page.b.handshakeDelay = 160;
+  assertOnTime(await timeToStart(page, 0));
+});
+
+function pageOfARecording(context: TestContext): Page {
+  const page = new Page(context);
+  const size = { codec: "", width: 640, height: 360, mean_kbit_s: 250, peak_kbit_s: 400 };
+  page.lecture = { ...LECTURE, renditions: [{ id: 0, ...size }] };
+  return page;
+}
+
+/** The browser's record of a poster that took so long. */
+function download(context: TestContext, responseEnd: number): void {
+  const poster = { name: "http://a/v1/poster", transferSize: 40_000, requestStart: 0, responseEnd };
+  context.mock.method(performance, "getEntriesByType", () => [poster]);
+}
+
+test("nor does one that freezes before a recording's first frame, on a link known to be fast", async (t) => {
+  download(t, 30);
+  assertOnTime(await timeToStart(pageOfARecording(t), 15));
+});
+
+test("on a link known to be slow, that frame gets its time", async (t) => {
+  download(t, 1000);
+  assert((await timeToStart(pageOfARecording(t), 15)) > SILENCE_MS);
+});
+
 describe("KnownBug", () => {
   test("a recording starts late if its edge freezes just after it has admitted", async (t) => {
-    const page = new Page(t);
-    const size = { codec: "", width: 640, height: 360, mean_kbit_s: 250, peak_kbit_s: 400 };
-    page.lecture = { ...LECTURE, renditions: [{ id: 0, ...size }] };
-    const wait = await timeToStart(page, 15);
-    assert.throws(() => assertOnTime(wait), /the start took/);
-  });
-
-  test("behind a proxy, a start that meets a frozen edge is late", async (t) => {
-    const page = new Page(t);
-    page.route = routeTo("site/edges/a", "site/edges/b");
-    page.b.handshakeDelay = 160;
-    const wait = await timeToStart(page, 0);
+    const wait = await timeToStart(pageOfARecording(t), 15);
     assert.throws(() => assertOnTime(wait), /the start took/);
   });
 });

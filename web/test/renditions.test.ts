@@ -127,6 +127,11 @@ class Rig implements Environment {
     }
   }
 
+  /** The link carries nothing for so many milliseconds. */
+  hold(duration: number): void {
+    this.linkFreeAt = this.time + duration;
+  }
+
   /** The time for which pictures stood for over 150 ms. It fails if a frame was skipped. */
   frozen(): number {
     return this.shown.slice(1).reduce((sum, { frame, at }, before) => {
@@ -201,6 +206,19 @@ test("a clean 5 Mbit/s link has its rendition within 5 s, with no freeze", () =>
   assert.equal(rig.rendition, STANDARD);
   rig.run(20);
   assert.equal(rig.frozen(), 0);
+});
+
+test("a stall at the start of each of two runs does not shrink the picture", () => {
+  const rig = new Rig(100_000);
+  rig.run(12);
+  for (const frame of [5000, 9000]) {
+    rig.viewing.seek(frame);
+    rig.run(1);
+    rig.hold(600);
+    rig.run(2);
+  }
+  assert.equal(rig.viewing.playhead.stalls, 2);
+  assert.equal(rig.rendition, STANDARD);
 });
 
 test("the size on the screen decides between the large renditions", () => {

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { test } from "node:test";
 import { Path } from "../player/core/path.js";
 import { Playhead } from "../player/core/playhead.js";
 import { LECTURE, PAYLOAD_BYTES } from "./support/network.js";
@@ -226,21 +226,62 @@ test("a first message that was late does not delay the start twice", () => {
   assert.equal(playhead.position, 1);
 });
 
-describe("KnownBug", () => {
-  test("a slow decoder skips frames", () => {
-    const rig = playing();
+for (const seconds of [10, 600]) {
+  test(`a slow decoder skips no frame, with a buffer of ${seconds} s`, () => {
+    const rig = new Rig(1010, { limits: { seconds, bytes: 1e9 } });
+    rig.run(3000);
     rig.decodeTime = 80;
-    rig.run(20_000);
-    assert.throws(() => assert.deepEqual(rig.starts(), [1010], "it skipped"), /it skipped/);
+    for (let step = 0; step < 600; step++) {
+      rig.run(100);
+      assert(rig.viewing.position - rig.painted.at(-1)!.frame < 20, "the sound has run ahead");
+    }
+    assert.deepEqual(rig.starts(), [1010]);
+    assert(rig.painted.length > 600);
   });
+}
 
-  test("a slow decoder plays on in a pause", () => {
+for (const action of ["pause", "stop"] as const) {
+  test(`a slow decoder shows nothing after a ${action}, which saves the next frame`, () => {
     const rig = playing();
     rig.decodeTime = 80;
     rig.run(4000);
-    rig.viewing.pause();
-    const painted = rig.painted.length;
+    rig.viewing[action]();
+    const last = rig.painted.at(-1)!;
     rig.run(5000);
-    assert.throws(() => assert(rig.painted.length <= painted + 3, "it played on"), /it played on/);
+    assert.deepEqual([rig.painted.at(-1), rig.stored], [last, last.frame + 1]);
+    if (action === "stop") return;
+    rig.viewing.resume();
+    rig.run(2000);
+    assert.deepEqual(rig.starts(), [1010]);
+    assert(rig.painted.at(-1)!.frame > last.frame + 10);
   });
+}
+
+test("a pause that a busy page handles late shows nothing that fell due meanwhile", () => {
+  const rig = playing(0, 60_000);
+  rig.viewing.seek(0);
+  rig.run(1000);
+  const last = rig.painted.at(-1)!;
+  rig.freeze(1000);
+  rig.viewing.tick();
+  rig.viewing.pause();
+  rig.run(1000);
+  assert.deepEqual([rig.painted.at(-1), rig.stored], [last, last.frame + 1]);
+});
+
+test("a tab that is hidden while its decoder is behind plays on", () => {
+  const rig = playing();
+  rig.decodeTime = Infinity;
+  rig.run(2000);
+  const { position } = rig.viewing;
+  rig.run(10_000, { visible: false });
+  assert(rig.viewing.position > position + 200);
+});
+
+test("a decoder that catches up after a glance at another tab does not hold the sound", () => {
+  const rig = playing();
+  rig.run(3000, { visible: false });
+  rig.decodeTime = 10;
+  rig.run(3000);
+  assert.deepEqual([rig.starts(), rig.viewing.playhead.stalls], [[1010], 0]);
 });

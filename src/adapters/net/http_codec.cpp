@@ -169,7 +169,11 @@ std::string format_response_head(const HttpResponse& response, bool keep_alive) 
   append_header(head, "Content-Length", std::to_string(response.content().size()));
   append_header(head, "Connection", keep_alive ? "keep-alive" : "close");
   append_header(head, "X-Content-Type-Options", "nosniff");
-  if (response.allow_any_origin) append_header(head, "Access-Control-Allow-Origin", "*");
+  if (response.allow_any_origin) {
+    append_header(head, "Access-Control-Allow-Origin", "*");
+    // An embedded player learns its link's speed from what it has downloaded.
+    append_header(head, "Timing-Allow-Origin", "*");
+  }
   for (const auto& [name, value] : response.headers) append_header(head, name, value);
   return head.append("\r\n");
 }

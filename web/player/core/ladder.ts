@@ -51,6 +51,7 @@ export class Ladder {
   /** In the screen's pixels. Nothing is gained by a rendition above the first that fills it. */
   shownWidth = Infinity;
   private probes: { kbit_s: number; delay: number }[] = [];
+  private probed = false;
   /** The size of a message with no key frame, for each frame in it. */
   private plainFrameBytes = 0;
   /** The mean delay of messages that no key frame has held up. A busy page's few long ones count little. */
@@ -67,6 +68,8 @@ export class Ladder {
     private readonly rungs: Rendition[],
     private readonly keyInterval: number,
     private readonly path: Path,
+    /** In kbit/s, what the link has shown before any frame came. */
+    private readonly downloadRate = (): number => 0,
   ) {}
 
   /** For a start or a seek, whose first picture must not wait long for its lead-in. */
@@ -102,6 +105,7 @@ export class Ladder {
   /** A paused picture comes as fast as the link can carry it, and so is a probe too. */
   noteBurst(bytes: number, delay: number): void {
     const kbit_s = (8 * bytes) / (delay + UNSEEN_DELAY_MS);
+    this.probed = true;
     this.probes = [...this.probes, { kbit_s, delay }].slice(-PROBES_KEPT);
   }
 
@@ -116,7 +120,14 @@ export class Ladder {
   /** How long the link may need for one key frame. */
   keyFrameTime(rendition: number): number {
     const rung = this.rungs.find(({ id }) => id === rendition);
-    return rung ? this.leadInBits(rung, 0) / Math.max(this.sureCapacity, SLOWEST_KBIT_S) : 0;
+    // Half, as a link may let a short burst through faster than it can keep up.
+    const known = this.probed ? this.sureCapacity : this.downloadRate() / 2;
+    return rung ? this.leadInBits(rung, 0) / Math.max(known, SLOWEST_KBIT_S) : 0;
+  }
+
+  /** Each run starts with a small cushion, so its first stall says nothing about the rendition. */
+  noteRun(): void {
+    this.stalledAt = -Infinity;
   }
 
   noteStall(now: number): void {

@@ -1,12 +1,23 @@
 import type { Path } from "./path.js";
-import { Playhead } from "./playhead.js";
+import { Playhead, SLEEP_MS } from "./playhead.js";
 import type { Saver } from "./saver.js";
 
 /** What is wrong with the viewer's place, for as long as it is. */
 export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "superseded" };
 
-// In frames. A display that trails by more is hidden, and the student was listening.
-const PAINTER_LAG = 10;
+// In frames. A display that trails by no more is only waiting for its next refresh.
+const REFRESH_LAG = 3;
+// The ground that a decoder may lose before the sound waits for it.
+const DECODER_LAG = 10;
+
+/** A display that is in sight, as of its latest refresh. */
+interface Display {
+  /** Its next frame, which may trail the playhead. */
+  unpainted: number;
+  /** Present while it waits for its decoder. */
+  decoding?: { firstLag: number; holds: boolean };
+  refreshedAt?: number;
+}
 
 /** Where the screen stands, and the rules that tie it to the saved position. */
 export class Place {
@@ -14,14 +25,13 @@ export class Place {
   shownAny = false;
   /** The frame that belongs on the screen. */
   onScreen?: number;
-  /** The next frame for the display, which may trail the playhead. */
-  unpainted = 0;
   /** Where the present run of frames began. A new object marks each break. */
   cut = { frame: 0 };
   /** After a stall, the screen waits for its place to be acknowledged. */
   gated = false;
   /** Where the viewer stood before a rewind. 0 once they have gone somewhere themselves. */
   private rewoundFrom = 0;
+  private display?: Display;
 
   constructor(
     private readonly saver: Saver,
@@ -33,6 +43,15 @@ export class Place {
   get settled(): boolean {
     const { superseded, acknowledged = 0 } = this.saver;
     return superseded || acknowledged >= this.playhead.position;
+  }
+
+  get awaitsDecoder(): boolean {
+    return this.display?.decoding !== undefined;
+  }
+
+  /** The first frame that the student is still to see, or to hear if the display is hidden. */
+  get unseen(): number {
+    return Math.min(this.display?.unpainted ?? Infinity, this.playhead.position);
   }
 
   /** For a viewer who is at `position`, or has asked for it. */
@@ -48,11 +67,32 @@ export class Place {
     this.onScreen = undefined;
     this.rewoundFrom = 0;
     this.cut = { frame };
+    this.display &&= { unpainted: frame };
+  }
+
+  /** At each refresh. A decoder that loses ground holds the playhead until it has caught up. */
+  onRefreshed(unpainted: number, awaitsDecoder: boolean): void {
+    const lag = this.playhead.position - unpainted;
+    const { firstLag = lag, holds = false } = this.display?.decoding ?? {};
+    const decoding = { firstLag, holds: holds || lag >= firstLag + DECODER_LAG };
+    this.display = { unpainted, decoding: awaitsDecoder ? decoding : undefined };
+  }
+
+  /** For a pause or a stop. The frames that the display still owes are left for the next play. */
+  stopAtPicture(): void {
+    const { unseen, playhead } = this;
+    if (!this.awaitsDecoder && playhead.position - unseen <= REFRESH_LAG) return;
+    playhead.position = unseen;
+    this.onScreen = unseen > this.cut.frame ? unseen - 1 : undefined;
+    this.display = { unpainted: unseen };
   }
 
   /** Passes the frames before `end` that are due. True if there was any. */
   advance(now: number, end: number): boolean {
-    if (!this.playhead.advance(now, end)) return false;
+    // A display that is not refreshed is hidden, and nothing waits for it.
+    if (this.display && now > (this.display.refreshedAt ??= now) + SLEEP_MS)
+      this.display = undefined;
+    if (!this.playhead.advance(now, this.display?.decoding?.holds ? 0 : end)) return false;
     this.shownAny = true;
     this.onScreen = this.playhead.position - 1;
     return true;
@@ -75,11 +115,7 @@ export class Place {
   /** Leaves a screen alone that has not passed `frame`. True if it went back. */
   rewind(frame: number): boolean {
     const { position } = this.playhead;
-    const unseen = position - this.unpainted;
-    const from = Math.max(
-      unseen > 0 && unseen <= PAINTER_LAG ? this.unpainted : position,
-      this.rewoundFrom,
-    );
+    const from = Math.max(this.unseen, this.rewoundFrom);
     this.save(Math.min(frame, position));
     if (frame >= position) return false;
     this.moveTo(frame);

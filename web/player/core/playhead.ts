@@ -8,7 +8,7 @@ const HURRIED_MS = 40;
 const MESSAGE_FRAMES = 6;
 // Frames, sound and even a hidden tab's timers come more often. The page was suspended, so
 // nobody saw or heard what fell due meanwhile.
-const SLEEP_MS = 1500;
+export const SLEEP_MS = 1500;
 
 /**
  * The clock that picture and sound both follow. It runs a cushion behind the socket's schedule.

@@ -139,7 +139,11 @@ export class Request {
     if (older !== this.shaking) this.turnBegan = now;
     this.shaking = older;
     if (!older || !newer || now < this.turnBegan + (this.environment.handshakeTurn ?? 0)) return;
-    if (now >= newer.asked + Math.max(handshake, HEDGE_MS)) this.giveUpOn(older.link);
+    // An action's first dial has half of its time, so that the rival has as much.
+    const halfTime = this.answerBy - ANSWER_BY_MS / 2;
+    const rivalsDue = newer.asked + Math.max(handshake, HEDGE_MS);
+    const first = this.turnBegan < this.answerBy - ANSWER_BY_MS + HEDGE_MS;
+    if (now >= (first ? Math.min(halfTime, rivalsDue) : rivalsDue)) this.giveUpOn(older.link);
   }
 
   private hedgeTime({ handshake, path }: Routes): number {

@@ -226,6 +226,7 @@ export class Viewing implements FeedListener {
     if (this.paused) return;
     this.paused = true;
     this.connectAt = -Infinity;
+    this.stopAtPicture();
     const waits = this.awaitsAnswer || (this.jump && this.id === 0);
     if (waits && !this.booking) return this.savePlace();
     this.move(this.position, this.speed, true);
@@ -273,6 +274,7 @@ export class Viewing implements FeedListener {
   stop(): void {
     if (this.stopped) return;
     this.connectAt = -Infinity;
+    this.stopAtPicture();
     this.savePlace();
     this.playhead.position = this.position;
     this.playhead.hold();
@@ -416,7 +418,7 @@ export class Viewing implements FeedListener {
     this.advanceScreen();
     const { playhead } = this;
     this.buffer.continueFrom((leadIn ?? frames).first);
-    if (leadIn) this.buffer.append(leadIn.payloads, playhead.position);
+    if (leadIn) this.buffer.append(leadIn.payloads, this.place.unseen);
     // Frames with no key frame cannot be decoded. A seek is sure to bring a lead-in.
     if (!this.jump && playhead.position < this.buffer.oldest) return this.startAgain(0);
     if (this.environment.now() >= this.admittedAt + PROVEN_SERVICE_MS) this.backoff.reset();
@@ -430,7 +432,7 @@ export class Viewing implements FeedListener {
     this.patient = false;
     this.interrupted = held;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
-    this.buffer.append(frames.payloads, playhead.position);
+    this.buffer.append(frames.payloads, this.place.unseen);
     // A stream that was opened for a paused viewer's picture has done its job.
     const previewed = this.paused && !this.jump && frames.first === playhead.position;
     const full = afterProgress(this.bufferState(playhead.position)).kind === "halt";
@@ -514,6 +516,10 @@ export class Viewing implements FeedListener {
     if (!this.canShow(position)) this.buffer.continueFrom(position);
     this.feed.abandonFrames();
     this.lost = true;
+  }
+
+  private stopAtPicture(): void {
+    if (!this.jump && !this.ended) this.place.stopAtPicture();
   }
 
   private canShow(frame: number): boolean {
@@ -650,6 +656,7 @@ export class Viewing implements FeedListener {
 
   private runScreen(): void {
     this.saveFirstFrame = true;
+    this.ladder.noteRun();
     this.playhead.run(this.playingSpeed, this.actedAt);
   }
 

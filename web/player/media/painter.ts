@@ -9,6 +9,8 @@ const MOST_QUEUED_FRAMES = 3;
 const MOST_MISSED_FRAMES = 100;
 
 export interface PictureSource {
+  /** It has given up on the frames that it was prepared for. */
+  readonly failed?: boolean;
   /** Gets ready to paint `frame` and those after it. */
   prepare(buffer: FrameBuffer, frame: number): void;
   /** False if it is not ready yet. */
@@ -35,15 +37,18 @@ export class Painter {
     const { cut, onScreen = -1 } = place;
     if (cut !== this.cut) this.next = cut.frame;
     this.cut = cut;
-    if (onScreen - this.next > MOST_MISSED_FRAMES) this.next = onScreen;
+    if (onScreen - this.next > MOST_MISSED_FRAMES && !place.awaitsDecoder) this.next = onScreen;
     // Frames before the buffer's first key frame cannot be decoded.
     if (onScreen >= buffer.oldest) this.next = Math.max(this.next, buffer.oldest);
     this.source.prepare(buffer, this.next);
-    while (this.next <= onScreen && this.source.paint(buffer, this.next)) {
+    let ready = true;
+    while (this.next <= onScreen && (ready = this.source.paint(buffer, this.next))) {
       this.onPainted(this.next++);
       if (onScreen - this.next < MOST_QUEUED_FRAMES) break;
     }
-    place.unpainted = this.next;
+    const comes = !this.source.failed && buffer.renditionAt(this.next) !== undefined;
+    // A listener to a painted frame may have moved the player.
+    if (place.cut === cut) place.onRefreshed(this.next, !ready && comes);
   }
 
   /** Call in place of `refresh`, for as long as the screen stands at that frame. */

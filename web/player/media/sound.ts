@@ -29,6 +29,7 @@ export class Sound {
   private cut?: Place["cut"];
   private unfed = 0;
   private sounding = false;
+  private ticks = false;
   private volume = 1;
 
   /** `onSilenced` means that the system has taken the sound away, as for a phone call. */
@@ -84,8 +85,10 @@ export class Sound {
     this.gain.gain.setTargetAtTime(volume ** 2, this.context.currentTime, 0.01);
   }
 
-  follow({ playhead, buffer, place: { cut } }: Viewing): void {
+  follow({ playhead, buffer, paused, place: { cut } }: Viewing): void {
     if (!this.node) return;
+    // In an outage too, or a hidden tab would try again only once a minute.
+    if (paused === this.ticks) this.tell({ type: "ticks", wanted: (this.ticks = !paused) });
     const speakerDelay = 1000 * (this.context.baseLatency + (this.context.outputLatency || 0));
     playhead.leastCushion = CUSHION_MS + Math.min(speakerDelay, MOST_SPEAKER_DELAY_MS);
     // What the speaker is playing at this instant, on both clocks.

@@ -25,6 +25,10 @@ export class VideoSource implements PictureSource {
     private readonly onChange: (works: boolean) => void,
   ) {}
 
+  get failed(): boolean {
+    return this.errors >= MOST_ERRORS_IN_A_ROW && this.decoder?.state !== "configured";
+  }
+
   prepare(buffer: FrameBuffer, frame: number): void {
     const key = buffer.keyBefore(frame);
     const lostTrack = frame < this.wanted || key > this.unfed || this.unfed < buffer.oldest;
@@ -35,7 +39,7 @@ export class VideoSource implements PictureSource {
       if (lostTrack) this.discard(Infinity);
       this.closeDecoder();
       // What keeps failing is left alone, and each other key frame gets one try.
-      if (!buffer.at(key) || (this.errors >= MOST_ERRORS_IN_A_ROW && key === this.begunAt)) return;
+      if (!buffer.at(key) || (this.failed && key === this.begunAt)) return;
       this.decoder = this.makeDecoder();
       this.unfed = this.begunAt = key;
     }

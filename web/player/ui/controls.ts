@@ -13,8 +13,6 @@ import { loadPreferences, type Preferences, storePreferences } from "./preferenc
 import { formatTime, linkToFrame } from "./time.js";
 
 const IDLE_AFTER_MS = 3000;
-// A small window may never hold much more of the player than this.
-const IN_VIEW_SHARE = 0.25;
 
 export interface ControlsOwner {
   readonly session?: Session;
@@ -57,7 +55,6 @@ export class Controls implements Commands {
   private usingPointer = false;
   private scrubbing = false;
   private activeAt = 0;
-  private inView = false;
 
   constructor(
     private readonly root: ShadowRoot,
@@ -76,15 +73,11 @@ export class Controls implements Commands {
     const line = root.querySelector<HTMLElement>(".notice")!;
     const placeLine = this.part("notices").appendChild(line.cloneNode(true) as HTMLElement);
     this.notice = new Notice(line);
-    this.placeNotice = new PlaceNotice(placeLine, () => owner.play());
+    this.placeNotice = new PlaceNotice(placeLine, this.part("continue"), () => owner.play());
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
     this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;
     this.listen();
-    new IntersectionObserver(
-      (entries) => (this.inView = entries.at(-1)!.intersectionRatio >= IN_VIEW_SHARE),
-      { threshold: IN_VIEW_SHARE },
-    ).observe(this.frame);
   }
 
   part<Part extends HTMLElement>(id: string): Part {
@@ -120,15 +113,17 @@ export class Controls implements Commands {
     setAttribute(this.part("cc"), "aria-pressed", String(captions));
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
-    this.placeNotice.render(session, this.inView && !document.hidden);
+    this.placeNotice.render(session);
     if (session) return this.renderLecture(session);
     setText(this.part("invitation"), "Play");
     setText(this.part("continue"), "");
   }
 
   togglePlay(): void {
-    if (this.owner.session?.paused === false) this.owner.session.pause();
-    else this.owner.play();
+    const { session } = this.owner;
+    if (session?.paused === false) return session.pause();
+    this.owner.play();
+    if (session?.offer) this.placeNotice.reveal();
   }
 
   skip(seconds: number): void {

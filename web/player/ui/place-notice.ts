@@ -5,6 +5,7 @@ import { gestureBegan } from "./gesture.js";
 import { MESSAGES } from "./messages.js";
 import { Notice, type NoticeOptions } from "./notice.js";
 import { formatTime } from "./time.js";
+import { Visibility } from "./visibility.js";
 
 function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
   switch (trouble.kind) {
@@ -23,24 +24,35 @@ function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"
 /** Says what is wrong with the student's place, on a line that other messages cannot take. */
 export class PlaceNotice {
   private readonly notice: Notice;
+  private readonly line: Visibility;
+  private readonly button: Visibility;
   /** What it last said. Once dismissed, that is not said again until something changes. */
   private said = "";
 
+  /** Before the first play, the offer is `button`, beside the one that starts. */
   constructor(
     private readonly box: HTMLElement,
+    button: HTMLElement,
     private readonly play: () => void,
   ) {
     this.notice = new Notice(box);
+    this.line = new Visibility(box);
+    this.button = new Visibility(button);
   }
 
-  /** `inSight` means that the student can see it. */
-  render(session: Session | undefined, inSight: boolean): void {
+  /** For a student who has pressed Play, and will be asked about an offer. */
+  reveal(): void {
+    this.line.reveal();
+  }
+
+  render(session: Session | undefined): void {
     const trouble = session?.viewing?.placeTrouble;
-    // Before the first play, the offer is a button beside the one that starts.
-    const offer = session?.viewing && trouble?.kind !== "rewound" ? session.offer : undefined;
+    // A paused player goes on only once its offer has been read, so nothing may hide that.
+    const yields = trouble?.kind === "rewound" && !session?.paused;
+    const offer = session?.viewing && !yields ? session.offer : undefined;
     session?.onSight({
-      place: inSight && trouble?.kind !== "rewound",
-      takeover: inSight && !offer && trouble?.kind === "superseded",
+      place: offer ? this.line.inSight : session.offer && this.button.inSight,
+      takeover: !offer && trouble?.kind === "superseded" && this.line.inSight,
     });
     const saying = JSON.stringify(offer ?? trouble ?? "");
     if (saying === this.said) return;

@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import { Cluster } from "./cluster.js";
-import { launchFirefox, Viewer } from "./viewer.js";
+import { launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -37,6 +38,26 @@ test("Firefox shows exactly the frames that are asked for, and saves the place",
   await viewer.until(() => painted.at(-1)!.frame > 630);
   assert((await viewer.pauseAndSave()) > 25);
   assert.deepEqual(await viewer.runStarts(), [0, 613]);
+});
+
+test("a student who follows a link to another site has their place saved", async (t) => {
+  // Firefox may end the connections as soon as it sets out, and here it always does.
+  const script = `window.WebSocket = class extends WebSocket {
+    constructor(...given) {
+      super(...given);
+      addEventListener("pagehide", () => this.close(), true);
+      addEventListener("visibilitychange", () => this.close(), true);
+    }
+  }`;
+  const viewer = await embed(t, "cem", script);
+  await viewer.play();
+  await viewer.watch(30);
+  await viewer.page.goto(`${cluster.origin}/icon.svg`);
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(100)) {
+    const stored = await cluster.convoy("positions", "export", "cem");
+    if (Number(/"frame": *(\d+)/.exec(stored)?.[1]) > 30) break;
+    assert(Date.now() < deadline, stored);
+  }
 });
 
 test("a frozen edge does not hold up the dial of another on the same machine", async (t) => {

@@ -83,6 +83,45 @@ test("`play()`, `playbackRate` and the events at the end are a video's", async (
   assert.deepEqual(seen, ["play", "pause", 1.5]);
 });
 
+test("so are `currentTime` and `paused` during a load, and a play after the end", async (t) => {
+  const viewer = await embed(t, `token="${await newToken()}"`);
+  const seen = await viewer.page.evaluate(async (id) => {
+    await customElements.whenDefined("convoy-player");
+    const next = (type: string): Promise<unknown> =>
+      new Promise((resolve) => player.addEventListener(type, resolve));
+    player.setAttribute("lecture", String(id));
+    player.currentTime = 59;
+    void player.play();
+    const seen: unknown[] = [player.currentTime, player.paused];
+    await next("ended");
+    player.addEventListener("pause", () => seen.push("pause"));
+    void player.play();
+    await next("play");
+    return seen;
+  }, lecture);
+  assert.deepEqual(seen, [59, false]);
+});
+
+test("a `play()` that cannot come true is rejected, and starts no later lecture", async (t) => {
+  const viewer = await embed(t, `token="${await newToken()}"`);
+  const seen = await viewer.page.evaluate(async () => {
+    await customElements.whenDefined("convoy-player");
+    const element = player;
+    const play = (id: string): Promise<string | void> => {
+      element.setAttribute("lecture", id);
+      return element.play().catch(({ name }: DOMException) => name);
+    };
+    const seen: unknown[] = [await play("abc"), await play("999999")];
+    element.setAttribute("lecture", "3");
+    await new Promise((resolve) => element.addEventListener("ready", resolve));
+    seen.push(element.paused);
+    const cutShort = play("4");
+    element.remove();
+    return [...seen, await cutShort];
+  });
+  assert.deepEqual(seen, ["NotSupportedError", "NotSupportedError", true, "AbortError"]);
+});
+
 test("the sound's script is asked for again", async (t) => {
   const id = await cluster.ingest("Sound", 5, "-c:a aac");
   const script = `window.attempts = 0;
@@ -122,6 +161,51 @@ test("Back uses the sign-in of its own course, and the place of today", async (t
   await viewer.play();
 });
 
+test("so does Back from a link that differed only by its token", async (t) => {
+  const tokenFor = (id: string): Promise<string> =>
+    cluster.convoy("token", "two", "--lectures", id);
+  const [first, second] = [await tokenFor("3"), await tokenFor("4")];
+  const viewer = await openCatalogue(t, `?lecture=3#token=${first}`);
+  const { page } = viewer;
+  await page.locator("#home").click();
+  await Promise.all([
+    page.waitForEvent("load"),
+    page.evaluate((token) => void (location.hash = `token=${token}`), second),
+  ]);
+  await viewer.until(() => window.onpopstate !== null);
+  await page.evaluate(() => history.go(-2));
+  await page.locator(`convoy-player[token="${first}"]`).waitFor();
+});
+
+test("a `start` that is set after the load and before the play applies", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  await viewer.until(() => player.duration > 0);
+  await viewer.page.evaluate(() => player.setAttribute("start", "1:23"));
+  await viewer.play();
+  assert.deepEqual(await viewer.runStarts(false), [83 * 25]);
+});
+
+test("a page that gets no timers, as a hidden one, goes on after an outage", async (t) => {
+  const id = await cluster.ingest("Listening", 20, "-c:a aac");
+  const script = `window.sockets = [];
+    window.WebSocket = class extends WebSocket {
+      constructor(url, protocols) {
+        sockets.push(super(window.outage ? url.replace("/v1/", "/away/") : url, protocols));
+      }
+    };
+    const { setInterval: repeat, requestAnimationFrame: draw } = window;
+    window.setInterval = (run, period) => repeat(() => window.hidden || run(), period);
+    window.requestAnimationFrame = (run) => draw(() => window.hidden || run());`;
+  const viewer = await embed(t, `lecture="${id}" token="${await newToken()}"`, script);
+  await viewer.play();
+  await viewer.watch(25);
+  await viewer.page.evaluate("hidden = outage = true; sockets.forEach((each) => each.close())");
+  await viewer.until(() => !player.session!.viewing!.playhead.moving);
+  await sleep(1000);
+  const stoodAt = await viewer.page.evaluate<number>("outage = false, player.currentTime");
+  await viewer.until((time) => player.currentTime > time + 1, stoodAt);
+});
+
 test("a link that meets another course's sign-in is kept too", async (t) => {
   const token = await cluster.convoy("token", "other", "--lectures", "4");
   const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
@@ -146,6 +230,18 @@ test("a link that meets a sign-in that has run out is kept for the next", async 
   await viewer.until(() => document.cookie.includes("convoy-link"));
   await viewer.page.goto(`${cluster.origin}/#token=${await newToken()}`);
   await viewer.page.getByText("Play from 0:30").waitFor();
+});
+
+test("a kept link is followed before its lecture's release too", async (t) => {
+  const id = String(await cluster.ingest("Early", 5, "-an"));
+  const token = await newToken();
+  const headers = { Authorization: `Bearer ${token}` };
+  await cluster.convoy("lectures", "edit", id, "--release", "2099-01-01T00:00:00Z");
+  while ((await fetch(`${cluster.origin}/v1/lectures/${id}`, { headers })).ok) await sleep(100);
+  const viewer = await openCatalogue(t, `?lecture=${id}&t=2`);
+  await viewer.until(() => document.cookie.includes("convoy-link"));
+  await viewer.page.goto(`${cluster.origin}/#token=${token}`);
+  await viewer.page.getByText("opens").waitFor();
 });
 
 test("the catalogue keeps trying under an open lecture", async (t) => {

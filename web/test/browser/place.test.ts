@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:30.000\nAn early cue\n";
 
@@ -100,6 +100,71 @@ for (const gesture of ["a slow click that brings the focus", "a double click"]) 
     assert.equal(await storedSeconds(token, 3), there);
   });
 }
+
+for (const [what, hide] of [
+  ["scrolled out of the window", "document.body.style.height = '2000px'; scrollTo(0, 120)"],
+  [
+    "under the page's own bar",
+    `document.body.appendChild(document.createElement("nav")).style.cssText =
+      "position: fixed; inset: 0 0 auto; height: 120px; z-index: 1; background: white"`,
+  ],
+] as const) {
+  test(`an offer that is ${what} has not been read`, async (t) => {
+    const token = await newToken();
+    const first = await embed(t, `lecture="3" token="${token}"`);
+    await leaveOffAt(first, 41);
+    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+    await first.page.evaluate(`${hide}; dispatchEvent(new Event("focus"))`);
+    await first.page.getByText(/You reached 2:2\d/).waitFor();
+    await first.read();
+    await first.page.keyboard.press("k");
+    await first.until((seconds) => player.paused || player.currentTime > seconds, 44);
+    assert.equal(await storedSeconds(token, 3), there);
+    await first.until(() => scrollY < 20);
+  });
+}
+
+test("a student who was sent back is still offered another device's place", async (t) => {
+  const token = await newToken();
+  const first = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(first, 41);
+  // As a failure with no quorum does.
+  await first.page.evaluate(() => player.session!.viewing!.place.rewind(25));
+  await first.page.getByText("had to go back").waitFor();
+  await first.until(() => player.diagnostics?.saved === 1);
+  await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+  await first.page.keyboard.press("k");
+  await first.page.getByText(/You reached 2:2\d/).waitFor();
+});
+
+test("the last save of a lecture is made with its own token, and not the next one's", async (t) => {
+  const tokenFor = (id: string): Promise<string> =>
+    cluster.convoy("token", "ida", "--lectures", id);
+  const [own, next] = [await tokenFor("3"), await tokenFor("4")];
+  // The test ends the page's connections, as a failed edge would.
+  const script = `window.sockets = [];
+    window.WebSocket = class extends WebSocket {
+      constructor(...given) {
+        sockets.push(super(...given));
+      }
+    }`;
+  const viewer = await embed(t, `lecture="3" token="${own}"`, { script });
+  await viewer.play();
+  await viewer.watch(20);
+  const left = await viewer.page.evaluate((token) => {
+    for (const socket of Reflect.get(window, "sockets") as WebSocket[]) socket.close();
+    player.pause();
+    const { currentTime } = player;
+    player.token = token;
+    player.setAttribute("lecture", "4");
+    return currentTime;
+  }, next);
+  const deadline = Date.now() + PATIENCE_MS;
+  while ((await storedSeconds(own, 3)) !== left) {
+    assert(Date.now() < deadline, "it was never saved");
+    await viewer.page.waitForTimeout(50);
+  }
+});
 
 test("a new token of another student loads their place, and leaves both as they were", async (t) => {
   const [ada, bob] = [await newToken(), await newToken()];

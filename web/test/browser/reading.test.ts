@@ -6,6 +6,7 @@ import { writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { BARS, Cluster } from "./cluster.js";
+import { useExactLink } from "./exact-link.js";
 import { launchBrowser, type PageOptions, Viewer } from "./viewer.js";
 
 const [SMALLEST, SHARPEST] = [480, 1920];
@@ -174,11 +175,9 @@ test(
   "on 5 Mbit/s slides sharpen within 5 s, and stay so at another speed",
   chromiumOnly,
   async (t) => {
-    const viewer = await open(t);
-    await slowDown(viewer, 5000);
+    const viewer = await open(t, { script: `(${useExactLink.toString()})(5000, 40)` });
     await viewer.play();
     await viewer.until((width) => painted.at(-1)!.width === width, SHARPEST);
-    // Counted in frames, so a busy machine has no part in it.
     const first = await viewer.page.evaluate(
       (sharp) => painted.find(({ width }) => width === sharp)!,
       SHARPEST,
