@@ -184,6 +184,9 @@ void StoreClient::choose_store(Time now) {
     spdlog::warn("store: changing to another store, which is at {}", chosen->at({}).address);
   }
   adopt(*chosen);
+  if (!bound_) return;
+  // Their keys, tickets and values were the other store's, and may mean somebody else in this one.
+  for (Operation& operation : std::exchange(queued_, {})) failed_.push_back(std::move(operation));
 }
 
 void StoreClient::keep_to(const Layout& layout) {

@@ -31,9 +31,12 @@ class Platform {
   ~Platform() { host_.kill(); }
 
   void save(Frame position, const PositionKey& key = kSeventeen) {
-    EXPECT_TRUE(await([&](Time now, auto done) {
-                  store_.write(now, key, testing::record(position, position), done);
-                }).quorum);
+    EXPECT_TRUE(try_to_save(position, key).quorum);
+  }
+  PositionStore::Result try_to_save(Frame position, const PositionKey& key = kSeventeen) {
+    return await([&](Time now, auto done) {
+      store_.write(now, key, testing::record(position, position), done);
+    });
   }
   PositionStore::Result read(const PositionKey& key = kSeventeen) {
     return await([&](Time now, auto done) { store_.read(now, key, now + 1s, done); });
@@ -233,6 +236,23 @@ TEST(Issuers, ARunningEdgeAsksANewStoreAgain) {
   for (int tries = 0; tries < 20 && !result.quorum; ++tries) result = running.read();
   EXPECT_TRUE(result.quorum);
   EXPECT_EQ(result.place(), std::nullopt);
+}
+
+TEST(Issuers, WhatWaitsForALostStoreIsNotWrittenToTheNext) {
+  StoreCluster cluster;
+  Platform running(cluster, kOld);
+  running.save(100);
+  testing::Host& host = cluster.world.host(std::string("edge of ") + kOld);
+  host.freeze();
+  lose_disks(cluster, 0);
+  Platform(cluster, kNew).save(500);
+  // Its next copy of the choice is due as it wakes, and so is a save under the old plain id.
+  cluster.world.run_for(promise::kSaveInterval);
+  host.wake();
+  EXPECT_FALSE(running.try_to_save(900).quorum);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(Platform(cluster, kNew).place(), 500U);
+  EXPECT_EQ(running.place(), std::nullopt);
 }
 
 TEST(Issuers, TheRetentionPeriodLeavesTheChoice) {
