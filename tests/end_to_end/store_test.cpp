@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "end_to_end/harness.h"
+#include "roles/store/backup_file.h"
 
 namespace convoy::end_to_end {
 namespace {
@@ -107,6 +108,26 @@ TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
 
   operate({"positions", "restore", backup});
   EXPECT_EQ(resume(positions_), positions_);
+}
+
+TEST_F(StoreCommands, ABackupThatNamesNoPlatformIsNotGivenToThePresentOneUnasked) {
+  const std::string backup = folder_.path() / "positions.backup";
+  std::string entries;
+  store::append_entry(entries, store::encode_key({"17", 7}),
+                      store::encode_value({{1, 5, 1}, 1111}));
+  store::BackupFileWriter file(backup);
+  file.append(entries);
+  file.finish();
+  cluster_.config().platform.issuer = "https://new.example.edu";
+  cluster_.config().platform.keys_url = "https://127.0.0.1:1/keys";
+  cluster_.inject("edge-1", SIGKILL);
+  cluster_.start("edge-1");
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup}).exit_code,
+            2);
+  operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
+  EXPECT_THAT(operate({"positions", "get", "17", "7"}), ::testing::HasSubstr("no saved position"));
+  EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
+              ::testing::HasSubstr("frame 1111"));
 }
 
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {

@@ -95,26 +95,38 @@ struct Student {
   std::optional<StudentId> unused_id;  // What was saved before `former_issuer` was set has this.
 };
 
-// `named` is the issuer on the command line, if any.
-Student find_student(const Config& config, const std::string& named, const StudentId& student,
-                     bool will_write) {
-  const std::string& present = config.platform.stored_issuer();
-  const std::string issuer = named.empty() || named == config.platform.issuer ? present : named;
-  // As the edges will have it. A config with no issuer may only lack its [platform].
-  FirstIssuer first{id_of_issuer(present)};
-  const auto candidate = will_write && !present.empty() ? std::optional(first) : std::nullopt;
+// Nothing if the store has not chosen, and there is no `candidate`.
+std::optional<FirstIssuer> first_issuer(const Config& config,
+                                        std::optional<FirstIssuer> candidate) {
+  std::optional<FirstIssuer> first;
   Console console(config);
   Session& session = console.session();
   session.set_activity("asking the shards which issuer was the first");
   const Session::Task ask = [&](Time now) {
     find_first_issuer(now, session.client(), candidate, [&](Time then, const IssuerAnswer& answer) {
       if (!answer.known) return session.at(then + 100ms, ask);
-      first = answer.first.value_or(first);
+      first = answer.first;
       session.end(true, "");
     });
   };
   session.await_layout(ask);
   console.run();
+  return first;
+}
+
+// `named` is the issuer on the command line, if any.
+std::string stored_issuer(const Config& config, const std::string& named) {
+  return named.empty() || named == config.platform.issuer ? config.platform.stored_issuer() : named;
+}
+
+Student find_student(const Config& config, const std::string& named, const StudentId& student,
+                     bool will_write) {
+  const std::string& present = config.platform.stored_issuer();
+  const std::string issuer = stored_issuer(config, named);
+  // As the edges will have it. A config with no issuer may only lack its [platform].
+  const FirstIssuer likely{id_of_issuer(present)};
+  const auto candidate = will_write && !present.empty() ? std::optional(likely) : std::nullopt;
+  const FirstIssuer first = first_issuer(config, candidate).value_or(likely);
   const IssuerId id = id_of_issuer(issuer);
   if (issuer == present && !present.empty()) {
     return {first.stored_id(id, student), "",
@@ -173,10 +185,32 @@ std::string back_up(Console& console, const std::string& path) {
   return message;
 }
 
-std::string restore(Console& console, const std::string& path) {
+// An earlier release's backup may not say whose students it holds.
+std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
+                                                     const std::string& named) {
+  if (!named.empty()) return FirstIssuer{id_of_issuer(stored_issuer(config, named))};
+  const IssuerId none = id_of_issuer(kNoIssuer);
+  const FirstIssuer likely{id_of_issuer(config.platform.stored_issuer())};
+  if (likely.id == none &&
+      first_issuer(config, std::nullopt).value_or(likely).gives_plain_ids_to(none)) {
+    return std::nullopt;
+  }
+  throw std::runtime_error(
+      "the backup does not say which platform its students are from: name that with --issuer URL, "
+      "or with --issuer none if it had no issuer");
+}
+
+std::string restore(Console& console, const Config& config, const std::string& path,
+                    const std::string& issuer) {
   BackupFileReader file(path);
+  BackupSummary summary = file.summary();
+  if (!summary.first_issuer) {
+    summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
+  } else if (!issuer.empty()) {
+    throw std::runtime_error("the backup names its platforms itself: leave out --issuer");
+  }
   console.session().note_progress(EventLoop::now());
-  const Restore job(console.session(), file.summary(), [&] {
+  const Restore job(console.session(), std::move(summary), [&] {
     std::optional<std::string> entries;
     console.guard([&] { entries = file.next(); });
     return entries;
@@ -227,9 +261,12 @@ Command::Action define(CLI::App& app) {
   add->add_option("nodes", options->shard)->required()->expected(kReplicas)->check(address);
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");
   backup->add_option("file", options->file)->required();
-  app.add_subcommand("restore", "Write a backup's positions, keeping any that are newer")
-      ->add_option("file", options->file)
-      ->required();
+  auto* put_back =
+      app.add_subcommand("restore", "Write a backup's positions, keeping any that are newer");
+  put_back->add_option("file", options->file)->required();
+  put_back->add_option(
+      "--issuer", options->issuer,
+      "Its students' course platform, if the backup does not say. `none` for one with no issuer");
 
   return [=, read_config = add_config_option(app)] {
     const Config config = read_config();
@@ -246,7 +283,7 @@ Command::Action define(CLI::App& app) {
         : *replace ? change_layout(console, options->replacement)
         : *add     ? change_layout(console, options->shard)
         : *backup  ? back_up(console, options->file)
-                   : restore(console, options->file);
+                   : restore(console, config, options->file, options->issuer);
     if (!message.empty()) std::cout << message << '\n';
     return 0;
   };

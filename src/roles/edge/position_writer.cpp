@@ -117,7 +117,8 @@ void PositionWriter::offer_ticket(Time now) {
 void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
   const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
-  const Ticket ticket{std::max(above, store_.epoch_by_the_clock(now, key_)), viewing_};
+  const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
+  const Ticket ticket{clock == 0 ? above : signed_from(std::max(above, clock)), viewing_};
   submit(now, ticket_alone(ticket), [=, this](Time then) {
     invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
     const bool highest = stored_.highest_ticket() == ticket &&
@@ -151,8 +152,18 @@ bool PositionWriter::has_rival() const {
   return (stored_.place() || stored_.owner() != Ticket{}) && stored_.version.viewing != viewing_;
 }
 
+// A viewing whose ticket for this record is above a restored save's had displaced that save in the
+// store that was lost.
 bool PositionWriter::has_unknown_rival() const {
-  return has_rival() && in_hand_->replaces != store::version_for_players(stored_);
+  const std::uint64_t held = in_hand_->epoch;
+  const bool displaced = stored_.origin == PositionRecord::Origin::kRestored &&
+                         held > stored_.version.epoch && signed_from(held) == held;
+  return has_rival() && !displaced && in_hand_->replaces != store::version_for_players(stored_);
+}
+
+// Its last 16 bits are a hash of the key, which tells it from another student's or lecture's.
+std::uint64_t PositionWriter::signed_from(std::uint64_t epoch) const {
+  return epoch + static_cast<std::uint16_t>(store::name_of(store::encode_key(key_)).first - epoch);
 }
 
 // A save that has waited for the start's ticket has waited for a quorum long enough.

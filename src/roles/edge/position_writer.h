@@ -42,8 +42,10 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // Whether another viewing's save is stored, or an erasure.
   bool has_rival() const;
-  // The same, unless it is the one that the save in hand replaces.
+  // The same, unless the viewing has shown that it played after that one.
   bool has_unknown_rival() const;
+  // The first epoch from this one on that carries the record's sign.
+  std::uint64_t signed_from(std::uint64_t epoch) const;
 
   PositionStore& store_;
   PositionKey key_;

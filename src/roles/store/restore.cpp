@@ -95,7 +95,7 @@ void Restore::begin(Time now) {
                         return session_.at(then + kRetryPause,
                                            [this](Time later) { begin(later); });
                       }
-                      if (!source.gives_plain_ids_to(answer.first->id)) {
+                      if (source.id != answer.first->id) {
                         rename_ = [source, own = *answer.first](const StudentId& stored) {
                           return own.translated(stored, source);
                         };
@@ -166,8 +166,9 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
     if (!stored.place() || !backed_up.place()) return std::nullopt;
     PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
     if (stored.version.viewing == backed_up.version.viewing) {
-      later.version.epoch = stored.version.epoch;
-      return later.version > stored.version ? std::optional(later) : std::nullopt;
+      // Its own ticket tells its time to the next restore. Another store's means nothing here.
+      if (!shows_a_step_back(backed_up, stored)) later.version.epoch = stored.version.epoch;
+      return later.version.sequence > stored.version.sequence ? std::optional(later) : std::nullopt;
     }
     const bool lost =
         shows_a_step_back(backed_up, stored) && is_surely_earlier(stored, backup_.began);

@@ -377,6 +377,19 @@ TEST_F(Saving, ATicketOfOneStudentDisplacesNothingOfAnothers) {
   EXPECT_EQ(store.records.at({"bob", 7})->version, bobs.version);
 }
 
+TEST_F(Saving, ARestoredPlaceGivesWayToTheViewingThatHadDisplacedItAndToNoOtherStudents) {
+  store.clock = 1000h;
+  const PositionRecord restored{{999h / 1us, 77, 1}, 1000, PositionRecord::Origin::kRestored};
+  Client& tab = watch_and_save(30'000);
+  store.records[{"ana", 7}] = store.records[{"bob", 7}] = restored;
+  Client& as_bob = connect(seek(tab, 0), "bob");
+  world.run_for(100ms);
+  save(as_bob, 50, tab.told<wire::Saved>().back().epoch);
+  expect_superseded_by(as_bob, 1000);
+  save(reconnect(tab), 31'000);
+  EXPECT_EQ(continues_at(), 31'000U);
+}
+
 TEST_F(Saving, ARestoredPlaceIsOfferedLikeAnyOtherAndOutrankedByItsEpochToo) {
   Client& laptop = watch_and_save(500);
   store.records[{"ana", 7}] = {{90, 77, 1}, 40'000, PositionRecord::Origin::kRestored};
@@ -430,7 +443,7 @@ TEST_F(Saving, ATicketTellsTheTimeOfItsSavesToTenMinutes) {
   for (const auto& [passed, taken] : {std::pair(9min, 0min), {11min, 11min}, {-60min, 11min}}) {
     store.clock = 1000h + passed;
     save(client, 200);
-    EXPECT_EQ(client.told<wire::Saved>().back().epoch, (1000h + taken) / 1us);
+    EXPECT_LT(client.told<wire::Saved>().back().epoch - (1000h + taken) / 1us, 1U << 16);
   }
   EXPECT_EQ(client.told<wire::Saved>().size(), 4U);
 }

@@ -209,6 +209,16 @@ TEST(Issuers, ABackupKeepsThemApartInANewStoreWhicheverStartsFirst) {
   }
 }
 
+TEST(Issuers, AnUpgradedStoresBackupGoesToItsIssuerWhereNoneWasFirst) {
+  OperatedStore lost;
+  claim_as_an_earlier_release(lost, kOld);
+  Platform(lost, kOld).save(100);
+  OperatedStore fresh;
+  Platform(fresh, "").read();
+  fresh.restore(lost.back_up());
+  EXPECT_EQ(Platform(fresh, kOld).place(), 100U);
+}
+
 TEST(Issuers, AnEdgeThatRunsThroughARestoreFindsItsOwnStudents) {
   OperatedStore lost;
   Platform(lost, kOld).save(100);

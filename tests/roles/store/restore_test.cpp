@@ -232,6 +232,15 @@ TEST_F(GoneBackInTime, ALectureThatWasOnlyOpenedSinceDoesNotKeepTheOlderPlace) {
   EXPECT_EQ(store.place(), 50'000);
 }
 
+TEST_F(GoneBackInTime, AnEarlierBackupDoesNotUndoALaterOneOfTheStoredViewing) {
+  const Pages earlier = save_back_up_and_go_back(kMonday);
+  Pages later = store.back_up(epoch_at(kMonday, 14));
+  later.push_back(backup_of({{kAda, {{epoch_at(kMonday, 13), 1000, 2}, 60'000}}}).front());
+  store.restore(later);
+  store.restore(earlier);
+  EXPECT_EQ(store.place(), 60'000);
+}
+
 TEST_F(GoneBackInTime, ALaterBackupOrdersTwoSavesOfOneMinute) {
   store.restore(save_back_up_and_go_back(kMonday, epoch_at(kMonday, 9) + 1, epoch_at(kMonday, 10)));
   EXPECT_EQ(store.place(), 50'000);
