@@ -141,7 +141,7 @@ void Restore::mend(Time now, const Entry& entry, const PositionKey& key,
   const PositionRecord held = stored.record.value_or(ticket_alone({}));
   const std::optional<PositionRecord> wanted = to_write(entry.key, backed_up, held);
   if (!stored.quorum || !wanted) return finish(now, stored);
-  if (wanted->owner() <= held.highest_ticket()) {
+  if (!held.place() || wanted->owner() <= held.highest_ticket()) {
     return session_.client().write(now, key, *wanted, finish);
   }
   // As for any viewing, the answer to its ticket shows every save that a lower one can have made.
@@ -162,9 +162,16 @@ bool Restore::shows_a_step_back(const PositionRecord& backed_up,
 std::optional<PositionRecord> Restore::to_write(std::string_view key,
                                                 const PositionRecord& backed_up,
                                                 const PositionRecord& stored) const {
+  const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
+  const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
   if (stored.origin == Origin::kLive) {
-    if (!stored.place() || !backed_up.place()) return std::nullopt;
+    if (!backed_up.place()) return std::nullopt;
     PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
+    if (!stored.place()) {
+      // The backup holds this very erasure, and so its save was made afterwards.
+      const bool outlived = erasure != nullptr && erasure->version == stored.version;
+      return outlived && shows_a_step_back(backed_up, stored) ? std::optional(later) : std::nullopt;
+    }
     if (stored.version.viewing == backed_up.version.viewing) {
       // Its own ticket tells its time to the next restore. Another store's means nothing here.
       if (!shows_a_step_back(backed_up, stored)) later.version.epoch = stored.version.epoch;
@@ -174,8 +181,6 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
         shows_a_step_back(backed_up, stored) && is_surely_earlier(stored, backup_.began);
     return lost ? std::optional(later) : std::nullopt;
   }
-  const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
-  const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
   // Earlier releases restored a counted epoch as it was, and left no trace of its origin.
   if (stored.version.epoch < kCountedEpochs && stored.version >= backed_up.version) {
     const bool outlived = erasure != nullptr && erasure->version >= stored.version;
@@ -185,7 +190,9 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
   }
   const PositionRecord restored =
       is_erasure(key) ? as_restored_erasure(backed_up) : as_restored(backed_up, erasure);
-  const bool lacks = stored.origin == Origin::kNone || stored.version < restored.version;
+  const bool lacks =
+      stored.origin == Origin::kNone || stored.version < restored.version ||
+      (stored.version == restored.version && stored.place() && stored.day < restored.day);
   return lacks ? std::optional(restored) : std::nullopt;
 }
 

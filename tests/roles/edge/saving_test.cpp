@@ -331,6 +331,15 @@ TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOutranked) {
   EXPECT_EQ(continues_at(), 20U);
 }
 
+TEST_F(Saving, AHugeEpochThatAnEarlierReleaseStoredLocksNobodyOut) {
+  store.clock = 1000h;
+  store.records[{"ana", 7}] = {{wire::kLargestInteger / 2 + 9, 77, 1}, 5};
+  for (const Frame position : {100, 200}) {
+    watch_and_save(position);
+    EXPECT_EQ(continues_at(), position);
+  }
+}
+
 TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
   Client& broken =
       connect({.lecture = 7, .frame = 0, .reason = wire::PlayReason::kSeek, .viewing = 1}, "ana");

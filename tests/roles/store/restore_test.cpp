@@ -241,6 +241,19 @@ TEST_F(GoneBackInTime, AnEarlierBackupDoesNotUndoALaterOneOfTheStoredViewing) {
   EXPECT_EQ(store.place(), 60'000);
 }
 
+TEST_F(GoneBackInTime, WhatWasSavedAfterAnErasureComesBackUnlessThereWasAnother) {
+  store.erase("ada", epoch_at(kMonday, 10));
+  store.world.run_for(3s);
+  for (auto& [name, node] : store.nodes) snapshot[name] = node.disk().contents;
+  const Pages backup = save_back_up_and_go_back(kMonday);
+  EXPECT_EQ(store.restore(backup), "restored 1 positions");
+  EXPECT_EQ(store.place(), 50'000);
+  save_back_up_and_go_back(kMonday);
+  store.erase("ada", /*epoch_now=*/0);
+  store.restore(backup);
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
 TEST_F(GoneBackInTime, ALaterBackupOrdersTwoSavesOfOneMinute) {
   store.restore(save_back_up_and_go_back(kMonday, epoch_at(kMonday, 9) + 1, epoch_at(kMonday, 10)));
   EXPECT_EQ(store.place(), 50'000);
@@ -293,6 +306,33 @@ TEST_F(GoneBackInTime, NoClockLetsAnotherStoresBackupDisplaceAStudentsSave) {
   play(other, kAda, 50'000, epoch_at(kMonday + 1, 9));
   store.restore(other.back_up());
   EXPECT_EQ(store.place(), 1000);
+}
+
+TEST(Restoring, OfTwoBackupsOfOneSaveTheLaterDayCounts) {
+  PositionRecord record{{epoch_at(kMonday, 9), 7, 1}, 1000, Origin::kLive, {}, kMonday};
+  OperatedStore store;
+  store.restore(backup_of({{kAda, record}}));
+  record.day += 20;
+  store.restore(backup_of({{kAda, record}}));
+  EXPECT_EQ(store.read(kAda).record.value().day, record.day);
+}
+
+// An erasure is kept only in its student's shard.
+TEST(KnownBug, ARestoreUndoesAnErasureWhoseShardHasLostEveryDisk) {
+  OperatedStore store(2);
+  play(store, kAda, 1000, 0);
+  const Pages backup = store.back_up();
+  store.erase();
+  const std::vector<Address> shard =
+      OperatedStore::shard(store.client.layout().route(slot_for(kAda.student)).source);
+  for (const Address& name : shard) store.node(name).stop();
+  for (const Address& name : shard) {
+    store.node(name).disk().contents = {};
+    store.node(name).start();
+  }
+  ASSERT_TRUE(store.run_until_ready(shard, 30s));
+  store.restore(backup);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), std::nullopt) << "it is back", "it is back");
 }
 
 TEST(Restoring, KeepsLaterSavesAndSaysWhatItLeftOut) {
