@@ -23,18 +23,47 @@ std::string broken_promises_of(Simulation& simulation, const std::vector<std::si
   return broken;
 }
 
-TEST(KnownBug, ALongQueueThatVanishesOverfillsAWindow) {
+// Viewers chase a class, each behind a queue that stands from then on and ends at once.
+std::string broken_when_queues_vanish(Duration begins, bool proxied) {
   Simulation simulation(kSeed, {});
   add_viewers(simulation, "class", 40, 1s, 175, 90s);
   std::vector<std::size_t> chasers;
   for (Duration ends = 40s; ends < 75s; ends += 1700ms) {
     chasers.push_back(add_viewers(simulation, fmt::format("{}-", chasers.size()), 1, 1s, 0, 90s));
     Host& machine = simulation.machine_of(chasers.back());
-    machine.set_distance(100ms);
+    if (proxied) machine.use_proxy();
+    simulation.at(begins, [&machine] { machine.set_distance(100ms); });
     simulation.at(ends, [&machine] { machine.set_distance(0s); });
   }
-  const std::string broken = broken_promises_of(simulation, chasers);
+  return broken_promises_of(simulation, chasers);
+}
+
+TEST(Margins, ALongQueueThatVanishesOverfillsNoWindow) {
+  EXPECT_EQ(broken_when_queues_vanish(0s, /*proxied=*/false), "");
+  EXPECT_EQ(broken_when_queues_vanish(5s, /*proxied=*/false), "");
+}
+
+TEST(KnownBug, BehindAProxyALongQueueThatVanishesOverfillsAWindow) {
+  const std::string broken = broken_when_queues_vanish(0s, /*proxied=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "from nominal");
+}
+
+// The second handshake alone takes 360 ms.
+TEST(Margins, ADistantStartThatMeetsAFrozenEdgeAndAFrozenReplicaIsOnTime) {
+  Simulation simulation(kSeed, {.edges = 2, .viewer_distance = 60ms, .tls = true});
+  TraceBuilder builder(kSeed);
+  for (LectureId lecture = 0; lecture < 40; ++lecture) {
+    builder.add(700ms + lecture * 15ms, builder.add_student(), Action::kPlay, lecture);
+  }
+  const std::size_t viewers = simulation.add({builder.build(), 5s});
+  simulation.run_until(1s);
+  simulation.cluster().freeze(simulation.cluster().edges[0]);
+  simulation.cluster().freeze(simulation.cluster().replicas[0]);
+  simulation.at(4s, [&] {
+    simulation.cluster().repair(simulation.cluster().edges[0]);
+    simulation.cluster().repair(simulation.cluster().replicas[0]);
+  });
+  EXPECT_EQ(broken_promises_of(simulation, {viewers}), "");
 }
 
 TEST(KnownBug, ADelayOfMoreThanTheBudgetBreaksTheRate) {

@@ -28,7 +28,8 @@ Duration Budget::delay(const Needs& needs) const {
 
 Duration Budget::spacing(const Needs& needs) const {
   const Duration standing = needs.unbraked || needs.lagging ? delay_ : 0s;
-  return kRateWindow + std::max(standing, promise::kFastMargin);
+  const Duration shortcut = std::min(promise::kLateFrame + needs.shortcut, delay_);
+  return kRateWindow + std::max({standing, shortcut, promise::kFastMargin});
 }
 
 double Budget::fastest(const Needs& needs, int batch) const {

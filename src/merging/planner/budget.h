@@ -12,6 +12,8 @@ struct Needs {
   bool rough = false;     // Somebody's path delays frames often, and now and then for longer.
   bool hurried = false;   // They want to gain on the clock.
   bool frugal = false;    // Their edge has no writes to spare, so it steers only in full batches.
+  // The most that somebody's path could become quicker by. No brake can foresee that.
+  Duration shortcut{};
 
   bool operator==(const Needs&) const = default;
 };

@@ -101,6 +101,7 @@ struct MergeGroup::State {
     // Nobody who is unbraked may run fast even for a moment. Other needs can wait for the edge's
     // next look at the audience.
     kept.needs.unbraked = kept.needs.unbraked || dropped.needs.unbraked;
+    kept.needs.shortcut = std::max(kept.needs.shortcut, dropped.needs.shortcut);
     lineup.erase(dropped);
     lineup.touch(kept);
     policy->on_merged(kept);

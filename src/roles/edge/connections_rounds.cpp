@@ -118,6 +118,8 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
     // The player reads this only once the backlog has gone, so it need not wait any longer.
     plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});
   }
+  if (viewer.fed())
+    viewer.path.note_round_trip(now, network_.path(viewer.link).value_or(PathState{}));
   admission_.watch(now, viewer);
   entitlements_.renew(now, viewer);
   routes_.send_if_owed(now, viewer);

@@ -9,6 +9,9 @@ namespace {
 // next delay could make a burst that is past mending.
 constexpr Duration kTolerableLag = promise::kRoughPathDelay;
 constexpr std::size_t kMostHolds = 2 * promise::most_frames_in_window(kSpeeds.back());
+constexpr Duration kDelayedAcknowledgement = 40ms;
+// Each change makes the planner look at the stream again.
+constexpr Duration kShortcutStep = 2 * promise::kQuickestPathDoubt;
 constexpr Duration kMostToGain = 3s;
 // Of a fast stream, whatever its batches.
 constexpr double kUsualGain = 0.04;
@@ -54,6 +57,15 @@ void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next
     brake_.hold(frame, until);
     if (until - schedule.due(frame) > kTolerableLag) lagging_until_ = until;
   }
+}
+
+// A queue that has stood for long looks like distance, so any part of a round trip may vanish.
+void PathReports::note_round_trip(Time now, const PathState& path) {
+  const Duration trip = std::max(path.least_round_trip, path.round_trip - kDelayedAcknowledgement);
+  const Duration shortcut = (trip + kShortcutStep / 2) / kShortcutStep * kShortcutStep;
+  if (shortcut < shortcut_ && now < shortcut_until_) return;
+  shortcut_ = shortcut;
+  shortcut_until_ = now + promise::kRateWindow;
 }
 
 void PathReports::on_hurry(Time now, const wire::Hurry& hurry) {

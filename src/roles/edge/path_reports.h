@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/network.h"
 #include "merging/planner/budget.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/brake.h"
@@ -19,13 +20,18 @@ class PathReports {
   void brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
                          SpeedPercent speed);
   void on_hurry(Time now, const wire::Hurry& hurry);
+  void note_round_trip(Time now, const PathState& path);
 
   bool reports() const { return reports_; }
   bool needs_lead_in_to(Frame first) const { return led_in_to_ != first; }
   const Brake& brake() const { return brake_; }
   void on_rewound(Frame by) { brake_.step_back(by); }
   Needs needs(Time now) const {
-    return {!reports_, now < lagging_until_, now < rough_until_, now < hurried_until_};
+    return {.unbraked = !reports_,
+            .lagging = now < lagging_until_,
+            .rough = now < rough_until_,
+            .hurried = now < hurried_until_,
+            .shortcut = shortcut_};
   }
 
  private:
@@ -38,6 +44,8 @@ class PathReports {
   Time delayed_at_ = Time::min();
   Time rough_until_ = Time::min();
   Time hurried_until_ = Time::min();
+  Duration shortcut_{};
+  Time shortcut_until_ = Time::min();
   std::optional<Frame> led_in_to_;
 };
 

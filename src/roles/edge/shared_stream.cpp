@@ -60,6 +60,7 @@ Needs SharedStream::needs(Time now) const {
     all.unbraked = all.unbraked || own.unbraked;
     all.lagging = all.lagging || own.lagging;
     all.rough = all.rough || own.rough;
+    all.shortcut = std::max(all.shortcut, own.shortcut);
     hurried += own.hurried ? 1 : 0;
   }
   all.hurried = hurried > 0 && hurried * 2 >= members_.size();

@@ -349,8 +349,8 @@ void StreamTable::care_for(Time now, SharedStream& stream) {
   stream.upkeep_.next_care = now + kCareEvery;
   const Needs needs = needs_of(now, stream);
   // Those who lag have their own brakes.
-  stream.set_spacing(
-      Budget(planner_settings_, stream.group().speed).spacing({.unbraked = needs.unbraked}));
+  stream.set_spacing(Budget(planner_settings_, stream.group().speed)
+                         .spacing({.unbraked = needs.unbraked, .shortcut = needs.shortcut}));
   if (!stream.upkeep_.planned) return;
   Group& group = groups_.at(stream.group());
   if (group.planner.set_needs(now, stream.id(), needs)) {

@@ -84,6 +84,7 @@ std::optional<PathState> Host::path(LinkId link) const {
   if (found == world_.pipes_.end()) return std::nullopt;
   const World::Pipe& pipe = found->second;
   PathState path = pipe.path;
+  if (pipe.to->proxied_) path.round_trip = path.least_round_trip = {};
   // A kernel acknowledges what its process is too busy to read, or says that it has no room.
   const bool unread = pipe.to->frozen_ || !pipe.to->reading_ || pipe.to->busy_until_ > world_.now();
   if (unread && !world_.is_cut(*this, *pipe.to)) {

@@ -51,6 +51,8 @@ class Host : public Network {
 
   // A player's dial spends two round trips of that distance on TCP and TLS before it can ask.
   void use_tls() { tls_ = true; }
+  // Peers then measure no round trip to it, as their TCP ends at a proxy beside them.
+  void use_proxy() { proxied_ = true; }
 
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
   LinkId dial_edge(const Address& address, const std::string& token,
@@ -82,6 +84,7 @@ class Host : public Network {
   std::uint64_t life_ = 0;
   std::uint64_t bytes_sent_ = 0;
   bool tls_ = false;
+  bool proxied_ = false;
   bool frozen_ = false;
   bool reading_ = true;
 };
