@@ -1,11 +1,11 @@
 # Starts miss 500 ms near a failure
 
-**State:** open
+**State:** partly fixed
 **Cost:** none
 
-Known from the audits before 3915fcf. No fix was tried.
+Known from the audits before 3915fcf.
 
-[Seed 700876](seed-700876.md) is one more case. The web player's case has the expected failure "a
-recording starts late if its edge freezes just after it has admitted". The others have no test: a
-simulation of 50 starts at a 120 ms round trip, around a cut between an edge and the stream servers,
-broke no promise.
+[Seed 700876](seed-700876.md) is mended. A frozen edge and a frozen replica at a round trip of 120 ms no longer make a start late, and we do not know which earlier change ended that:
+`Margins.ADistantStartThatMeetsAFrozenEdgeAndAFrozenReplicaIsOnTime` was written as an expected failure, and passed.
+
+[The web player's two cases](K20-web-player.md) are open, and have their tests.
