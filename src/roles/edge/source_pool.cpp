@@ -12,8 +12,6 @@ namespace {
 using namespace stream_link;
 
 constexpr Duration kOpeningRound = 10ms;
-// Each server refuses at once, so this bounds the work of a refusal rather than its time.
-constexpr std::size_t kMostServersTried = 6;
 // Of a draining server's streams, one in this many moves at a time. Each holds two slots meanwhile,
 // which newcomers and victims would miss.
 constexpr std::size_t kMovingOneIn = 8;
@@ -93,6 +91,9 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   std::vector<LinkId> except = source.tried;
   except.insert(except.end(), source.starved_on.begin(), source.starved_on.end());
   except.insert(except.end(), source.evicted_from.begin(), source.evicted_from.end());
+  // Their refusals may come behind a backlog, to which a stream that was shed adds meanwhile.
+  if (demand == Demand::kNew || !source.evicted_from.empty())
+    std::ranges::copy(links_.guarded(), std::back_inserter(except));
   const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
   ServerLinks::Server* server = links_.pick(now, millislots, demand, except, cached);
   if (server == nullptr || (moving && !starving && server->retiring())) return false;
@@ -146,7 +147,8 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
       if (links_.suspect(now, *tap.server)) try_server(now, stream, source);
       return;
     }
-    if (source.tried.size() < kMostServersTried && try_server(now, stream, source)) return;
+    // Other edges may have filled many of those that seem to have room. Within a tick all say so.
+    if (try_server(now, stream, source)) return;
     if (source.request.demand == Demand::kOwed || now < source.request.queue_until) {
       return source.tried.clear();
     }
@@ -181,7 +183,6 @@ void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& de
   if (delivery.shed_share() > 0) relieve(now, server, std::min(delivery.shed_share(), 1.0));
 }
 
-// It does not count as one of the few servers that are asked for a slot.
 void SourcePool::note_starved(Source& source, const Tap& tap) {
   const LinkId link = tap.server->link;
   std::erase(source.tried, link);
@@ -227,14 +228,10 @@ void SourcePool::relieve(Time now, const ServerLinks::Server& server, double sha
   }
   std::ranges::sort(newest_first, std::greater{});
   newest_first.resize(std::ceil(share * static_cast<double>(newest_first.size())));
-  // A refusal would come behind its server's backlog, while the stream went on adding to this
-  // one's.
-  std::vector<LinkId> closed = links_.guarded();
-  closed.push_back(server.link);
   // If the other servers cannot take them all, the oldest of these move.
   for (auto next = newest_first.rbegin(); next != newest_first.rend(); ++next) {
     Source& source = *sources_.at(next->second);
-    source.evicted_from = closed;
+    source.evicted_from = {server.link};
     rehouse(now, next->second, source);
   }
 }

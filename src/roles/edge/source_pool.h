@@ -83,7 +83,7 @@ class SourcePool : ServerLinks::Listener {
     Tap trial;
     std::vector<LinkId> tried;
     std::vector<LinkId> starved_on;  // Servers that could not read what it needs next.
-    // A server that cannot carry it, and those that would not take it or have been asked to.
+    // A server that cannot carry it, and those that have been asked to take it since.
     std::vector<LinkId> evicted_from;
     Time starving_since = kNever;
     std::optional<Schedule> schedule;

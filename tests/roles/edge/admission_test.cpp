@@ -121,6 +121,33 @@ TEST_F(KnownBug, APassAlsoServesTheStudentsOtherViewings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.frames.empty()), "second.frames.empty()");
 }
 
+TEST_F(Admitting, ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustFilled) {
+  struct Deaf : LinkHandler {
+    void on_message(Time, LinkId, Encoding, std::string_view) override {}
+    void on_close(Time, LinkId) override {}
+  } handler;
+  start(10, 10);
+  Host& other = world.host("other-edge");
+  stream_link::Orders orders;
+  for (StreamId id = 1; id <= 10; ++id) {
+    stream_link::Open& open = *orders.add_open();
+    open.set_stream(id);
+    open.set_lecture(7);
+    open.set_speed(kNormalSpeed);
+  }
+  Client& client = connect({.lecture = 7, .frame = 0, .feed = false});
+  std::vector<LinkId> links;
+  for (int i = 0; i < 7; ++i)
+    links.push_back(other.dial_node(directory.servers[i].address, handler));
+  world.run_for(110ms);
+  for (const LinkId link : links)
+    other.send(link, Encoding::kBinary, make_bytes(orders.SerializeAsString()));
+  client.send(wire::Play{.request = 2, .lecture = 7, .frame = 5000});
+  world.run_for(400ms);
+  EXPECT_EQ(streams_served(), 71U);
+  EXPECT_TRUE(client.told<wire::Refused>().empty());
+}
+
 TEST_F(Admitting, AKeptConnectionHonoursALaterPass) {
   fill_up_to_the_reserve();
   wire::Play seek{.lecture = 7, .frame = 60'000, .reason = PlayReason::kSeek, .viewing = 5};
