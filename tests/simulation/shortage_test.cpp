@@ -220,6 +220,21 @@ TEST(Shortage, AWayThatARushOverfillsClosesItsServerForAMomentAndIsShedAlone) {
   EXPECT_GT(other.fed_viewers, 170);
 }
 
+// Moving them takes longer than a link's queue lasts.
+TEST(KnownBug, ARushLetsViewersGoAlthoughAnotherEdgeHasRoom) {
+  Simulation simulation(kSeed,
+                        {.edges = 2, .slots = 300, .frame_bytes = kFrameBytes, .gauges = true});
+  EdgeNode& narrow = simulation.cluster().edges[0];
+  narrow.host().machine().set_link(kLinkRate, 0);
+  TraceBuilder builder(kSeed);
+  builder.add_loners(400, 0s, 12s, 0);
+  simulation.add({builder.build(), 25s});
+  simulation.run_until(20s);
+  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::fed_viewers), 400);
+  const std::uint64_t let_go = narrow->edge.stats().let_go_for.of(Shortage::kLink);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(let_go, 0), "let_go");
+}
+
 // With small frames a handshake is worth most of a second of play.
 TEST(Shortage, AStatedLinkKeepsRoomForTheHandshakesOfVictims) {
   constexpr double kRate = 1'250'000;

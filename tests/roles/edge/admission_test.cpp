@@ -148,6 +148,21 @@ TEST_F(Admitting, ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustF
   EXPECT_TRUE(client.told<wire::Refused>().empty());
 }
 
+TEST_F(Admitting, ThoseWhomAServerShedsJustAfterTheyCameAreOwedNothing) {
+  start(1);
+  for (Frame i = 0; i < 40; ++i) play(i * 1000);
+  world.run_for(2s);
+  world.way("stream0", "edge").bytes_per_second = 60e3;
+  world.run_for(4s);
+  int shed = 0;
+  for (const Client& client : clients) {
+    if (client.told<wire::Detached>().empty()) continue;
+    ++shed;
+    EXPECT_EQ(client.told<wire::Pass>().back().pass, "");
+  }
+  EXPECT_GT(shed, 0);
+}
+
 TEST_F(Admitting, AKeptConnectionHonoursALaterPass) {
   fill_up_to_the_reserve();
   wire::Play seek{.lecture = 7, .frame = 60'000, .reason = PlayReason::kSeek, .viewing = 5};
