@@ -235,23 +235,6 @@ TEST(KnownBug, ARushLetsViewersGoAlthoughAnotherEdgeHasRoom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(let_go, 0), "let_go");
 }
 
-// With small frames a handshake is worth most of a second of play.
-TEST(Shortage, AStatedLinkKeepsRoomForTheHandshakesOfVictims) {
-  constexpr double kRate = 1'250'000;
-  Simulation simulation(
-      kSeed, {.edges = 2, .slots = 300, .frame_bytes = 128, .tls = true, .gauges = true});
-  for (EdgeNode& edge : simulation.cluster().edges) {
-    edge.host().machine().set_link(kRate, kRate);
-    edge.host().machine().set_handshake_time(100us);
-  }
-  TraceBuilder builder(kSeed);
-  builder.add_loners(600, 0s, 15s, 0);
-  const std::size_t viewers = simulation.add({builder.build(), 40s});
-  simulation.run_until(25s);
-  simulation.cluster().kill(simulation.cluster().busiest_edge());
-  finish_with_no_harm_to(simulation, {viewers});
-}
-
 TEST(KnownBug, AHalvedLinkOrCoreCostsThoseWhoStayTheRate) {
   for (const Limit& limit : {kEdgeLink, kEdgeCore}) {
     Crowded crowded(limit, 1);

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "roles/edge/bench.h"
+#include "roles/room/work.h"
 
 namespace convoy::testing {
 namespace {
@@ -210,6 +211,19 @@ TEST_F(AdmittingOnAStatedLink, AFasterStreamNeedsRoomEvenIfItIsOwed) {
   world.run_for(10s);
   EXPECT_GT(refused(), 0);
   EXPECT_LT(edge->stats().link_load, 1.1);
+}
+
+// With small frames a handshake is worth most of a second of play.
+TEST_F(AdmittingOnAStatedLink, VictimsLeaveRoomForTheHandshakesOfTheRest) {
+  fill(7);
+  for (Frame i = 0; i < 30; ++i) {
+    const StudentId student = "victim" + std::to_string(i);
+    connect(recovery(500 + i * 1000, pass_at(500 + i * 1000, student)), student);
+  }
+  world.run_for(3s);
+  const auto fed = static_cast<double>(edge->stats().fed_viewers);
+  EXPECT_GT(fed, playing.size());
+  EXPECT_LT(fed * work_of_sending(*library.find(7, 0), kNormalSpeed).bytes, 0.8 * kRate);
 }
 
 TEST_F(AdmittingOnAStatedLink, SeeksAreRefusedWhileLeadInsFillIt) {
