@@ -112,6 +112,19 @@ TEST_F(Admitting, NoWordOfAClientOpensTheReserve) {
 
 using KnownBug = Admitting;
 
+TEST_F(KnownBug, AClassOnASlideOverfillsALinkAtEveryKeyFrame) {
+  constexpr double kRate = 50e6 / 8;
+  edge_host.machine().set_link(kRate, kRate);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+  world.run_for(15s);
+  Duration longest{};
+  for (const Client& client : clients) longest = std::max(longest, client.longest_gap());
+  ASSERT_FALSE(clients.front().frames.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 1s), "longest");
+}
+
 TEST_F(KnownBug, APassAlsoServesTheStudentsOtherViewings) {
   fill_up_to_the_reserve();
   const wire::Admitted first = clients.front().told<wire::Admitted>().at(0);
@@ -159,7 +172,8 @@ TEST_F(Admitting, ThoseWhomAServerShedsJustAfterTheyCameAreOwedNothing) {
   for (const Client& client : clients) {
     if (client.told<wire::Detached>().empty()) continue;
     ++shed;
-    EXPECT_EQ(client.told<wire::Pass>().back().pass, "");
+    const auto passes = client.told<wire::Pass>();
+    EXPECT_TRUE(!passes.empty() && passes.back().pass.empty());
   }
   EXPECT_GT(shed, 0);
 }

@@ -199,19 +199,37 @@ class Client : public LinkHandler, public Actor {
 class BenchLibrary : public SyntheticLibrary {
  public:
   static constexpr std::size_t kLargeFrameBytes = 5000;
+  // A still slide, whose bytes are nearly all in its key frames.
+  static constexpr LectureId kSlide = 11'999;
 
   std::optional<LectureInfo> find(LectureId lecture, Rendition rendition) const override {
     const bool large = lecture == 0 && rendition == 1;
     std::optional<LectureInfo> info = SyntheticLibrary::find(lecture, large ? 0 : rendition);
     if (info && lecture == 0) info->key_interval = kFramesPerSecond;
+    if (info && lecture == kSlide) {
+      info->key_interval = Slide::kKeyInterval;
+      info->frame_bytes = Slide::kKeyBytes / Slide::kKeyInterval + 1;
+    }
     return info;
   }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first, Rendition rendition) override {
+    if (lecture == kSlide) return std::make_unique<Slide>(first);
     return rendition == 1 ? large_.open(lecture, first, 0)
                           : SyntheticLibrary::open(lecture, first, 0);
   }
 
  private:
+  struct Slide : FrameReader {
+    static constexpr Frame kKeyInterval = 2 * kFramesPerSecond;
+    static constexpr std::size_t kKeyBytes = 80'000;
+
+    explicit Slide(Frame first) : frame(first) {}
+    std::optional<std::string> next() override {
+      return std::string(frame++ % kKeyInterval == 0 ? kKeyBytes : 1, 'x');
+    }
+    Frame frame;
+  };
+
   SyntheticLibrary large_{kLargeFrameBytes};
 };
 
