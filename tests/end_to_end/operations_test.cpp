@@ -71,6 +71,20 @@ TEST_F(Operations, ANodeGivenByFlagsAloneJoins) {
   EXPECT_THAT(operate({"status"}), testing::HasSubstr("extra"));
 }
 
+TEST_F(Operations, ADrainHidesNoFaultThatWouldKeepTheNodeFromTakingOver) {
+  start({.edges = 2, .stream_servers = 2});
+  for (const char* name : {"edge-2", "stream-2"}) operate({"drain", name});
+  std::filesystem::remove_all(cluster_.config().library.folder);
+  wait_until("every edge and stream server names the library", [&] {
+    const auto nodes = nlohmann::json::parse(operate({"status", "--json"})).at("nodes");
+    return std::ranges::count_if(nodes, [](const nlohmann::json& node) {
+             return node.dump().find("cannot read the lectures") != std::string::npos;
+           }) == 4;
+  });
+  operate({"undrain", "edge-2"});
+  EXPECT_NE(convoy({"drain", "edge-1", "--config", cluster_.config_file()}).exit_code, 0);
+}
+
 TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   start({.edges = 1, .stream_servers = 1});
   const std::string taken = cluster_.probe().address_of("edge-1");

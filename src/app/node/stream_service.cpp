@@ -24,10 +24,11 @@ class StreamService final : public Service {
   }
 
   std::optional<std::string> obstacle() override {
-    if (member_.draining()) return "draining";
     // Edges that know it go on using it while the directors are away.
     if (!member_.joined() && server_.stats().edges == 0) return "waiting for a director";
-    return library_.obstacle();
+    if (auto trouble = library_.obstacle()) return trouble;
+    if (member_.draining()) return kDrainingObstacle;
+    return std::nullopt;
   }
 
   void describe(Condition& condition) override {
