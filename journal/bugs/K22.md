@@ -7,5 +7,5 @@ Known from the audits before 3915fcf.
 
 All six seeds that failed at 3915fcf are mended: [713866](seed-713866.md), [708142](seed-708142.md),
 [711061](seed-711061.md), [703366](seed-703366.md), [700876](seed-700876.md) and [719281](seed-719281.md).
-A sweep of about 2,500 fresh seeds at 5b8c30e found one more, [106592](seed-106592.md), which is mended too.
+A sweep of 3,000 fresh seeds at 5b8c30e found one more, [106592](seed-106592.md), which is mended too.
 The two earlier fixes that only a seed tests still have no scenario.

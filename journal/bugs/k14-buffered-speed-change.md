@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. The protocol has a new field, `book`
+**Cost:** A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book`
 
 Found by the overload seeds, and on real processes by an independent tester (a model). In a cluster that is short of slots, classes pause and go on from their buffers at double speed. When the buffers run out they are let go.
 
