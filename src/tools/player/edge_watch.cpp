@@ -11,8 +11,9 @@ Time EdgeWatch::after(Time since, Duration limit) const {
 }
 
 Time EdgeWatch::loss_deadline(const EdgeLink& link) const {
-  return std::min(link.silent_at(timing::kIdleSilence),
-                  after(save_sent_, timing::kSaveAnswer + context_.path.delay()));
+  return std::min(
+      link.silent_at(timing::kIdleSilence),
+      std::max(after(save_sent_, timing::kSaveAnswer + context_.path.delay()), backlog_until_));
 }
 
 Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
@@ -35,7 +36,8 @@ void EdgeWatch::expect_first_frame(Time now, Time due) {
 }
 
 void EdgeWatch::on_lead_in(Time now) {
-  first_frame_due_ = std::max(first_frame_due_, now + kLeadInSlack * (now - admitted_));
+  backlog_until_ = now + kLeadInSlack * (now - admitted_);
+  first_frame_due_ = std::max(first_frame_due_, backlog_until_);
 }
 
 void EdgeWatch::on_frames() {
@@ -51,6 +53,7 @@ void EdgeWatch::doubt() {
 
 void EdgeWatch::on_link_changed() {
   doubted_ = expects_answer_ = false;
+  backlog_until_ = Time::min();
   save_sent_ = kNever;
 }
 

@@ -37,6 +37,8 @@ class EdgeWatch {
   const Context& context_;
   Time admitted_;
   Time first_frame_due_ = kNever;
+  // Until then answers may queue behind a lead-in, or behind the frames that it has held up.
+  Time backlog_until_ = Time::min();
   Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
   int doubts_in_a_row_ = 0;

@@ -12,6 +12,14 @@ Time Saver::send_due() const {
   return wanted_ ? std::max(send_at_, limit_.next_allowed()) : kNever;
 }
 
+Frame Saver::secured() const {
+  Frame least = acknowledged_.value_or(0);
+  // With no quorum a viewer goes back to the acknowledged position, and must not wait there.
+  if (lacks_quorum_) return least;
+  for (const auto& [sequence, position] : on_their_way_) least = std::min(least, position);
+  return least;
+}
+
 void Saver::press() {
   superseded_ = false;
   claiming_ = true;
@@ -40,6 +48,7 @@ wire::Save Saver::take(Time now) {
   const Frame position = wanted_.value_or(0);
   if (!std::exchange(repeats_, false)) {
     awaited_sequence_ = ++context_.device.last_sequence;
+    on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, awaited_sequence_, position);
   }
   return {.sequence = awaited_sequence_,
@@ -63,6 +72,7 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
   if (saved.sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
+  std::erase_if(on_their_way_, [&](const auto& sent) { return sent.first <= saved.sequence; });
   epoch_ = std::max(epoch_, saved.epoch);
   if (saved.sequence > pressed_after_) {
     claiming_ = false;

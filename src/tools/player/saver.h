@@ -13,6 +13,8 @@ class Saver {
 
   std::uint64_t epoch() const { return epoch_; }
   std::optional<Frame> acknowledged() const { return acknowledged_; }
+  // The least that can end up acknowledged, as a save of an earlier frame may be on its way.
+  Frame secured() const;
   // Another device owns the position, so nothing is saved until the next `press`.
   bool superseded() const { return superseded_; }
   // As the latest answer said.
@@ -50,6 +52,7 @@ class Saver {
   std::uint64_t awaited_sequence_ = 0;  // 0 while the wanted position has not been sent.
   std::uint64_t acknowledged_sequence_ = 0;
   std::optional<Frame> acknowledged_;
+  std::vector<std::pair<std::uint64_t, Frame>> on_their_way_;  // Sent since that one.
   std::uint64_t epoch_ = 0;
   std::uint64_t pressed_after_ = 0;  // The last sequence that was sent before the latest press.
   std::uint64_t heard_of_ = 0;       // The version of the stored save that was last named.

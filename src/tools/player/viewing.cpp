@@ -325,7 +325,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
 
 bool Viewing::stalled_unsaved() const {
   return shown_any_ && screen_.running() && screen_.position() >= buffer_.end() &&
-         !saver_.superseded() && saver_.acknowledged().value_or(0) < screen_.position();
+         !saver_.superseded() && saver_.secured() < screen_.position();
 }
 
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
@@ -467,7 +467,7 @@ void Viewing::advance(Time now) {
 }
 
 Time Viewing::settle(Time now) {
-  if (gated_ && (saver_.superseded() || saver_.acknowledged().value_or(0) >= screen_.position())) {
+  if (gated_ && (saver_.superseded() || saver_.secured() >= screen_.position())) {
     gated_ = false;
     if (!jump_) screen_.run(now, speed_);
   }

@@ -61,6 +61,44 @@ TEST_F(Failures, AfterAStallNoFrameIsShownPastTheAcknowledgedPosition) {
   EXPECT_EQ(shown, range(0, 60));
 }
 
+TEST_F(Failures, AStalledScreenWaitsWhileALaterSaveOfAnEarlierFrameIsOnItsWay) {
+  watch(0, 50);
+  a.acknowledges = false;
+  player->seek(now(), 5000);
+  wait();
+  a.admit();
+  a.say(wire::Interrupted{5003});
+  wait();
+  const wire::Save place = a.saves.back();
+  stream(a, 3);
+  ASSERT_LT(a.saves.back().position, place.position);
+  a.say(wire::Saved{place.sequence, place.position});
+  wait(300ms);
+  stream(a, 5);
+  EXPECT_EQ(shown.back(), 5002);
+  a.acknowledge();
+  stream(a, 10);
+  EXPECT_GT(shown.back(), 5010);
+}
+
+TEST_F(Failures, ASaveThatWaitsBehindALongLeadInCostsNoConnection) {
+  watch(0, 124);
+  a.acknowledges = false;
+  player->seek(now(), 5030);
+  wait();
+  a.admit();
+  player->pause(now());
+  player->resume(now());
+  wait();
+  a.admit();
+  for (Frame frame = 5000; frame < 5030; ++frame) {
+    a.send({.lead_in = true, .first = frame, .period = 40ms, .payloads = {"x"}});
+    wait(100ms);
+  }
+  EXPECT_NE(a.closed, a.link);
+  EXPECT_THAT(b.plays, IsEmpty());
+}
+
 TEST_F(Failures, WithNoQuorumAStalledViewerGoesBackAndSaysSo) {
   watch(0, 50);
   a.acknowledges = false;
