@@ -22,10 +22,8 @@ void PathReports::begin_run(const wire::Play& play) {
   reports_ = play.reports;
   request_ = play.request;
   led_in_to_ = play.lead_in ? std::nullopt : play.frame;
-  if (play.switching || play.reason == wire::PlayReason::kHandover ||
-      play.reason == wire::PlayReason::kRecover) {
-    return;
-  }
+  // Their holds came before the play. A recovery's follow it, numbered from its own first frame.
+  if (play.switching || play.reason == wire::PlayReason::kHandover) return;
   brake_.clear();
   lagging_until_ = Time::min();
 }

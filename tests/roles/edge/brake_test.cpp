@@ -65,6 +65,20 @@ TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   EXPECT_EQ(streams_served(), 1);
 }
 
+// The player may have gone back by another step than the edge, and sends its holds anew.
+TEST_F(Braking, HoldsFromBeforeARecoveryDoNotHoldBackItsFrames) {
+  start();
+  Client& client = play(500);
+  world.run_for(1s);
+  client.send(wire::Late{.hold = {550}, .hold_for = {9s}});
+  wire::Play again = seek(client, 520);
+  again.reason = wire::PlayReason::kRecover;
+  client.send(again);
+  world.run_for(5s);
+  EXPECT_GT(client.next(), 600U);
+  EXPECT_LT(client.longest_gap(), 450ms);
+}
+
 TEST_F(Braking, AReportFromBeforeASkipDoesNotHoldBackTheNewRun) {
   start();
   Client& client = reporting(0);
