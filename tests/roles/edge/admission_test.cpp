@@ -151,6 +151,7 @@ TEST_F(Admitting, ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustF
   }
   Client& client = connect({.lecture = 7, .frame = 0, .feed = false});
   std::vector<LinkId> links;
+  links.reserve(7);
   for (int i = 0; i < 7; ++i)
     links.push_back(other.dial_node(directory.servers[i].address, handler));
   world.run_for(110ms);
