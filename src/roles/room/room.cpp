@@ -161,8 +161,10 @@ bool Room::judge_trouble(const Carried& carried) {
   // A hiccup lets less through than before. A link that carries more than before, and yet falls
   // behind, has been overfilled, and waiting would only make everyone late.
   const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
-  const bool overfilled =
-      by_link && behind > to_seconds(tolerated_backlog_) && (rushed || link_.being_tested());
+  // One that is squeezed carries less, as in a hiccup, so it is first given what the lead covers.
+  const bool squeezed = carried.squeezed && behind > to_seconds(promise::kCoveredDelay);
+  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) &&
+                          (rushed || squeezed || link_.being_tested());
   if (!proven && !overfilled) return false;
   overfilled_ = overfilled;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",

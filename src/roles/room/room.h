@@ -31,6 +31,7 @@ class Room {
     bool late = false;         // Much of its work leaves behind schedule.
     // What multicast saves of `flowing` for now. Any viewer may need their copy again.
     double spared_processor = 0;
+    bool squeezed = false;  // A rush on other ways may be taking this one's share of the link.
   };
 
   // With no gauges, only trouble limits the node.

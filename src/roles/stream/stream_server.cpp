@@ -149,7 +149,9 @@ void StreamServer::review_room(Time now) {
     // Trouble that every edge shares is judged once, as the server's.
     const bool apart = telling && !room_.troubled();
     apart ? edge.way.links().offer(now, link) : edge.way.links().drop(link);
-    if (!edge.way.look(now, {edge.work, edge.frames})) continue;
+    if (!edge.way.look(now,
+                       {.flowing = edge.work, .frames = edge.frames, .squeezed = suspects_link_}))
+      continue;
     edge.shed_share = excess(edge.way, edge.work);
     // A way that has shrunk may recover at any time, and until then its edge's newcomers would be
     // told to wait although other edges have room.

@@ -31,6 +31,25 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   EXPECT_TRUE(sheds_within(1s));
 }
 
+TEST(Room, ShedsSoonerOnAWayThatARushSqueezesThanInAHiccup) {
+  const auto time_to_shed = [](bool squeezed) {
+    Paths paths(1);
+    Room way(paths, nullptr, {.least_links = 1, .delay = 60ms, .backlog = 80ms});
+    Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond},
+                          .squeezed = squeezed};
+    const Time narrows = paths.now + 30s;
+    do {
+      paths.set_shares(paths.now < narrows ? 1 : 0.64);
+      way.links().offer(paths.now, 1);
+      paths.step();
+      ++carried.frames;
+    } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
+    return paths.now - narrows;
+  };
+  EXPECT_GT(time_to_shed(false), 2s);
+  EXPECT_LT(time_to_shed(true), 1200ms);
+}
+
 struct FixedGauges : Gauges {
   Usage read(Time) override { return usage; }
   Usage usage;
