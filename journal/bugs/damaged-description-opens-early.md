@@ -13,5 +13,4 @@ are tried at every scan.
 **Test.** `CatalogueScannerTest.NeverGoesByAnOlderDescriptionThanOneThatItCannotRead`. It failed before the fix. The script
 and its control exit 0.
 
-Not mended, and only from reading: a `lecture.json` whose read hangs stops that node's scans, and it goes on with the
-catalogue that it has.
+A description that hangs has [a file of its own](hung-description-stops-scans.md).

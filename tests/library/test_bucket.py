@@ -352,6 +352,55 @@ class BucketTest(unittest.TestCase):
         self.cluster.run("lectures", "copy", old)
         self.cluster.run("lectures", "export", 100000, self.folder / "a.mp4")
 
+    def test_a_damaged_lecture_is_copied_once_its_recording_is_replaced(self):
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        (old / "lectures/100000/frames").write_bytes(b"")
+        self.assertIn("100000 is damaged", self.cluster.run("lectures", "copy", old, check=False).stderr)
+        mend = [CONVOY, "lectures", "replace", "100000", self.recording("a", 1), "--media", old]
+        subprocess.run(mend, check=True, capture_output=True)
+        self.assertEqual(self.cluster.json("lectures", "copy", old)["id"], 100000)
+
+    def start_behind(self, fault):
+        """A cluster with one lecture, whose nodes reach the store through `fault`."""
+        self.cluster.run("ingest", self.recording("a", 30), "--title", "First")
+        way = self.meddler(fault)
+        self.cluster = Cluster(CONVOY, self.folder / "behind", way, stream_servers=1)
+        self.addCleanup(self.cluster.stop)
+        self.cluster.start()
+        return way
+
+    def test_a_read_that_lags_hides_no_edit_from_a_node(self):
+        old, lagging = [], []
+
+        def lag(request):
+            if request.line == "GET descriptions/100000" and lagging:
+                return 200, old[0]
+
+        way = self.start_behind(lag)
+        old.append(self.store.request("GET", "lectures/descriptions/100000").stdout.encode())
+        lagging.append(True)
+        way.seen.clear()
+        self.cluster.run("lectures", "edit", 100000, "--title", "Second")
+        time.sleep(3)
+        self.assertIn("GET descriptions/100000", way.seen)
+        lagging.clear()
+        wait_until("the edge knows", lambda: self.titles_at_the_edge() == ["Second"], seconds=20)
+
+    def test_an_outage_of_the_objects_alone_keeps_what_is_known_not_to_have_changed(self):
+        away = []
+        way = self.start_behind(lambda request: 503 if away and re.match(away[0], request.line) else None)
+        self.cluster.run("lectures", "edit", 100000, "--title", "Edited")
+        wait_until("the edge knows", lambda: self.titles_at_the_edge() == ["Edited"])
+        log = json.loads(self.store.request("GET", "lectures/changed").stdout)
+        log["unfinished"] = [{"token": 1, "id": 100000, "begun_at": log["count"]}]
+        self.store.request("PUT", "lectures/changed", "--data", json.dumps(log))
+        time.sleep(5)
+        for failing in ("GET descriptions/", "GET (changed|descriptions/)"):
+            away[:] = [failing]
+            way.seen.clear()
+            wait_until("the nodes have listed twice", lambda: sum("list-type" in line for line in way.seen) >= 8)
+            self.assertEqual(self.titles_at_the_edge(), ["Edited"], failing)
+
     def test_a_bucket_that_lacks_its_log_and_claims_loses_no_lecture(self):
         self.cluster.run("lectures", "copy", COURSES)
         self.store.request("DELETE", "lectures/{changed,ids/100000,ids/100001,ids/100002}")

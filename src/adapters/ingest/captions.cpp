@@ -32,9 +32,11 @@ const regex kRemark(R"((NOTE|STYLE|REGION)(\s.*)?)");
 // SubRip's styling that WebVTT lacks. Any other braces are the author's, as in \frac{\pi}{2}.
 const regex kDropped(
     R"((?i:</?font(?:\s[^<>]*)?>)|\{(?:\\(?:)"
-    R"((?:an?|[biusqk]|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?|k[fo])-?[\d.]+)"
+    R"((?:an?|[biuspqkK]|be|blur|[xy]?bord|[xy]?shad|f[es]|fsc[xy]|fsp|fr[xyz]?|fa[xy]|k[fot]|pbo))"
+    R"([-+]?[\d.]+|[bius]|[1-4]?c|[1-4]a|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?)"
+    R"(|t\([^{}]*\\[^{}]*\))"
     R"(|(?:[1-4]?c|[1-4]a|alpha)&?H[[:xdigit:]]+&?|(?:pos|move|org|fade?|i?clip)\([-\d., ]+\))"
-    R"(|fn[A-Z][\w ]*|r))+\})");
+    R"(|fn[\w -]*|r(?:[A-Z][\w -]*|default)?))+\})");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");

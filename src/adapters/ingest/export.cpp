@@ -134,6 +134,8 @@ void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& o
   append(arguments, outputs);
   // Many players and editors do not take Opus in MP4.
   append(arguments, {"-c:v", "copy", "-c:a", "aac", "-b:a", "128k", "-c:s", "mov_text"});
+  // In FFmpeg's microseconds, MP4 could hold no gap of over 35 minutes between captions.
+  append(arguments, {"-time_base:s", "1:1000"});
   append(arguments, {"-movflags", "+faststart", "-f", "mp4", output_name(output)});
   ffmpeg(arguments);
 }

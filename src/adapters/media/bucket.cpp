@@ -175,8 +175,9 @@ Storage::Removed Bucket::removed() const {
   return removed;
 }
 
-Lecture Bucket::describe(LectureId id) const {
-  return decode_lecture(id, description(reader_, id).bytes);
+std::pair<Lecture, std::optional<std::string>> Bucket::describe_with_stamp(LectureId id) const {
+  const s3::Object object = description(reader_, id);
+  return {decode_lecture(id, object.bytes), object.tag};
 }
 
 std::string Bucket::read(LectureId id, const std::string& file) const {
@@ -359,17 +360,19 @@ void Bucket::copy_from(const MediaFolder& folder,
   std::vector<LectureId> left;
   for (const LectureId id : folder.list()) {
     const Lecture lecture = folder.describe(id);
+    const bool removed = claim_of(id) == kRemoved;
+    // Before the claim, which binds the id to a recording that may have to be replaced.
+    if (!removed && !present.contains(id)) check_frames(folder, lecture);
     if (!claim_for_copy(lecture)) {
       left.push_back(id);
-    } else if (claim_of(id) == kRemoved) {
+    } else if (removed) {
       continue;
     } else if (present.contains(id)) {
       if (!described_alike(lecture, describe(id))) {
         spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
       }
-    } else {
-      check_frames(folder, lecture);
-      if (copy(folder.path_of(id), lecture)) copied(lecture);
+    } else if (copy(folder.path_of(id), lecture)) {
+      copied(lecture);
     }
   }
   summarise();

@@ -21,7 +21,8 @@ class Bucket : public Storage {
   Summary summary() const override;
   void summarise() const override;
   Removed removed() const override;
-  Lecture describe(LectureId id) const override;
+  Lecture describe(LectureId id) const override { return describe_with_stamp(id).first; }
+  std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                    std::size_t size) const override;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "adapters/s3/client.h"
 
 namespace convoy::media {
@@ -11,6 +13,8 @@ namespace {
 // is copied in, so it is every 2 s. In a bucket it is each hour, and costs 200 bytes a lecture.
 constexpr int kScansPerListing = 4;
 constexpr int kScansPerRemoteListing = 1800;
+// A store's reads may lag behind its writes, so a change is read again at doubling intervals.
+constexpr unsigned kScansToLastRereading = 16;
 constexpr const char* kEmptied = "it has become empty";
 
 std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, LectureId id,
@@ -73,9 +77,27 @@ void CatalogueScanner::follow(const std::string& mark) {
                                              : 1;
     return;
   }
-  for (const LectureId id : *changed) stamps_.erase(id);
+  std::set<LectureId> suspected = due_again();
+  // An unchanged log names only writes that are under way, or were abandoned.
+  if (mark == mark_) {
+    suspected.merge(*changed);
+    changed->clear();
+  }
+  for (const LectureId id : *changed) scans_since_change_[id] = 0;
   changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
-  if (!changed->empty() || latest_->trouble) read(*changed, stamps_, *latest_);
+  if (!changed->empty() || !suspected.empty() || latest_->trouble) {
+    read(*changed, std::move(suspected), *latest_);
+  }
+}
+
+std::set<LectureId> CatalogueScanner::due_again() {
+  std::set<LectureId> ids;
+  for (auto& [id, scans] : scans_since_change_) {
+    if (std::has_single_bit(++scans)) ids.insert(id);
+  }
+  std::erase_if(scans_since_change_,
+                [](const auto& entry) { return entry.second == kScansToLastRereading; });
+  return ids;
 }
 
 void CatalogueScanner::list() {
@@ -99,8 +121,8 @@ void CatalogueScanner::list() {
     }
     if (known) catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, std::move(known));
   }
-  read(changed, stamps, std::move(catalogue));
   stamps_ = std::move(stamps);
+  read(changed, {}, std::move(catalogue));
 }
 
 bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
@@ -108,15 +130,16 @@ bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
   return ids.empty();
 }
 
-void CatalogueScanner::read(const std::set<LectureId>& ids, const Storage::Stamps& stamps,
+void CatalogueScanner::read(const std::set<LectureId>& changed, std::set<LectureId> suspected,
                             Catalogue catalogue) {
   std::vector<DescriptionReader::Reading> readings;
   try {
-    readings = reader_.read(ids, stamps);
+    suspected.insert(changed.begin(), changed.end());
+    readings = reader_.read(suspected, stamps_);
   } catch (const s3::Unavailable&) {
     // These are known to have changed, but not how.
     Catalogue known = *latest_;
-    for (const LectureId id : ids) {
+    for (const LectureId id : changed) {
       if (known.lectures.erase(id) != 0) known.unreadable.insert(id);
     }
     latest_ = std::make_shared<const Catalogue>(std::move(known));
@@ -124,6 +147,8 @@ void CatalogueScanner::read(const std::set<LectureId>& ids, const Storage::Stamp
   }
   reads_ += readings.size();
   for (DescriptionReader::Reading& reading : readings) {
+    if (reading.problem && !changed.contains(reading.id)) continue;
+    if (reading.stamp) stamps_[reading.id] = *reading.stamp;
     catalogue.unreadable.erase(reading.id);
     if (reading.lecture) {
       catalogue.lectures[reading.id] = std::move(reading.lecture);

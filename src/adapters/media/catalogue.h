@@ -40,12 +40,15 @@ class CatalogueScanner {
   void follow(const std::string& mark);
   void list();
   bool all_removed(std::set<LectureId> ids) const;
-  void read(const std::set<LectureId>& ids, const Storage::Stamps& stamps, Catalogue catalogue);
+  std::set<LectureId> due_again();
+  // One that is only `suspected` of a change stays as it is, if it cannot be read.
+  void read(const std::set<LectureId>& changed, std::set<LectureId> suspected, Catalogue catalogue);
 
   const Storage& storage_;
   DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
-  Storage::Stamps stamps_;
+  Storage::Stamps stamps_;  // Of the descriptions in hand.
+  std::map<LectureId, unsigned> scans_since_change_;
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
   std::size_t reads_ = 0;

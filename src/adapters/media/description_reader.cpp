@@ -16,7 +16,9 @@ constexpr Duration kHungAfter = 2s;
 
 Reading read_one(const Storage& storage, LectureId id) {
   try {
-    return {id, std::make_shared<const Lecture>(storage.describe(id))};
+    auto [lecture, stamp] = storage.describe_with_stamp(id);
+    return {
+        .id = id, .lecture = std::make_shared<const Lecture>(std::move(lecture)), .stamp = stamp};
   } catch (const NoSuchLecture&) {
     return {id};
   } catch (const s3::Unavailable&) {

@@ -16,6 +16,7 @@ class DescriptionReader {
     LectureId id = 0;
     std::shared_ptr<const Lecture> lecture;
     std::optional<std::string> problem;  // With neither, there is no such lecture.
+    std::optional<std::string> stamp;
   };
 
   explicit DescriptionReader(const Storage& storage);

@@ -80,19 +80,30 @@ class DiskLibrary::State : public BlockSource {
     scan_due_ = Clock::now() + kLongestFolderScan;
     const auto latest = scanner_->scan();
     scan_due_ = Clock::time_point::max();
-    if (latest != std::exchange(scanned_, latest)) adopt(latest);
+    if (latest != std::exchange(scanned_, latest) || (kept_ && kept_->lost())) adopt(latest);
     scanning_.run(rescan_, [this] { scan(); });
   }
 
   void adopt(const std::shared_ptr<const Catalogue>& latest) {
-    if (kept_ && !latest->listed) {
+    catalogue = kept_ ? std::make_shared<const Catalogue>(with_kept_recordings(*latest)) : latest;
+    if (kept_ && !latest->trouble) kept_->keep(*catalogue.load());
+  }
+
+  // A stream server decides nothing by a description, and refuses a recording that is not the one
+  // asked for. So it may go by an old one.
+  Catalogue with_kept_recordings(Catalogue latest) const {
+    if (!latest.listed) {
       Catalogue recalled = kept_->recall();
-      recalled.trouble = latest->trouble;
-      catalogue = std::make_shared<const Catalogue>(std::move(recalled));
-      return;
+      recalled.trouble = latest.trouble;
+      return recalled;
     }
-    catalogue = latest;
-    if (kept_ && !latest->trouble) kept_->keep(*latest);
+    if (latest.unreadable.empty()) return latest;
+    const auto before = catalogue.load();
+    const Catalogue known = before->listed ? *before : kept_->recall();
+    for (const LectureId id : latest.unreadable) {
+      if (auto lecture = known.find(id)) latest.lectures[id] = std::move(lecture);
+    }
+    return latest;
   }
 
   const Duration rescan_;

@@ -32,6 +32,11 @@ void KeptRecordings::keep(const Catalogue& catalogue) {
   }
 }
 
+bool KeptRecordings::lost() const {
+  std::error_code failure;
+  return names_ && !names_->empty() && !fs::exists(folder_ / *names_->begin(), failure);
+}
+
 Catalogue KeptRecordings::recall() const {
   Catalogue catalogue;
   std::error_code failure;

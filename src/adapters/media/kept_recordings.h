@@ -13,6 +13,8 @@ class KeptRecordings {
 
   void keep(const Catalogue& catalogue);
   Catalogue recall() const;
+  // It has been deleted since it was kept.
+  bool lost() const;
 
  private:
   const std::filesystem::path folder_;

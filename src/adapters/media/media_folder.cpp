@@ -6,6 +6,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "adapters/media/in_parallel.h"
+
 namespace convoy::media {
 namespace {
 
@@ -68,8 +70,12 @@ std::optional<std::set<LectureId>> MediaFolder::changed_between(const std::strin
 }
 
 Storage::Stamps MediaFolder::stamps() const {
+  const std::vector<LectureId> ids = list();
   Stamps stamps;
-  for (const LectureId id : list()) stamps[id] = stamp_of(path_of(id) / kDescriptionFile);
+  for (const LectureId id : ids) stamps[id];
+  in_parallel(ids.size(), [&](std::size_t at) {
+    stamps.at(ids[at]) = stamp_of(path_of(ids[at]) / kDescriptionFile);
+  });
   return stamps;
 }
 

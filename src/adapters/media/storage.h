@@ -73,6 +73,10 @@ class Storage {
   virtual Removed removed() const = 0;
   // Throws NoSuchLecture if there is none.
   virtual Lecture describe(LectureId id) const = 0;
+  // The same, with the stamp of what was read, where a read tells it.
+  virtual std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const {
+    return {describe(id), std::nullopt};
+  }
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;

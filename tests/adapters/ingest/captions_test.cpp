@@ -76,6 +76,12 @@ TEST_F(CaptionsTest, NoTextIsTakenForStylingARemarkOrANumber) {
             "One\nNOTE two");
 }
 
+TEST_F(CaptionsTest, OrdersThatEndAStyleOrNameOneAreDropped) {
+  EXPECT_EQ(text_of(R"({\c}a{\an8\fnarial}b{\rDefault}c{\fe0\i}d{\t(0,500,\fs30)}e)"), "abcde");
+  const char* const formula = R"({\alpha} {\rho} {\rm d} {\tan(x)} {\bf v} {\cdot})";
+  EXPECT_EQ(text_of(formula), formula);
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},

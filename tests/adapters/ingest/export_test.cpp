@@ -41,6 +41,17 @@ TEST_F(ExportTest, HasEveryPictureTheSoundInStepAndTheCaptions) {
               HasSubstr("00:00:01,000 --> 00:00:02,500\nif x < 3 & ñ"));
 }
 
+TEST_F(ExportTest, KeepsTheTimeOfACaptionAfterALongSilence) {
+  write_file(scratch / "a.srt",
+             "1\n00:00:01,000 --> 00:00:02,000\nBegin\n\n2\n00:36:00,000 --> 00:36:01,000\nStop\n");
+  const fs::path source = make("a.mp4", "-f lavfi -i color=s=32x32:r=1:d=2162");
+  export_mp4(folder,
+             ingest(folder, {.file = source, .captions = {{scratch / "a.srt", "en"}}}).lecture.id,
+             file);
+  EXPECT_THAT(read_file(make("out.srt", "-map 0:s:0", file)),
+              HasSubstr("00:36:00,000 --> 00:36:01,000\nStop"));
+}
+
 TEST_F(ExportTest, TakesTheLargestPictureAndOlderLectures) {
   const fs::path old = OLD_LECTURES;
   export_mp4(MediaFolder(old / "format-1"), 100'000, file);

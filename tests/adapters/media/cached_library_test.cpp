@@ -7,6 +7,7 @@
 
 #include "adapters/media/cached_source.h"
 #include "adapters/media/disk_library.h"
+#include "adapters/media/kept_recordings.h"
 #include "adapters/media/scratch.h"
 #include "adapters/s3/client.h"
 
@@ -238,6 +239,31 @@ TEST_F(CachedLibraryTest, AServerThatRestartsWithoutTheStorePlaysItsCacheButAnEd
   EXPECT_FALSE(edge.find(ids[0]));
   store->absent = false;
   EXPECT_TRUE(eventually([&] { return !library->find(ids[2]); }));
+}
+
+TEST_F(CachedLibraryTest, AServerPlaysItsCacheWhileTheStoreListsWhatItCannotGive) {
+  const LectureId id = add(100);
+  start();
+  expect_frames(id, 0, 100);
+  library.reset();
+  write_file(folder.path_of(id) / "lecture.json", "");
+  for (int restart = 0; restart < 2; ++restart) {
+    start();
+    ASSERT_TRUE(library->find(id));
+    expect_frames(id, 0, 100);
+  }
+}
+
+TEST_F(CachedLibraryTest, WhatARestartNeedsIsKeptAgainAfterTheCacheIsDeleted) {
+  add(100);
+  library.emplace(store, SyntheticLibrary(), 50ms,
+                  DiskLibrary::CacheSettings{scratch / "cache", kCacheBytes});
+  const fs::path kept = scratch / "cache+recordings";
+  const auto is_kept = [&] { return !KeptRecordings(kept).recall().lectures.empty(); };
+  ASSERT_TRUE(eventually(is_kept));
+  std::this_thread::sleep_for(500ms);  // Its first listings are over.
+  fs::remove_all(kept);
+  EXPECT_TRUE(eventually(is_kept));
 }
 
 }  // namespace
