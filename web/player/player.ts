@@ -458,6 +458,14 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       queueMicrotask(() => viewing && this.controls.setSpeed(viewing.speed));
       return notice.show(text, { until: isFinal(reason) ? "playing" : "read" });
     }
+    // A paused seek has left the screen blank.
+    if (
+      viewing?.paused &&
+      !viewing.ended &&
+      !viewing.buffer.at(viewing.pictured) &&
+      !this.session?.still
+    )
+      return notice.isShowing("") ? notice.show(text, { until: "read" }) : undefined;
     // Trouble that the buffer hides is not worth a word.
     if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(this.tokenNotice())) return;
     if (viewing?.feed.unreadable) return this.offerToSkip();

@@ -21,10 +21,11 @@ export class StartMoment {
   }
 
   frameFor(lecture: string): number | undefined {
-    const time = new URLSearchParams(location.search).get("t");
+    const query = new URLSearchParams(location.search);
+    const time = query.get("t");
     if (link?.time !== time) link = { time, lecture };
     if (this.wish && (this.wish.lecture ??= lecture) !== lecture) this.wish = undefined;
     if (this.wish) return this.wish.frame;
-    return link.lecture === lecture ? parseTime(time) : undefined;
+    return (query.get("t_lecture") ?? link.lecture) === lecture ? parseTime(time) : undefined;
   }
 }

@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { EdgeWatch } from "../player/core/edge-watch.js";
+import type { Link } from "../player/core/link.js";
 import { assertUnbroken, playing, Rig } from "./support/rig.js";
 
 function withNoQuorumFromTheStart(): Rig {
@@ -279,4 +281,33 @@ test("a viewing that plays on does not take the position back from a later one",
   Object.assign(rig, { rival: 10, stored: 50_000 });
   rig.run(12_000);
   assert.deepEqual([rig.viewing.saver.elsewhere, rig.stored], [50_000, 50_000]);
+});
+
+test("a stalled screen waits for a save of an earlier frame to be replaced", () => {
+  const [rig, connection] = playing();
+  rig.a.storeDelay = 200;
+  rig.viewing.seek(rig.viewing.buffer.end - 3);
+  rig.run(20);
+  connection.interrupt();
+  const stalledAt = rig.viewing.buffer.end;
+  while (rig.painted.at(-1)!.frame !== stalledAt) rig.run(5);
+  assert(
+    rig.stored! >= stalledAt,
+    `the store has ${rig.stored}, and the screen is at ${stalledAt}`,
+  );
+});
+
+test("an edge is not taken for deaf while its answer may be behind a lead-in", () => {
+  const rig = new Rig(0);
+  const watch = new EdgeWatch(rig, rig.routes);
+  const talking = { silence: { exceeds: () => false } } as unknown as Link;
+  watch.onAdmitted();
+  watch.onSaveSent();
+  for (let part = 0; part < 20; part++) {
+    rig.freeze(300);
+    watch.onLeadIn();
+    assert(!watch.isLost(talking), `after ${part} parts`);
+  }
+  rig.freeze(30_000);
+  assert(watch.isLost(talking));
 });

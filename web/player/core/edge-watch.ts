@@ -19,6 +19,9 @@ export class EdgeWatch {
   private firstFrame?: { admitted: number; due: number; wait: Wait; limit: number };
   /** Since the oldest save after the edge last answered one. */
   private saveWait?: Wait;
+  private admittedAt = 0;
+  /** Until then answers may queue behind a lead-in, or behind the frames that it has held up. */
+  private backlogUntil = -Infinity;
   /** Each lengthens the wait, so that even one frame that takes seconds gets through in the end. */
   private doubtsInARow = 0;
 
@@ -29,7 +32,8 @@ export class EdgeWatch {
 
   isLost(link: Link): boolean {
     // An edge answers a save even with no quorum, so one that does not may have gone deaf.
-    const deaf = this.saveWait?.exceeds(SAVE_ANSWER_MS + this.routes.path.delay) ?? false;
+    const late = this.saveWait?.exceeds(SAVE_ANSWER_MS + this.routes.path.delay) ?? false;
+    const deaf = late && this.environment.now() > this.backlogUntil;
     return deaf || link.silence.exceeds(IDLE_SILENCE_MS);
   }
 
@@ -61,6 +65,10 @@ export class EdgeWatch {
     this.saveWait ??= new Wait(this.environment);
   }
 
+  onAdmitted(): void {
+    this.admittedAt = this.environment.now();
+  }
+
   onSaveAnswered(): void {
     this.saveWait = undefined;
   }
@@ -74,9 +82,10 @@ export class EdgeWatch {
 
   /** A part of the first frame's lead-in shows how fast the link is. */
   onLeadIn(): void {
+    const now = this.environment.now();
+    this.backlogUntil = now + LEAD_IN_SLACK * (now - this.admittedAt);
     if (!this.firstFrame) return;
     const { admitted, due } = this.firstFrame;
-    const now = this.environment.now();
     this.awaitFirstFrame(admitted, Math.max(due, now + LEAD_IN_SLACK * (now - admitted)));
   }
 

@@ -272,6 +272,7 @@ export class Feed implements LinkEvents {
     }
     const { reception } = this;
     reception.onAdmitted(play, admitted, link);
+    this.watch.onAdmitted();
     this.stalledLink = undefined;
     if (play.feed !== false && admitted.frame < this.lectureFrames) this.flow = "flowing";
     if (reception.owesFirstFrame && this.flowing) {

@@ -41,8 +41,7 @@ export class Place {
   }
 
   get settled(): boolean {
-    const { superseded, acknowledged = 0 } = this.saver;
-    return superseded || acknowledged >= this.playhead.position;
+    return this.saver.superseded || this.saver.secured >= this.playhead.position;
   }
 
   get awaitsDecoder(): boolean {

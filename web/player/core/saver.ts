@@ -40,6 +40,8 @@ export class Saver {
   private waitingSince = Infinity;
   private sendAt = 0;
   private awaited = 0;
+  /** The latest sequence of each position that has been sent since the acknowledged one. */
+  private readonly onTheirWay = new Map<number, number>();
   /** The last sequence sent before the latest press, until a later save is acknowledged. */
   private pressedAfter?: number;
   private replaces?: number;
@@ -49,6 +51,11 @@ export class Saver {
     private readonly options: SaverOptions,
   ) {
     this.backoff = new Backoff(environment);
+  }
+
+  /** The least that can end up acknowledged: a save of an earlier frame may be on its way. */
+  get secured(): number {
+    return Math.min(this.acknowledged ?? 0, ...this.onTheirWay.keys());
   }
 
   get periodicDue(): boolean {
@@ -101,6 +108,7 @@ export class Saver {
     this.awaited = ++this.options.device.lastSequence;
     const { awaited: sequence, unsettled: position, interrupted, epoch } = this;
     this.interrupted = undefined;
+    this.onTheirWay.set(position, sequence);
     const save = { sequence, position, interrupted, epoch, claim: this.claims };
     return save.claim || !this.replaces ? save : { ...save, replaces: this.replaces };
   }
@@ -135,6 +143,8 @@ export class Saver {
     if (sequence < this.acknowledgedSequence) return;
     this.acknowledgedSequence = sequence;
     this.acknowledged = position;
+    for (const [frame, sent] of this.onTheirWay)
+      if (sent <= sequence) this.onTheirWay.delete(frame);
     this.epoch = Math.max(this.epoch, epoch);
     if (sequence > (this.pressedAfter ?? 0)) this.pressedAfter = this.replaces = undefined;
     if (sequence === this.awaited) this.unsettled = undefined;

@@ -257,7 +257,9 @@ export class Controls implements Commands {
   }
 
   private async copyLink(): Promise<void> {
-    const link = linkToFrame(location.href, this.owner.session?.position ?? 0);
+    const { position = 0, lecture } = this.owner.session ?? {};
+    const several = document.querySelectorAll("convoy-player").length > 1;
+    const link = linkToFrame(location.href, position, several ? lecture?.id : undefined);
     try {
       await navigator.clipboard.writeText(link);
       this.notice.show(MESSAGES.copied, { until: "read" });

@@ -18,10 +18,15 @@ export function parseTime(text: string | null): number | undefined {
   return Math.round(seconds * FRAMES_PER_SECOND);
 }
 
-/** The page's address at a moment. The fragment is left out, as it may hold a token. */
-export function linkToFrame(page: string, frame: number): string {
+/**
+ * The page's address at a moment, of that `lecture` if the page has several. The fragment is left
+ * out, as it may hold a token.
+ */
+export function linkToFrame(page: string, frame: number, lecture?: number): string {
   const url = new URL(page);
   url.hash = "";
   url.searchParams.set("t", String(Math.floor(frame / FRAMES_PER_SECOND)));
+  if (lecture === undefined) url.searchParams.delete("t_lecture");
+  else url.searchParams.set("t_lecture", String(lecture));
   return url.href;
 }

@@ -29,3 +29,26 @@ test("a student who is refused is told so, and starts when a slot is free", asyn
     return viewer.close();
   }
 });
+
+test("a paused seek that is refused says why the screen is blank", async (t) => {
+  const cluster = await Cluster.start();
+  t.after(() => cluster.stop());
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const token = await cluster.convoy("token", "ana");
+  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=3#token=${token}`);
+  await viewer.play();
+  await viewer.pauseAndSave();
+  await viewer.page.evaluate(() => {
+    const send = Reflect.get<WebSocket, "send">(WebSocket.prototype, "send");
+    WebSocket.prototype.send = function (text: string): void {
+      const { type, request } = JSON.parse(text) as { type: string; request?: number };
+      if (type !== "play") return send.call(this, text);
+      const data = JSON.stringify({ type: "refused", request, reason: "no_slot", retry_ms: 9000 });
+      queueMicrotask(() => this.dispatchEvent(new MessageEvent("message", { data })));
+    };
+    player.currentTime = 10;
+  });
+  await viewer.page.getByText("A lot of people are watching").waitFor();
+  await viewer.close();
+});

@@ -234,6 +234,22 @@ test("a moment to start at belongs to one lecture", async (t) => {
   }
 });
 
+test("a link that is copied from a page's second player leads to that one's moment", async (t) => {
+  const token = await newToken();
+  const script = `document.addEventListener("DOMContentLoaded", () => {
+    document.body.appendChild(player.cloneNode()).setAttribute("lecture", "4");
+    navigator.clipboard.writeText = async (link) => (window.copied = link);
+  })`;
+  const first = await embed(t, `lecture="3" token="${token}"`, { script });
+  const second = first.page.locator(`[lecture="4"]`);
+  await second.getByLabel("Position").fill(String(83 * 25));
+  await second.locator("#link").click();
+  const query = new URL(await first.page.evaluate<string>("copied")).search;
+  const { page } = await embed(t, `lecture="3" token="${token}"`, { script, query });
+  await page.locator(`[lecture="4"]`).getByText("Play from 1:23").waitFor();
+  assert.equal(await page.evaluate(() => player.currentTime), 0);
+});
+
 test("a `start` that is set with the lecture applies to it", async (t) => {
   const viewer = await embed(t, `lecture="3" token="${await newToken()}" start="83"`);
   await viewer.page.getByText("Play from 1:23").waitFor();
