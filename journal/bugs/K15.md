@@ -1,13 +1,23 @@
-# K15: an edge's death on a stated link harms the survivors' viewers
+# K15: an edge's death on a stated link harmed the survivors' viewers
 
-**State:** open
+**State:** fixed
 
-**Cost:** none
+**Cost:** An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video
 
 Found by the overload benchmark. `edge-link-stated-kill` with 128-byte frames had 50 to 105 rate violations.
 
-**Cause.** Not traced. In one earlier run, the victims' handshakes overflowed a survivor's queue.
+**Cause.** Victims could fill a survivor's link to 92.5%. Their handshakes, and those of the dead edge's waiting crowd, were not booked, and overflowed its queue.
 
-**Fix.** None tried. One run after [the new judgement of links](longer-route-closes-edge.md) had 5 rate violations and 158 late starts, on six cores of a busy machine. I did not run 3915fcf beside it, so the late starts may be new.
+**Fix.** Each place also books 3,000 bytes in 3 s. The row with `--tls --frame-bytes 128 --mbit-s 10`, on four cores:
 
-**Test.** None shows it: the simulated link loses nothing, and `Measured.KeepsRoomForTheVictimsOfEitherRole` passes.
+| | Admitted | Rate violations | Slowest recovery |
+|---|---|---|---|
+| 3915fcf | 673 | 25 | 2.0 s |
+| fe8a7c3 | 666 | 37 | 2.2 s |
+| Now, two runs | 506, 511 | 0, 0 | 0.6, 0.7 s |
+
+None of these had a late start. At 30 Mbit/s four cores starved the generator, and 3915fcf had more late starts than fe8a7c3, so the 158 that we once saw were probably the generator's. That size has not run since the fix.
+
+**A lead.** A waiting crowd's retries are still not booked. In one of eight simulated shapes, two edges of 4 Mbit/s with 450 students, a victim then waited 10 s for a place. It did not without this fix, and I did not trace it.
+
+**Test.** `AdmittingOnAStatedLink.VictimsLeaveRoomForTheHandshakesOfTheRest` fails without the fix. The simulated link loses nothing, so no scenario shows the harm.

@@ -2,12 +2,31 @@
 
 **State:** open
 
-**Cost:** none
+**Cost:** In a steep rush, a longer route or one edge's narrow way refuses newcomers for a few seconds
 
-Found by the overload benchmark. It shows in a rush, and again when the ceiling is tested.
+Found by the overload benchmark. It shows in a rush, and again when the ceiling is tested. [The fix for false alarms](longer-route-closes-edge.md#what-it-cost) made it worse, and **it is still worse than in 3915fcf**.
 
-**Cause.** A link shows its rate only by filling, and the backlog must have grown twice before a node believes it.
+**Cause.** A link shows its rate only by filling, and the backlog must have grown twice before a node believes it. TCP shares a server's link out equally, so only the largest flow falls behind, and is taken for one edge's trouble. Traces showed four more leaks, which are mended:
 
-**Fix.** None. [The fix for false alarms](longer-route-closes-edge.md#what-it-cost) made this worse, most of all on stream servers. Closing the guard at the first delay would help, but would refuse newcomers after a change of route.
+| Leak | Now |
+|---|---|
+| Newcomers kept coming until the proof, and on a server from its other edges | A steep rush closes the guard on a suspicion. A stall of the node itself raises none |
+| Those whom a server shed came back within a second as owed demand, past every guard | If they had just come they are newcomers again, and a way's ceiling binds owed demand too |
+| A shed stream stayed while other servers' refusals came behind their backlogs | Servers say when their guard is closed, and are then not asked |
+| A way that the others squeezed carried less than before, and got a hiccup's 2.25 s | In a steep rush it gets 265 ms of backlog |
 
-**Test.** `KnownBug.ARushOnAnUnstatedLinkCostsEarlierViewersTheRate` is expected to fail. The simulated link loses nothing, so it needs a far steeper rush than a real one.
+**What that gained is within the spread of real runs.** Rate violations of the earliest quarter, with `--tls --mbit-s 100 --seed 5` on four cores of a busy machine:
+
+| | `stream-link` | `edge-link` |
+|---|---|---|
+| 3915fcf | 0 | 1 |
+| fe8a7c3 | 43 | 9 |
+| Versions on the way | 8, 2, 2, 40, 89 | 5, 12 |
+| Now | 24, 42, 48 | 8 |
+
+**What failed.** Closing a server's guard at any way's first rise gave 4, 31, 32 and 41, and failed `Unstated.StopsAdmissions…`.
+The ways' ceilings together leave the link full, so it overflows again and again. 3915fcf gave the whole server a ceiling when one flow fell behind, which is what let one edge close the cluster.
+Not built: taking the spared links' round trips, 15 ms above their least, for proof that the link is shared; and withholding frames from a way's newest streams once its backlog nears the lead.
+
+**Test.** `KnownBug.ARushOnAnUnstatedLinkCostsEarlierViewersTheRate` is expected to fail, now on a server's link, as the simulated edge passes. So are `AnUnstatedLinkIsFoundOnlyByLettingViewersGo`, `ARushLetsViewersGoAlthoughAnotherEdgeHasRoom` and `OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest`.
+`RoomWithALongerRoute.*`, `Shortage.AWayThatARushOverfills…`, `Admitting.ThoseWhomAServerSheds…` and `Room.ShedsSoonerOnAWay…` cover what was mended.
