@@ -360,6 +360,16 @@ class BucketTest(unittest.TestCase):
         subprocess.run(mend, check=True, capture_output=True)
         self.assertEqual(self.cluster.json("lectures", "copy", old)["id"], 100000)
 
+    def test_a_damaged_description_in_the_bucket_keeps_no_other_lecture_from_being_copied(self):
+        self.cluster.run("lectures", "copy", FORMAT_1)
+        self.store.request("PUT", "lectures/descriptions/100000", "--data", "rot")
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        subprocess.run([CONVOY, "ingest", self.recording("a", 1), "--media", old], check=True, capture_output=True)
+        result = self.cluster.run("lectures", "copy", old, check=False)
+        self.assertEqual(self.store.keys("descriptions/"), ["descriptions/100000", "descriptions/100001"])
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("cannot read lecture 100000", result.stderr)
+
     def start_behind(self, fault):
         """A cluster with one lecture, whose nodes reach the store through `fault`."""
         self.cluster.run("ingest", self.recording("a", 30), "--title", "First")

@@ -358,17 +358,27 @@ void Bucket::copy_from(const MediaFolder& folder,
     spdlog::warn("lecture {} was removed from the folder, but stays in the bucket", id);
   }
   std::vector<LectureId> left;
+  std::vector<std::string> problems;
   for (const LectureId id : folder.list()) {
     const Lecture lecture = folder.describe(id);
+    std::optional<Lecture> stored;
+    try {
+      if (present.contains(id)) stored = describe(id);
+    } catch (const s3::Unavailable&) {
+      throw;
+    } catch (const std::exception& error) {
+      problems.push_back(fmt::format("cannot read lecture {} in {}: {}", id, name(), error.what()));
+      continue;
+    }
     const bool removed = claim_of(id) == kRemoved;
     // Before the claim, which binds the id to a recording that may have to be replaced.
-    if (!removed && !present.contains(id)) check_frames(folder, lecture);
+    if (!removed && !stored) check_frames(folder, lecture);
     if (!claim_for_copy(lecture)) {
       left.push_back(id);
     } else if (removed) {
       continue;
-    } else if (present.contains(id)) {
-      if (!described_alike(lecture, describe(id))) {
+    } else if (stored) {
+      if (!described_alike(lecture, *stored)) {
         spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
       }
     } else if (copy(folder.path_of(id), lecture)) {
@@ -376,11 +386,13 @@ void Bucket::copy_from(const MediaFolder& folder,
     }
   }
   summarise();
-  if (left.empty()) return;
-  throw std::runtime_error(
-      fmt::format("not copied: {}. In {} each of those ids is or was another lecture's, or another "
-                  "recording's. Copy to an empty bucket, or ingest those lectures again",
-                  fmt::join(left, ", "), name()));
+  if (!left.empty()) {
+    problems.push_back(fmt::format(
+        "not copied: {}. In {} each of those ids is or was another lecture's, or another "
+        "recording's. Copy to an empty bucket, or ingest those lectures again",
+        fmt::join(left, ", "), name()));
+  }
+  if (!problems.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(problems, "\n")));
 }
 
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
