@@ -4,43 +4,44 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
-| [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skips, and plays on in a pause | open | none |
-| [K12](K12.md) | An edge that is cut off from the store keeps its viewers if there is no director or no room | open | availability: those viewers' places are not saved, and a stream server's failure sends them back |
-| [K13](K13.md) | K13: the audit's `burst` refuses plays while over 6% of the slots are free | open | none |
-| [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | open | none |
-| [K15](K15.md) | K15: an edge's death on a stated link harms the survivors' viewers | open | none |
-| [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | none |
+| [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
+| [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, a longer route or one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
-| [K20](K20.md) | Starts miss 500 ms near a failure | open | none |
-| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | open | none |
-| [K21](K21.md) | Recovery takes just over 3 s when faults coincide | open | none |
+| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
+| [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
+| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | open | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. |
+| [K21](K21.md) | Recovery takes just over 3 s when faults coincide | not reproduced | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
-| [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | open | none |
+| [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: three tests each failed once | open | none |
-| [K30](K30.md) | K30: tests that were loosened after a failing run | open | none |
-| [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
+| [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open | none |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
+| [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undoes an erasure whose shard has lost all three disks | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | open | none |
-| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | open | none |
-| [seed-700876](seed-700876.md) | A first frame after 563 ms | open | none |
-| [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | open | none |
-| [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | open | none |
+| [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
+| [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
+| [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
+| [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
+| [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
+| [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
 | [cache-folder-deleted](cache-folder-deleted.md) | A deleted cache folder stopped a stream server for good | fixed | none |
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
+| [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
+| [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
 | [click-consents-unseen](click-consents-unseen.md) | One click consented to an offer that it had raised itself | fixed | a student who answers an offer within 0.8 s is asked again. A player that is out of sight cannot play on over another place |
 | [clock-jump-starves-bucket-streams](clock-jump-starves-bucket-streams.md) | With a bucket, a jump of the wall clock stopped playback | fixed | Convoy signs its requests itself, which was tried only against SeaweedFS |
 | [commands-follow-old-store](commands-follow-old-store.md) | The commands took one stale replica for the whole store | fixed | none |
@@ -48,9 +49,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [companion-stalls-failover](companion-stalls-failover.md) | One viewer who ignored a `ticket` stalled all companions at a failover | fixed | A victim who gets a ticket has only what is left of their 300 ms to save again, and is otherwise detached and recovers alone |
 | [copied-folder-edit-late](copied-folder-edit-late.md) | In a copied folder, nodes missed an edit for a minute | fixed | speed: each node looks at every description's time each 2 s, where it did each minute |
 | [copy-keeps-withdrawn-lecture](copy-keeps-withdrawn-lecture.md) | A second `lectures copy` said nothing of what was removed or postponed meanwhile | fixed | a second copy reads each description |
+| [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
 | [copy-skips-lecture](copy-skips-lecture.md) | `lectures copy` silently left lectures behind | fixed | format: a bucket gains `copied/ID`. A second copy fails for a lecture that an older release copied, if it has since been removed or replaced in the bucket |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
-| [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-written last line that looks like a generated key, has under 64 digits and no line end is refused, with a message. |
+| [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
+| [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
 | [damage-after-salvage](damage-after-salvage.md) | After a salvage, a lost table went unnoticed | fixed | none |
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
@@ -59,32 +62,42 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [decoder-errors-stop-picture](decoder-errors-stop-picture.md) | Three errors of the decoder stopped the picture for good | fixed | none |
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [deposed-director-leads-on](deposed-director-leads-on.md) | A deposed director led on while etcd was away | fixed | a director's first message is no longer empty |
+| [drain-hides-fault](drain-hides-fault.md) | A drained node that was broken counted as ready just after its undrain | fixed | none |
 | [drain-last-ready-edge](drain-last-ready-edge.md) | `convoy drain` emptied the last edge that could serve | fixed | a drain that is refused takes 3 s to say so |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
 | [drain-unbooks-paused-viewer](drain-unbooks-paused-viewer.md) | A drain took a paused viewer's booking away | fixed | A paused viewer's move can now be refused for want of room |
 | [earlier-backup-wins](earlier-backup-wins.md) | Of two backups of one store, the earlier won | fixed | see [restore-drops-erased-student](restore-drops-erased-student.md) |
+| [earlier-save-passes-gate](earlier-save-passes-gate.md) | A stalled screen went on while a save of an earlier frame was on its way | fixed | One more save after a failure that follows a seek closely. |
 | [early-current-time-sticks](early-current-time-sticks.md) | A `currentTime` that was set early was ignored, and never changed | fixed | none |
+| [early-link-not-followed](early-link-not-followed.md) | A copied link was not followed before the release | fixed | none |
 | [edge-with-one-server-stays-in-use](edge-with-one-server-stays-in-use.md) | An edge that reached only some stream servers told players to wait | fixed | While a dead server is still in the map, players of a full cluster ask several edges |
 | [edges-defect-to-empty-store](edges-defect-to-empty-store.md) | A short outage moved running edges to an empty store for good | fixed | availability: after a disaster, edges need a restart if some shard's old addresses stay silent |
+| [edges-split-over-first-issuer](edges-split-over-first-issuer.md) | After a disaster, two edges disagreed on whose the plain ids were | fixed | saves that are under way when an edge changes to a new store fail, and are sent again |
+| [edited-lecture-stops-in-outage](edited-lecture-stops-in-outage.md) | A cached lecture that had been edited stopped when the store could only list | fixed | none |
 | [edited-title-stays](edited-title-stays.md) | An open lecture kept its old title | fixed | none |
 | [erase-present-issuer](erase-present-issuer.md) | `erase --issuer` with the platform's present address erased nothing | fixed | none |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
 | [export-mangles-captions](export-mangles-captions.md) | `export` lost overlapping cues, and changed braces and backslashes | fixed | an export's cue times are rounded to 10 ms |
+| [export-moves-captions-after-gap](export-moves-captions-after-gap.md) | An export moved every caption that followed 36 minutes without one | fixed | none |
 | [export-on-full-disk](export-on-full-disk.md) | On a nearly full disk, `export` confirmed an unplayable file | fixed | an export is read back once |
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
+| [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
 | [first-issuer-inherits-places](first-issuer-inherits-places.md) | A cluster's first `issuer` got the places of a platform that had none | fixed | a platform that gains an issuer must set `former_issuer = "none"` to keep its places. An edge with no issuer also asks the store which was first |
 | [folder-error-after-commit](folder-error-after-commit.md) | A disk error after the deciding rename was reported as "cannot add" | fixed | none |
+| [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
 | [halts-grow-edge](halts-grow-edge.md) | `halt` messages grew the edge without bound | fixed | none |
 | [handover-steals-lead-in](handover-steals-lead-in.md) | Another student's `handover` took away a start's lead-in | fixed | none |
 | [haproxy-gives-up-with-a-good-edge](haproxy-gives-up-with-a-good-edge.md) | HAProxy answered 503 while an edge was well | fixed | An edge that fails one connection gets no pages until its next health check, within a second or so. |
+| [haproxy-launch-not-retried](haproxy-launch-not-retried.md) | HAProxy did not take a launch to a second edge | fixed | Write the settings again, and reload HAProxy. |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
+| [hidden-tab-stays-stalled](hidden-tab-stays-stalled.md) | A hidden tab stayed silent long after an outage | fixed | none |
 | [high-control-in-sub](high-control-in-sub.md) | U+0085 was accepted in a name | fixed | A student or course whose id has a character from U+0080 to U+009F is now refused. |
 | [high-epoch-locks-student](high-epoch-locks-student.md) | One save with a huge epoch ended a student's saving for good | fixed | none |
 | [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
@@ -98,23 +111,34 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
 | [k11-four-hung-files](k11-four-hung-files.md) | K11: four hung lectures stopped every other lecture | fixed | three threads for each hung lecture, which stay until the server stops |
+| [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
+| [K13](K13.md) | K13: the audit's `burst` refused plays while over 6% of the slots were free | fixed | In a rush an edge may ask each of its servers before it refuses, within the same deadline |
+| [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
+| [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
-| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
+| [K30](K30.md) | K30: tests that were loosened after a failing run | fixed | none |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
+| [K9](K9.md) | With one replica dead, a second that restarts never serves | fixed for an orderly stop. No rule mends a crash | a replica leaves the quorums at SIGTERM, 1.5 s before it exits, and may take 3 s to stop |
+| [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [keyless-edge-is-ready](keyless-edge-is-ready.md) | An edge with no platform keys called good tokens bad | fixed | Protocol: status 503, the reason `no_keys`, and a WebSocket that closes with 1013 and no `error`. |
 | [keys-behind-103](keys-behind-103.md) | An interim answer was taken for the platform's keys | fixed | One thread for each fetch. A key set may have 1 MiB. |
 | [killed-backup-blocks-next](killed-backup-blocks-next.md) | In a container, one killed backup made every later one fail | fixed | none |
+| [killed-edit-then-busy-store](killed-edit-then-busy-store.md) | After an interrupted edit, a busy store stopped that lecture | fixed | if a writer dies between its write and its count, and the store then fails, nodes go by the old description until it is back |
 | [known-K4](known-K4.md) | `replace` trusted an old disk, and a salvage dropped the rest of a slot | fixed | availability: reviving a stopped shard with `replace` needs `--accept-loss` |
+| [lagging-read-hides-edit](lagging-read-hides-edit.md) | One lagging read hid an edit from a node for an hour | fixed | each node reads a changed description five more times |
 | [last-chunk-in-pieces](last-chunk-in-pieces.md) | A last chunk that came in pieces ended any node | fixed | none |
+| [late-start-ignored](late-start-ignored.md) | A `start` that was set after the load did nothing | fixed | none |
 | [late-write-reported-as-failure](late-write-reported-as-failure.md) | A write with an unknown outcome was reported as a plain failure | fixed | more failures say that the outcome is unknown |
 | [later-backup-holds-erased-student](later-backup-holds-erased-student.md) | A backup made after `erase` held the student | fixed | a backup or a move holds one slot in memory |
 | [launch-needs-no-login](launch-needs-no-login.md) | Any site could post a launch's secret, at any age | fixed | none |
+| [lead-ins-overfill-link](lead-ins-overfill-link.md) | A few students' seeks broke the rate of those who only watched | fixed | On a link that is nearly full, or in a herd on a narrow one, starts and seeks between key frames are refused |
+| [link-goes-to-first-player](link-goes-to-first-player.md) | A link from a page's second player moved the first | fixed | none |
 | [link-lost-in-used-tab](link-lost-in-used-tab.md) | A copied link was lost in a tab with an old sign-in | fixed | one more request when the catalogue opens at a lecture |
 | [link-time-overwrites-place](link-time-overwrites-place.md) | A link's time was saved over the place before it was offered | fixed | none |
 | [list-drops-rows-above-header](list-drops-rows-above-header.md) | Rows above a list's header were dropped without a word | fixed | none |
@@ -130,30 +154,44 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
 | [missing-mark-empties-bucket](missing-mark-empties-bucket.md) | A bucket without `changed` read as empty | fixed | none |
+| [multicast-keeps-victims-slots](multicast-keeps-victims-slots.md) | With multicast, an edge that was cut off from its viewers kept their slots | fixed | Each multicast listener gets about three beats a second by TCP |
+| [multicast-overbooks-link](multicast-overbooks-link.md) | With multicast, an edge admitted more viewers than could fall back to copies | fixed | Multicast saves bytes, but no longer lets an edge admit more viewers |
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
 | [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
+| [next-lectures-token-drops-save](next-lectures-token-drops-save.md) | The next lecture's token lost the last save | fixed | none |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
 | [no-descriptors-empties-room](no-descriptors-empties-room.md) | A reading that failed emptied an edge's room | fixed | none |
 | [no-descriptors-kills-stream-server](no-descriptors-kills-stream-server.md) | Silent connections took a node's last files | fixed | Availability: a 32nd of the limit on open files, up to 4,096, is not given to accepted connections. |
+| [no-issuer-backup-goes-to-other-platform](no-issuer-backup-goes-to-other-platform.md) | An old backup of a platform with no issuer went to another platform's students | fixed | where there is an issuer, restoring such a backup, or one of 0.3.0, needs `--issuer` |
 | [no-play-event-after-lecture-change](no-play-event-after-lecture-change.md) | The next lecture had no `play` event | fixed | none |
+| [not-like-a-video](not-like-a-video.md) | Six more ways in which the element was unlike a video | fixed | `paused` is false from `play()` on, also while the lecture loads. A refused `play()` is not taken up by a later token or lecture. |
+| [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
 | [old-disk-revives-expired-place](old-disk-revives-expired-place.md) | After a power cut, an old disk put an expired position over the acknowledged one | fixed | with a retention period, catching up after all three restart begins only when all three answer. They could not serve before that anyway |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
+| [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
 | [one-odd-key-voids-key-set](one-odd-key-voids-key-set.md) | One odd entry voided the platform's key set | fixed | none |
 | [one-slow-viewer-sheds-others](one-slow-viewer-sheds-others.md) | One viewer's slow link made a quiet edge drop the others | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [one-student-blocks-catalogue](one-student-blocks-catalogue.md) | One student's searches stopped the catalogue for all | fixed | A search may have 1,024 bytes. A student with 16 lists, or 96 posters and captions, unanswered gets 429. |
+| [opened-lecture-defeats-restore](opened-lecture-defeats-restore.md) | Opening a lecture made `restore` keep the older place | fixed | none |
 | [orderly-stop-is-trouble](orderly-stop-is-trouble.md) | Orderly stops showed as trouble | fixed | a replica or director takes 1.5 s longer to stop |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
+| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed, where the player had heard of the stored place | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
+| [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
+| [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
+| [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
+| [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
 | [release-put-off-under-open-page](release-put-off-under-open-page.md) | A release that was put off showed as "isn't available" for good | fixed | none |
+| [release-wait-stuck-on-dead-edge](release-wait-stuck-on-dead-edge.md) | A page that waited for a release never opened once its edge had died | fixed | such a page fetches the map once |
 | [removal-drops-buffer](removal-drops-buffer.md) | A removed lecture stopped with video still in its buffer | fixed | none |
 | [remove-ignores-course](remove-ignores-course.md) | `lectures remove ID --course A` deleted the lecture from every course | fixed | a script that passed such an option now fails |
 | [removed-captions-stay](removed-captions-stay.md) | Captions that had been removed were tried for ever | fixed | none |
@@ -162,43 +200,57 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [reopened-link-skips-offer](reopened-link-skips-offer.md) | Back to a link's moment overwrote the saved place | fixed | none |
 | [replace-overwrites-captions](replace-overwrites-captions.md) | `replace` deleted captions that no option named | fixed | none |
 | [replace-resets-key-interval](replace-resets-key-interval.md) | `replace` reset the key interval | fixed | none |
-| [replace-swapped-exits-0](replace-swapped-exits-0.md) | `replace` with its arguments swapped reported success | fixed | none |
+| [replace-swapped-exits-0](replace-swapped-exits-0.md) | `replace` with its arguments swapped reported success | fixed | one more field in a layout. A `replace` whose layout an earlier release stored is refused when run again, though it has taken effect |
 | [replaced-recording-mixed](replaced-recording-mixed.md) | A viewer got frames of another recording than the one admitted | fixed | none |
 | [report-missing-part](report-missing-part.md) | `convoy report` passed a run that lacked a part | fixed | a script that judges some parts alone must pass `--partial` |
 | [request-flood-stops-viewers](request-flood-stops-viewers.md) | A flood of HTTP requests stopped the viewers of an edge or a stream server | fixed | Speed, not measured: a second epoll set for each loop, a turn of the loop before an HTTP client's first read, and a few system calls for each accepted connection. An edge answers 503 beyond 8 MiB of waiting requests. |
+| [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
 | [restore-drops-erased-student](restore-drops-erased-student.md) | A restore dropped what a once-erased student saved later | fixed | `restore` reads each key before it writes. Not timed. Restored records get other epochs, in the same format |
+| [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
 | [retention-outlives-its-setting](retention-outlives-its-setting.md) | A corrected retention period stayed in force, and defeated `restore` | fixed | none |
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
 | [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | if most nodes really died and one returns, the dead are in the map again for up to 19 s |
+| [rewind-hides-offer](rewind-hides-offer.md) | The word about going back hid the offer of another place | fixed | none |
 | [rewound-after-network-blip](rewound-after-network-blip.md) | After an edge's own outage, viewers went back although the store was healthy | fixed | none |
+| [rotation-refuses-launches](rotation-refuses-launches.md) | Launches failed while a new key was on its way to the edges | fixed | A launch's token grows by about 80 bytes for each earlier key in the file, up to four. |
 | [salvage-revives-expired-place](salvage-revives-expired-place.md) | A salvage put an expired position over the acknowledged one | fixed | none |
 | [same-frame-not-offered-again](same-frame-not-offered-again.md) | A place that had been accepted once was not offered again | fixed | none |
 | [same-name-behind-proxy](same-name-behind-proxy.md) | Behind a proxy, a second edge of one name was let in | fixed | a new field in a node's hello. A node that returns within 1 s of a silent death joins 2 s later |
+| [second-restore-undoes-first](second-restore-undoes-first.md) | Restoring an earlier backup after a later one set a student back | fixed | none |
 | [second-store-beside-running-shard](second-store-beside-running-shard.md) | Empty nodes founded a second store beside a running shard | fixed | speed: a new store is founded 0.1 s later |
+| [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |
+| [seed-1582](seed-1582.md) | A recovery was braked by holds for another step back | fixed | none |
+| [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-711061](seed-711061.md) | No frame on the screen for 1.7 s when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
+| [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
 | [short-outage-fails-command](short-outage-fails-command.md) | A one-second outage of the bucket failed most lecture commands | fixed | a command takes half a minute to report a store that is away |
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
+| [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
 | [slow-edge-sheds-other-edges](slow-edge-sheds-other-edges.md) | One edge's narrow way in made stream servers drop other edges' viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [slow-name-blocks-dials](slow-name-blocks-dials.md) | One slow look-up kept an edge from its own cluster | fixed | A name whose look-up takes over 50 ms is dialled at its last address until the answer comes. |
+| [slow-seek-never-ends](slow-seek-never-ends.md) | On a slow link, a seek with a long lead-in never played | fixed | After a lead-in, an edge that has gone deaf is noticed later, by up to four times as long as the lead-in took. |
+| [slow-share-makes-nodes-unready](slow-share-makes-nodes-unready.md) | A large library on a file server made every node unready | fixed | up to 64 short-lived threads for each look at a folder |
 | [source-overwritten-during-ingest](source-overwritten-during-ingest.md) | A file that was replaced during its conversion was never ingested | fixed | ingest reads each file twice more |
 | [speed-change-starts-late](speed-change-starts-late.md) | A change of speed showed its first frame after 500 ms | fixed | that run starts with up to 200 ms less cushion |
 | [stale-read-deletes-lecture](stale-read-deletes-lecture.md) | One stale read made ingest delete what it had just published | fixed | after some rare failures unused files stay in the bucket |
 | [start-before-release](start-before-release.md) | `/start` answered before the release | fixed | Protocol: it now gives 403 with `Retry-After`. |
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
+| [styling-orders-shown-as-text](styling-orders-shown-as-text.md) | Common SubRip styling showed as text | fixed | none |
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
+| [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
 | [unplayed-page-hides-removal](unplayed-page-hides-removal.md) | An unplayed page hid that its lecture was removed or replaced | fixed | none |
@@ -206,5 +258,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [unread-lead-ins](unread-lead-ins.md) | A client that sought and did not read grew the edge by 150 MiB | fixed | A `play` is refused while 512 KiB are unread |
 | [unsignable-launch-ends-edge](unsignable-launch-ends-edge.md) | A launch that could not be signed ended the edge | fixed | none |
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
+| [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
+| [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
+| [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
