@@ -10,4 +10,4 @@ Found by an independent tester (a model). With few slots free, nine victims had 
 
 **Fix.** Listeners get the beats that anybody gets who is owed frames. Sending them only while slots are short was rejected: the first beat after a long silence would make a whole class look out of reach.
 
-**Test.** `Multicast.AnEdgeThatIsCutOffFromItsListenersFreesTheirSlots`. It failed before the fix. The script exits 0.
+**Test.** `Multicast.AnEdgeThatIsCutOffFromItsListenersFreesTheirSlots`. It failed before the fix. The script and its control exit 0.
