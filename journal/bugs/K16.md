@@ -21,7 +21,7 @@ Found by the overload benchmark. It shows in a rush, and again when the ceiling 
 |---|---|---|
 | 3915fcf | 0 | 1 |
 | fe8a7c3 | 43 | 9 |
-| Versions on the way | 2, 2, 8, 28, 40, 78, 89 | 5, 12 |
+| Versions on the way | 2, 2, 8, 9, 28, 40, 49, 78, 89 | 5, 12 |
 | Now | 24, 42, 48 | 8 |
 
 **What failed.** Closing a server's guard at any way's first rise gave 4, 31, 32 and 41, and failed `Unstated.StopsAdmissions…`.
