@@ -200,7 +200,7 @@ class BenchLibrary : public SyntheticLibrary {
  public:
   static constexpr std::size_t kLargeFrameBytes = 5000;
   // A still slide, whose bytes are nearly all in its key frames.
-  static constexpr LectureId kSlide = 11'999;
+  static constexpr LectureId kSlide = 11'998;
 
   std::optional<LectureInfo> find(LectureId lecture, Rendition rendition) const override {
     const bool large = lecture == 0 && rendition == 1;
