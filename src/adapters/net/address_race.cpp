@@ -4,6 +4,8 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "adapters/net/listener.h"
+
 namespace convoy::net {
 namespace {
 
@@ -25,6 +27,10 @@ void AddressRace::try_next() {
     untried_.pop_back();
     const int socket =
         ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    // An older kernel refuses, which the node's listener has logged.
+    if (const int micros = static_cast<int>(resend_wait_ / 1us); socket >= 0 && micros > 0) {
+      ::setsockopt(socket, IPPROTO_TCP, kLeastTimeoutOption, &micros, sizeof micros);
+    }
     const int on = 1;
     if (socket < 0 || ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0 ||
         (::connect(socket, endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {

@@ -17,8 +17,14 @@ class AddressRace final : public std::enable_shared_from_this<AddressRace> {
   // Takes a socket that does not block and sends without delay, or -1 and why.
   using Done = std::function<void(int socket, std::string failure)>;
 
-  AddressRace(const boost::asio::io_context::executor_type& executor, std::uint16_t port, Done done)
-      : executor_(executor), port_(port), done_(std::move(done)), timer_(executor) {}
+  // `resend_wait` is as for Listener::resend_after. 0 leaves the kernel's.
+  AddressRace(const boost::asio::io_context::executor_type& executor, std::uint16_t port, Done done,
+              Duration resend_wait = {})
+      : executor_(executor),
+        port_(port),
+        resend_wait_(resend_wait),
+        done_(std::move(done)),
+        timer_(executor) {}
 
   // May call `done` before it returns.
   void start(const Resolver::Addresses& addresses);
@@ -31,6 +37,7 @@ class AddressRace final : public std::enable_shared_from_this<AddressRace> {
 
   boost::asio::io_context::executor_type executor_;
   std::uint16_t port_;
+  Duration resend_wait_;
   Done done_;
   boost::asio::steady_timer timer_;
   Resolver::Addresses untried_;  // The next one is last.

@@ -170,10 +170,10 @@ struct EventLoop::State {
   }
 
   LinkId dial(const Address& address, Tls tls, std::unique_ptr<Protocol> protocol, Traffic& traffic,
-              Duration timeout) {
+              Duration timeout, Duration resend_wait = {}) {
     const auto connection =
         connections.add(++connections.last_id, std::move(protocol), traffic, timeout);
-    connection->dial(resolver, address, std::move(tls));
+    connection->dial(resolver, address, std::move(tls), resend_wait);
     return connection->id();
   }
 
@@ -357,7 +357,7 @@ void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done) {
 LinkId EventLoop::dial_node(const Address& address, LinkHandler& handler) {
   return state_->dial(address, nullptr,
                       make_node_link(NodeRole::kDialler, state_->node_context, handler),
-                      state_->counters.nodes, state_->options.handshake_timeout);
+                      state_->counters.nodes, state_->options.handshake_timeout, kResendWait);
 }
 
 LinkId EventLoop::dial_edge(const Address& address, const std::string& token,

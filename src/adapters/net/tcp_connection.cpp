@@ -164,15 +164,18 @@ void TcpConnection::on_first_byte() {
   start_accepted(first == kTlsHandshakeRecord ? tls : nullptr);
 }
 
-void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls) {
+void TcpConnection::dial(Resolver& resolver, const Address& address, Tls tls,
+                         Duration resend_wait) {
   dialled_ = address;
   const auto target = parse_address(address);
   if (!target) return abort("an address has the form host:port");
   tls_ = std::move(tls);
   dial_ = std::make_shared<AddressRace>(
-      table_.executor, target->port, [this, host = target->host](int socket, std::string failure) {
+      table_.executor, target->port,
+      [this, host = target->host](int socket, std::string failure) {
         socket < 0 ? abort(std::move(failure)) : on_connected(socket, host);
-      });
+      },
+      resend_wait);
   resolver.resolve(target->host, [dial = std::weak_ptr(dial_)](const auto& addresses) {
     if (const auto race = dial.lock()) race->start(addresses);
   });

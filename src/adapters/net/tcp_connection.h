@@ -76,7 +76,7 @@ class TcpConnection final : public Connection,
   void start_accepted(const Tls& tls);
   // Speaks TLS only if the peer begins with it.
   void start_accepted_either_way(Tls tls);
-  void dial(Resolver& resolver, const Address& address, Tls tls);
+  void dial(Resolver& resolver, const Address& address, Tls tls, Duration resend_wait = {});
   void on_handshake_step(Transfer transfer);
   void read_from_queue();
   void flush();
