@@ -11,4 +11,4 @@ Found by `Network.ABlackoutBetweenNodesBreaksNoPromiseAndIsNoDeath`, which faile
 
 A first attempt to measure it ran twelve clusters on four cores. It showed failures before and after the latest fixes, but those were stalls of the machine.
 
-**Test.** `NodeLink.BothEndsResendAsSoon` failed before the fix.
+**Test.** `NodeLink.BothEndsResendAsSoon` failed before the fix. The command then passed 120 times in 120.

@@ -11,4 +11,4 @@ An independent tester (a model) found it. Two replicas were restarted one at a t
 
 **Test.** `Resume.FaultsOfReplicasExcuseNothingOnceALaterSaveIsAcknowledged`. It failed with the fix taken out.
 
-The script and its control exit 0.
+Since [K12](K12.md), stream servers pass on the saves of an edge that is cut off, so the script's cut stops no save and it exits 1 for a run that rightly passes. A copy that cuts the stream servers off too exits 0, and so does its control. Nobody independent has checked that yet.

@@ -11,4 +11,4 @@ An independent tester (a model) found it. Every save failed, and `troubles` was 
 
 **Test.** `ClusterHealth.AShardThatNoEdgeReachesIsTrouble`. It failed with the fix taken out. The dashboard's test, "resume is not fine while the store cannot save", was not run without the fix.
 
-The script and its control exit 0.
+Since [K12](K12.md), stream servers pass on the saves of an edge that is cut off, so the script's cut stops no save and it gives no result. A copy that cuts the stream servers off too exits 0, and so does its control. Nobody independent has checked that yet.
