@@ -19,6 +19,6 @@ Relayed links do not count in the edge's reports. So the director still drains t
 | Another edge passes saves on | Edges have no port for nodes |
 
 **What is left.** Saves fail for the first 1.5 s of a cut, and are sent again. With no director, a stream server's failure in that time still sends viewers back.
-If the edge's stream servers are cut off from the store too, only the drain helps.
+If the edge's stream servers are cut off from the store too, only the drain helps: `KnownBug.AnEdgeWhoseRelaysAreCutOffTooKeepsItsViewersUnsavedWithNoDirector` is expected to fail.
 
 **Tests.** `Stranded.AnEdgeSavesThroughStreamServersWhileThereIsNoDirector` and `…WhileTheOthersLackRoom` were the expected failures. They now also cut all three replicas, and kill a stream server.

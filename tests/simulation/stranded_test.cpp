@@ -1,5 +1,7 @@
 // Edges that are cut off from the position store.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -143,6 +145,24 @@ TEST(Stranded, AnEdgeSavesThroughStreamServersWhileThereIsNoDirector) {
     }
     expect_saves_after_a_cut(simulation, audience, replicas);
   }
+}
+
+TEST(KnownBug, AnEdgeWhoseRelaysAreCutOffTooKeepsItsViewersUnsavedWithNoDirector) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  add_cohort(simulation, "c", 30, 40s, 0s);
+  simulation.run_until(7s);
+  for (DirectorNode& director : cluster.directors) cluster.kill(director);
+  EdgeNode& edge = cluster.busiest_edge();
+  cut_from_two_replicas(cluster, edge);
+  for (auto& server : cluster.stream_servers) {
+    for (const auto& replica : cluster.replicas) cluster.cut(server.name(), replica.name(), server);
+  }
+  simulation.run_until(12s);
+  const std::uint64_t before = edge->store.stats().failures;
+  simulation.run_until(22s);
+  ASSERT_GT(edge.load(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->store.stats().failures, before), "failures");
 }
 
 TEST(Stranded, AnEdgeSavesThroughStreamServersWhileTheOthersLackRoom) {
