@@ -14,3 +14,5 @@ A simulated `burst` on 500 slots, of which newcomers get 475, was read at each r
 **A wrong guess.** I first blamed the audit's samples. One real run before the fix, at `--scale 0.5` on eight busy cores, had no such violation, but its samples were 0.1 to 0.3 s apart. No real run has followed the fix.
 
 **Test.** `Admitting.ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustFilled` fails without the fix.
+
+After the fix, one run of `burst` at a scale of 0.6 with seed 47629 kept every promise. It did so in two of four runs before it, so that proves little.
