@@ -1,7 +1,7 @@
 # With one replica dead, a second that restarts never serves
 
-**State:** fixed for an orderly stop. No rule mends a crash
-**Cost:** a replica leaves the quorums at SIGTERM, 1.5 s before it exits, and may take 3 s to stop
+**State:** open
+**Cost:** availability
 
 Known from the manual. C is dead and B restarts, so the shard saves nothing until C returns or is replaced with `--accept-loss`.
 
@@ -21,23 +21,15 @@ that it had when that cut began.
 A and B hold the same bytes and hear the same messages in both. If they answer in the first, they answer in the second, with a place older than an acknowledged one.
 So no rule mends this for a crash, and keeps 1 and 2.
 
-## An orderly stop
-
-B stops voting, and sends its peers a farewell with its promises about the next layout. A then reads B's log anew, to its end. From then on A holds every write that B's vote can be part of,
-and a write that lacks B's vote needs A's. B's next incarnation must greet A before it can serve, so A knows that no other came between, and says so. B then catches up from A alone,
-and its own disk may be old or empty. A keeps all this in memory, so its own restart voids it.
-
-The `OrderlyStop` tests show it, and `Storm.NorDoesOneWithOrderlyStops` mixes it with every other fault. In 1,000 seeds the storm missed a peer that spoke before it had copied,
-so that has a test of its own.
-
-## What would narrow the rest
+## What would narrow it
 
 | Option | Why it was not built |
 |---|---|
 | Trust a disk that looks sound | It gives up 2, and so right answers |
 | A and B agree to shut a silent C out, and A copies all that B holds | It gives up 1: if A dies as C returns, B and C have no quorum |
 | The same, only when C's address refuses calls | Sound, and C would most likely need both peers anyway. It does nothing for a machine that is off |
+| On an orderly stop, B stops voting and waits until A holds all that it does | Sound. It does nothing for a crash |
 
-The last is a new protocol for part of the cases. It was worked out on paper only.
+The last two are new protocols for part of the cases. The last was built and taken out again, as [it lost acknowledged saves](stale-heir-loses-saves.md).
 
 **Test.** `KnownBug.AShardWithADeadReplicaStopsWhenASecondRestarts` is expected to fail.

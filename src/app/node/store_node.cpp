@@ -41,10 +41,6 @@ StoreNode::StoreNode(net::EventLoop& loop, const StoreNodeOptions& options)
 
 StoreNode::~StoreNode() = default;
 
-void StoreNode::leave() { parts_->replica.leave(net::EventLoop::now()); }
-
-bool StoreNode::handing_over() const { return parts_->replica.handing_over(net::EventLoop::now()); }
-
 ReplicaStats StoreNode::stats() const { return parts_->replica.stats(); }
 
 }  // namespace convoy::store

@@ -29,9 +29,6 @@ class StoreNode {
   // Caught up, and counting in quorums.
   bool ready() const { return stats().phase == Phase::kServing; }
   ReplicaStats stats() const;
-  // As the replica's.
-  void leave();
-  bool handing_over() const;
 
  private:
   struct Parts;

@@ -32,15 +32,14 @@ class StoreService final : public Service {
     condition.shards = stats.shards;
   }
 
-  // It stays to tell the director why it goes, and for a peer to copy its last writes.
+  // It has nothing to move, and stays only to tell the director why it goes.
   bool begin_drain() override {
     member_.drain_self();
-    replica_.leave();
     return leaving_ = true;
   }
 
   std::uint64_t load() override {
-    if (leaving_) return replica_.handing_over() ? 1 : 0;
+    if (leaving_) return 0;
     const store::ReplicaStats stats = replica_.stats();
     return stats.reads + stats.writes;
   }

@@ -9,18 +9,9 @@ constexpr Duration kRetryPause = 50ms;
 
 void Peer::hear(const pb::Hello& hello) {
   if (hello.replaces() != incarnation_) return;
-  holds_its_former_votes_ = has_copied_its_votes();
-  left_ = false;
   incarnation_ = hello.incarnation();
   incarnation_known_ = true;
 }
-
-void Peer::hear_farewell(std::shared_ptr<Follower> follower) {
-  left_ = true;
-  follower_ = std::move(follower);
-}
-
-bool Peer::has_copied_its_votes() const { return left_ && follower_->level(); }
 
 void Peer::scrub(const std::vector<KeyRange>& ranges) {
   if (!scrub_) scrub_ = std::make_shared<Pull>(surroundings_, member_.address, ranges);
@@ -57,10 +48,7 @@ void Peer::take_answer(Time now, const pb::Reply* reply) {
   if (!incarnation_known_) incarnation_ = reply->crash_vector(seat_);
   incarnation_known_ = true;
   known_as_ = reply->crash_vector(self_.seat);
-  if (known_as_ == self_.incarnation) {
-    keeper_.recover_votes(*reply);
-    holds_our_former_votes_ = reply->has_inherited();
-  }
+  if (known_as_ == self_.incarnation) keeper_.recover_votes(*reply);
   next_hello_ = now;
 }
 

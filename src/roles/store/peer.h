@@ -38,16 +38,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // Compares the two disks in full, unless it is doing so. That reads every block of both.
   void scrub(const std::vector<KeyRange>& ranges);
 
-  // The peer's incarnation votes no more. `follower` is new, so it will be level only with all that
-  // the peer has voted for.
-  void hear_farewell(std::shared_ptr<Follower> follower);
-  bool has_left() const { return left_; }
-  bool has_copied_its_votes() const;
-  // The same, of the incarnation that its present one replaced.
-  bool holds_its_former_votes() const { return holds_its_former_votes_; }
-  // The peer holds all that our last incarnation voted for, so catching up from it is enough.
-  bool holds_our_former_votes() const { return holds_our_former_votes_; }
-
   // The offset in our own log from which the peer may still ask.
   std::uint64_t needs_changes_from = 0;
 
@@ -64,9 +54,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   bool incarnation_known_ = false;
   Incarnation known_as_ = 0;  // The incarnation that it last gave as ours.
   Time next_hello_{};
-  bool left_ = false;
-  bool holds_its_former_votes_ = false;
-  bool holds_our_former_votes_ = false;
   std::shared_ptr<Follower> follower_;
   std::shared_ptr<Pull> scrub_;
 };

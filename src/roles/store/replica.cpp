@@ -75,7 +75,6 @@ Time Replica::poll(Time now) {
   if (now >= next_contact_) keep_in_touch(now);
   if (seat_ && now >= next_search_) look_for_members(now);
   const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
-  if (leaving_) say_farewell(now);
   return std::min({caller_.poll(now), next_contact_, next});
 }
 
@@ -174,14 +173,12 @@ Time Replica::advance_peers(Time now, Seat own) {
   const bool complain = !caught_up_ && now >= next_complaint_;
   if (complain) next_complaint_ = now + kComplaintPeriod;
   bool behind = false;
-  bool heir_is_level = false;
   Time next = kNever;
   for (std::size_t index = 0; index < kReplicas; ++index) {
     if (!peers_[index]) continue;
     Peer& peer = *peers_[index];
     if (scrub) peer.scrub(ranges_to_compare(own, index));
     next = std::min(next, peer.advance(now, caught_up_));
-    heir_is_level = heir_is_level || (peer.holds_our_former_votes() && peer.follower().level());
     if (peer.follower().level() || planted(Bug::kSkipCatchUp)) continue;
     behind = true;
     if (complain) {
@@ -189,8 +186,8 @@ Time Replica::advance_peers(Time now, Seat own) {
                    100 * peer.follower().share_done());
     }
   }
-  if (caught_up_ || (behind && !heir_is_level) || keeper_.saving()) return next;
-  invariant(std::ranges::count(peers_, nullptr) == 1, "a replica has two peers");
+  if (caught_up_ || behind || keeper_.saving()) return next;
+  invariant(std::ranges::count(peers_, nullptr) == 1, "a replica has caught up from both peers");
   caught_up_ = true;
   ++stats_.catch_ups;
   // Spread out, so that replicas that started together do not scrub together.

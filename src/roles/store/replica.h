@@ -28,18 +28,13 @@ struct ReplicaSettings {
 };
 
 // One store node. It cannot know that its disk is old, so after every start or disk error it takes
-// a new incarnation, and votes only when it is level with both other members of its shard. After an
-// orderly stop, the one that copied its votes is enough.
+// a new incarnation, and votes only when it is level with both other members of its shard.
 class Replica final : public LinkHandler, public Actor {
  public:
   // `entropy` must differ at every start.
   Replica(Network& network, Disk& disk, ReplicaSettings settings, std::uint64_t entropy);
 
   ReplicaStats stats() const;
-  // For an orderly stop. It votes no more, and asks its peers to copy all that it holds.
-  void leave(Time now);
-  // No peer has done so yet, and one still may.
-  bool handing_over(Time now) const;
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -65,7 +60,6 @@ class Replica final : public LinkHandler, public Actor {
   void follow(const Ticket& ticket, const pb::Follow& request);
   void hear(const Ticket& ticket, const pb::Hello& hello);
   void vote(const Ticket& ticket, const pb::Request& request);
-  bool can_vote(const Ticket& ticket) const { return !leaving_ && can_honour(ticket); }
   void report_status(const Ticket& ticket);
   bool can_honour(const Ticket& ticket) const;
   pb::Reply reply_with_crash_vector() const;
@@ -89,10 +83,6 @@ class Replica final : public LinkHandler, public Actor {
   void look_for_members(Time now);
   void finish_vote(Time now);
   Time advance_peers(Time now, Seat own);
-
-  // An orderly stop: replica_leaving.cpp.
-  void say_farewell(Time now);
-  void hear_farewell(const Ticket& ticket, const pb::Farewell& farewell);
 
   // Finding a store with a new disk: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
@@ -119,11 +109,6 @@ class Replica final : public LinkHandler, public Actor {
   bool caught_up_ = false;
   Time seated_at_{};
   Time first_hello_{};  // kNever while another process answers at its address.
-
-  bool leaving_ = false;
-  bool handed_over_ = false;
-  Time hand_over_by_{};
-  std::map<Address, Time> next_farewell_;  // For the peers that may still copy.
 
   std::uint64_t layout_seen_ = 0;
   bool disk_failed_ = false;

@@ -35,8 +35,6 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
       return follow(ticket, request.follow());
     case pb::Request::kHello:
       return hear(ticket, request.hello());
-    case pb::Request::kFarewell:
-      return hear_farewell(ticket, request.farewell());
     case pb::Request::kPrepare:
     case pb::Request::kAccept:
       return vote(ticket, request);
@@ -62,7 +60,7 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     reply.set_busy(busy);
     answer(ticket, std::move(reply));
   };
-  if (!ticket.serving || !can_vote(ticket)) return refuse();
+  if (!ticket.serving || !can_honour(ticket)) return refuse();
   if (merging_bytes_ > kMaxMergingBytes) return refuse(/*busy=*/true);
   const auto unpacked = unpack_entries(entries);
   const auto belongs = [this](const Entry& entry) {
@@ -77,7 +75,7 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     invariant(merging_bytes_ >= bytes, "the disk answers each merge once");
     merging_bytes_ -= bytes;
     if (!values) on_disk_error(now);
-    if (!values || !can_vote(ticket)) return refuse();
+    if (!values || !can_honour(ticket)) return refuse();
     invariant(values->size() == sent.size() * kValueBytes, "the disk answers every entry");
     invariant(phase() == Phase::kServing, "only a replica that has caught up votes");
     for (std::size_t i = 0; i < sent.size(); ++i) {
@@ -150,15 +148,14 @@ void Replica::hear(const Ticket& ticket, const pb::Hello& hello) {
   }
   peers_[hello.seat()]->hear(hello);
   pb::Reply reply = reply_with_crash_vector();
-  reply.set_has_inherited(peers_[hello.seat()]->holds_its_former_votes());
   keeper_.report_votes(reply);
   answer(ticket, std::move(reply));
 }
 
 void Replica::vote(const Ticket& ticket, const pb::Request& request) {
-  if (!can_vote(ticket)) return answer(ticket, {});
+  if (!can_honour(ticket)) return answer(ticket, {});
   keeper_.vote(request, [this, ticket](bool consented) {
-    if (!can_vote(ticket)) return answer(ticket, {});
+    if (!can_honour(ticket)) return answer(ticket, {});
     pb::Reply reply = reply_with_crash_vector();
     reply.set_ok(consented);
     reply.mutable_status()->set_phase(ticket.serving ? pb::SERVING : pb::CATCHING_UP);

@@ -149,63 +149,6 @@ TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
   }
 }
 
-// Its last write is on b0 and c0 alone when c0 dies.
-class OrderlyStop : public ::testing::Test {
- protected:
-  OrderlyStop() {
-    cluster.world.cut(cluster.client_host.address(), "a0");
-    EXPECT_TRUE(cluster.write(key(1), record(1)).quorum);
-    cluster.node("c0").stop();
-    cluster.world.heal(cluster.client_host.address(), "a0");
-  }
-
-  void stop_in_order(const Address& name) {
-    SimulatedStoreNode& node = cluster.node(name);
-    node.leave();
-    cluster.world.run_for(1ms);
-    EXPECT_TRUE(cluster.run_until([&] { return !node.handing_over(); }));
-    node.stop();
-  }
-
-  StoreCluster cluster;
-};
-
-TEST_F(OrderlyStop, LetsAReplicaServeAgainWhileAnotherIsDeadEvenWithAnEmptyDisk) {
-  for (const Address name : {"b0", "a0", "b0"}) {
-    stop_in_order(name);
-    cluster.node(name).disk().contents = {};
-    cluster.node(name).start();
-    ASSERT_TRUE(cluster.run_until_ready({name})) << name;
-    EXPECT_EQ(cluster.read(key(1)).place(), record(1).position);
-  }
-}
-
-TEST_F(OrderlyStop, DoesNothingForALaterCrash) {
-  stop_in_order("b0");
-  cluster.node("b0").start();
-  ASSERT_TRUE(cluster.run_until_ready({"b0"}));
-  cluster.node("b0").start();
-  EXPECT_FALSE(cluster.run_until_ready({"b0"}));
-}
-
-TEST_F(OrderlyStop, CountsForNothingUntilAPeerHasCopied) {
-  cluster.node("a0").disk().latency = 2s;
-  cluster.node("b0").leave();
-  cluster.world.run_for(200ms);
-  EXPECT_TRUE(cluster.node("b0").handing_over());
-  cluster.node("b0").start();
-  cluster.node("a0").disk().latency = 2ms;
-  EXPECT_FALSE(cluster.run_until_ready({"b0"}));
-}
-
-TEST_F(OrderlyStop, EndsSoonAndCountsForNothingIfNoPeerCanCopy) {
-  cluster.node("a0").host().freeze();
-  stop_in_order("b0");
-  cluster.node("a0").host().wake();
-  cluster.node("b0").start();
-  EXPECT_FALSE(cluster.run_until_ready({"b0"}));
-}
-
 // The replica that restarts cannot know that its disk still has what only it and the dead one held.
 TEST(KnownBug, AShardWithADeadReplicaStopsWhenASecondRestarts) {
   StoreCluster cluster;

@@ -18,11 +18,8 @@ constexpr std::size_t kClients = 3;
 
 class Storm {
  public:
-  Storm(std::uint32_t seed, bool orderly)
-      : orderly_(orderly),
-        cluster_(1 + seed % 2, seed),
-        groups_(cluster_.shards),
-        lost_(groups_.size() + 1) {
+  explicit Storm(std::uint32_t seed)
+      : cluster_(1 + seed % 2, seed), groups_(cluster_.shards), lost_(groups_.size() + 1) {
     groups_.push_back(StoreCluster::shard(groups_.size()));
     for (const Address& address : groups_.back()) cluster_.node(address);
     while (clients_.size() < kClients) {
@@ -135,9 +132,7 @@ class Storm {
     const Address& client = some_client().host.address();
     switch (below(12)) {
       case 0:
-        if (!orderly_ || chance(4)) return crash(node);
-        node.leave();
-        return later([this, &node] { crash(node); });
+        return crash(node);
       case 1:
         if (!chance(6)) return;
         for (auto& [name, each] : cluster_.nodes) crash(each);
@@ -183,16 +178,6 @@ class Storm {
     lost_[group] = groups_[group][below(store::kReplicas)];
     SimulatedStoreNode& node = cluster_.node(lost_[group]);
     if (chance(3)) return damage(node, group);
-    if (!orderly_ || chance(4)) return swap_disk(node, group);
-    node.leave();
-    ++swaps_to_come_;
-    later([this, &node, group] {
-      --swaps_to_come_;
-      swap_disk(node, group);
-    });
-  }
-
-  void swap_disk(SimulatedStoreNode& node, std::size_t group) {
     const auto& old = snapshots_[lost_[group]];
     node.stop();
     node.disk().contents =
@@ -248,7 +233,7 @@ class Storm {
     world().run_for(changing ? 1ms : 10ms);
     for (Change& change : changes_) drive(change);
     for (Address& lost : lost_) {
-      if (!lost.empty() && swaps_to_come_ == 0 && is_whole(cluster_.node(lost))) lost.clear();
+      if (!lost.empty() && is_whole(cluster_.node(lost))) lost.clear();
     }
     for (auto& [address, node] : cluster_.nodes) examine_state(node.disk().contents.state);
   }
@@ -293,7 +278,6 @@ class Storm {
     }
   }
 
-  bool orderly_;
   StoreCluster cluster_;
   // Each shard's nodes, the one that may be added included, and which has lost its disk.
   std::vector<std::vector<Address>> groups_;
@@ -305,13 +289,12 @@ class Storm {
   std::set<std::string> states_seen_;
   std::map<std::uint64_t, store::Layout> layouts_;
   std::uint64_t writes_ = 0;
-  int swaps_to_come_ = 0;
   History history_;
   StormResult result_;
 };
 
 }  // namespace
 
-StormResult run_storm(std::uint32_t seed, bool orderly) { return Storm(seed, orderly).run(); }
+StormResult run_storm(std::uint32_t seed) { return Storm(seed).run(); }
 
 }  // namespace convoy::testing

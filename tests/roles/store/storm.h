@@ -18,7 +18,6 @@ struct StormResult {
 // Runs clients and operators against a simulated store under random faults, then heals everything
 // and requires that the commands finish and every key can be read. The faults stay within what the
 // store promises to survive: one lost or damaged disk in a shard, until that replica serves again.
-// With `orderly`, a replica is told to stop a while before most of its crashes and lost disks.
-StormResult run_storm(std::uint32_t seed, bool orderly = false);
+StormResult run_storm(std::uint32_t seed);
 
 }  // namespace convoy::testing

@@ -40,13 +40,6 @@ TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
   EXPECT_GT(answered, 100 * seeds);
 }
 
-TEST(Storm, NorDoesOneWithOrderlyStops) {
-  const std::uint32_t first = setting("STORE_FIRST_SEED", 1);
-  for (std::uint32_t seed = first; seed < first + setting("STORE_SEEDS", 100); ++seed) {
-    EXPECT_THAT(run_storm(seed, /*orderly=*/true).violations, ::testing::IsEmpty()) << seed;
-  }
-}
-
 TEST(Storm, ASeedReplaysExactly) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
   EXPECT_NE(run_storm(7).fingerprint, run_storm(9).fingerprint);

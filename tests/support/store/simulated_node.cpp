@@ -22,16 +22,6 @@ void SimulatedStoreNode::stop() {
   replica_.reset();
 }
 
-void SimulatedStoreNode::leave() {
-  host_.post({}, [this](Time now) {
-    if (running()) replica_->leave(now);
-  });
-}
-
-bool SimulatedStoreNode::handing_over() const {
-  return running() && replica_->handing_over(host_.now());
-}
-
 void SimulatedStoreNode::start() {
   stop();
   // Small pages and frequent scrubs, so that a short test with few keys meets both.

@@ -22,9 +22,6 @@ class SimulatedStoreNode {
 
   // Cuts the power: each write that was not yet synced may vanish. Harmless if it is down.
   void stop();
-  // Begins an orderly stop, which `stop` ends.
-  void leave();
-  bool handing_over() const;
   // Stops it first if it runs.
   void start();
 

@@ -68,6 +68,8 @@ test("with no quorum a student is told, goes back at a failure, and returns with
   await viewer.until(() => player.diagnostics?.saved !== undefined);
   await viewer.page.getByRole("button", { name: /^Return to 1:/ }).click();
   await viewer.until((frame) => player.diagnostics!.saved! * 25 > frame, stoodAt);
+  // The first frame's save can be acknowledged before the next refresh has painted it.
+  await viewer.watch(1);
   assert.deepEqual([...new Set(await viewer.runStarts(false))], [START, 0, stoodAt]);
   await status.getByText(/./).waitFor({ state: "detached" });
 });
