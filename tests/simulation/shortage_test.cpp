@@ -187,7 +187,7 @@ TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
   Crowded crowded(kHiddenServerLink, 1, 30);
   crowded.simulation.finish();
   const check::Verdict early = crowded.simulation.verdict(crowded.early);
-  EXPECT_EQ(early.violations[check::Promise::kOrder], 0);
+  EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
 }
 
