@@ -149,6 +149,24 @@ TEST_F(Failure, MayComeWhileTheLastRecoverysFramesAreInFlight) {
               Contains(broke("rate", "")));
 }
 
+TEST_F(Failure, ThatHeldUpARecoveryCountsFromItsEndOnlyIfItWasBriefAndOfTheServingNode) {
+  interrupt(1500ms);
+  const Duration arrived = elapsed();
+  events.on_feed_lost(now + 700ms, "silent");
+  now += 800ms;
+  save();
+  admit(next, true, "edge:2");
+  flow(15s);
+  const auto rate_violations = [&](const char* address, Duration until) {
+    const Fault cut{.kind = "cut", .address = address, .at = arrived - 1200ms, .until = until};
+    return verdict({server, cut}).violations[Promise::kRate];
+  };
+  EXPECT_EQ(rate_violations("edge:1", arrived), 0);
+  EXPECT_GT(rate_violations("edge:9", arrived), 0);
+  EXPECT_GT(rate_violations("edge:1", arrived - 1100ms), 0);
+  EXPECT_GT(rate_violations("edge:1", arrived + 2s), 0);
+}
+
 TEST_F(Failure, DoesNotExcuseASkippedFrame) {
   ++next;
   interrupt(200ms);
