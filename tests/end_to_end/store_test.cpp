@@ -26,6 +26,18 @@ class StoreCommands : public ClusterTest {
     std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
   }
 
+  // As an earlier release wrote it, with no issuer. Student 17 is at frame 1111.
+  std::string write_unmarked_backup() {
+    std::string backup = folder_.path() / "positions.backup";
+    std::string entries;
+    store::append_entry(entries, store::encode_key({"17", 7}),
+                        store::encode_value({{1, 5, 1}, 1111}));
+    store::BackupFileWriter file(backup);
+    file.append(entries);
+    file.finish();
+    return backup;
+  }
+
   Positions positions_ = sample_positions("student", 200);
 };
 
@@ -111,13 +123,7 @@ TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
 }
 
 TEST_F(StoreCommands, ABackupThatNamesNoPlatformIsNotGivenToThePresentOneUnasked) {
-  const std::string backup = folder_.path() / "positions.backup";
-  std::string entries;
-  store::append_entry(entries, store::encode_key({"17", 7}),
-                      store::encode_value({{1, 5, 1}, 1111}));
-  store::BackupFileWriter file(backup);
-  file.append(entries);
-  file.finish();
+  const std::string backup = write_unmarked_backup();
   cluster_.config().platform.issuer = "https://new.example.edu";
   cluster_.config().platform.keys_url = "https://127.0.0.1:1/keys";
   cluster_.inject("edge-1", SIGKILL);
@@ -128,6 +134,33 @@ TEST_F(StoreCommands, ABackupThatNamesNoPlatformIsNotGivenToThePresentOneUnasked
   EXPECT_THAT(operate({"positions", "get", "17", "7"}), ::testing::HasSubstr("no saved position"));
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
               ::testing::HasSubstr("frame 1111"));
+}
+
+TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreMetFirst) {
+  const std::string backup = write_unmarked_backup();
+  cluster_.config().platform.issuer = "https://new.example.edu";
+  cluster_.config().platform.keys_url = "https://127.0.0.1:1/keys";
+  const std::vector<std::string> edges = nodes_with_role(cluster_.config(), "edge");
+  for (const std::string& edge : edges) cluster_.inject(edge, SIGKILL);
+  for (const std::string& name : nodes_with_role(cluster_.config(), "store")) destroy(name);
+  cluster_.start_all();
+  const Positions no_place{{"17", 0}};
+  ASSERT_EQ(resume(no_place), no_place);
+
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup}).exit_code,
+            2);
+  EXPECT_EQ(resume(no_place), no_place);
+  operate({"positions", "restore", backup, "--issuer", "none"});
+  EXPECT_EQ(resume(no_place), no_place);
+  EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "none"}),
+              ::testing::HasSubstr("frame 1111"));
+
+  cluster_.config().platform.former_issuer = "none";
+  for (const std::string& edge : edges) {
+    cluster_.inject(edge, SIGKILL);
+    cluster_.start(edge);
+  }
+  EXPECT_EQ(resume(no_place), (Positions{{"17", 1111}}));
 }
 
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {
