@@ -63,3 +63,39 @@ Each is strict again and passes, unless its row says otherwise.
 | `positions.md` | A restore that renames students leaves out the backup's erasures | A new limit, which the command reports |
 | `security.md`, `protocol.md` | In a flood, newcomers may be refused. A client that does not read is limited sooner | Bounds that fixes added. Playing viewers are promised as much as before |
 | `player.md` | A slow decoder skips frames | An open bug, with a test and a known issue |
+
+## From fe8a7c3 to bfe5eee
+
+Checked by another independent reviewer (a model), who wrote none of these changes. Verdicts come from reading, unless they say that something was run.
+No browser test, audit or `spin` search was run. The tests that this check added have had no second reader.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The 10-slot seeds, without the two-device students | They were left out because seeds failed | **Weaker, and it hides a bug.** With them, seeds 629 and 779 of 0 to 799 stall another viewer's screen for 1.3 and 2.4 s. `KnownBug.AReserveOfOneSlotLetsAScreenStall` now shows it. [K30](bugs/K30.md) is only partly mended |
+| The same, with 2 newcomers | There were 4 | No need. The 4 are back, and pass 0 to 799 and CI's seeds |
+| `KnownBug.ARushOnAnUnstatedLink…` | It moved to a server's link, and allowed broken starts and resumes | The move is sound, as the old case now passes. The rest had no cause: only the rate may break again, and that passes |
+| The promise checker, and `docs/promises.md` | A brief failure that held up a recovery counts from its end | Sound, though it widens the written excuse: the window does span the recovery from that failure, and too many frames stay a violation. It takes any fault of up to 3 s, where the manual says a cut. `Failure.ThatHeldUpARecovery…` now tests its bounds |
+| "on 5 Mbit/s slides sharpen…" | An exact link for Chromium's throttle | The old link was not 5 Mbit/s, and the assertions are the same. **But it is gentler:** the page's clock waits for each message, so a player that is slow to take one goes unnoticed |
+| `web/headless/student.ts` | It paints only for `onShown` | The audit judges what it did before. **But** the painter now moves the place at a pause, and the audit does not see that. `viewing.test.ts` does |
+| `tests/model/ledger.cpp` | `superseded` and `admitted` count as offers | Sound. Both name the place, and a write must still have been played after the save that it displaces |
+| `ownership.pml`, the web tests' fake edge | `replaces` | They follow the edge, with the same bounds and one more planted bug. `--deep` has not run with it |
+| `Saving.ATicketTellsTheTime…` | It allows 66 ms | Sound. An earlier epoch still fails, and its cases are minutes apart |
+| `scenarios.test.ts` | A missing hold is 0 ms | Sound. Only one new line expects 0 |
+| `Actions.AFullBufferHalts…` | A booking comes first | As strict |
+| `GoneBackInTime`, the storm, `Multicast`, `BenchLibrary`, `ControlPlane`, `Proxy` | Fixtures gained a time, a mode or a setting | The same limits and draws |
+| Former `KnownBug` tests of `Stranded`, `Restarts`, `Margins`, `Overload` and the web player, `DamagedDisk.*`, `CoursePlatform.*` | They demand the mended behaviour | As strict, or stricter |
+| Seed 346 of `random-faults.test.ts` | Nothing | The judge is wrong, as a replay showed. The page froze with frames up to 1015 in its buffer, before 1013 was due, and the screen had not stalled. It alone fails of 0 to 1999. The judge is unchanged |
+| [A backup with no issuer](bugs/no-issuer-backup-goes-to-other-platform.md) | Its script ends at the refusal | The fix is sound: it refuses before it writes. Its test was weaker than the script, with no lost store, no viewer and no `--issuer none`. `StoreCommands.ABackupWithNoIssuerStaysApart…` has them, and passes. It writes the old backup itself |
+
+| Claim | Verdict |
+|---|---|
+| Launch tokens' countersignatures | Sound. One covers the signer's id and all claims, cannot pass for a token's own signature, and counts only from the node's newest key of that audience, which cannot be retired. The header and the last part of such a token go unchecked, and grant nothing |
+| A restored save yields to a player's higher epoch | The 16 bits guard against a mix-up, and are no secret. A wrong ticket passes once in 65,536, and no model has the step |
+| [K9](bugs/K9.md)'s handover | The argument holds. A peer takes a farewell only from the incarnation that it knows, and copies its votes before it says so |
+| [A place that was never heard of](bugs/paused-in-outage-loses-place.md), [a save from before the upgrade](bugs/pre-upgrade-save-beats-backup.md), [an empty folder](bugs/ready-on-empty-folder.md) | They hold: each has two histories that look the same. The first assumes that no clock orders saves |
+| [K2](bugs/K2.md)'s rest | Holds for today's record only. A record with its save's time would narrow it, at the cost of a new format |
+| [K23](bugs/K23.md): a burst of 25 frames | Holds, as 262 − 238 is 24 |
+| [K17](bugs/K17.md), [K19](bugs/K19.md) | Failed attempts of one run each, and no proofs. They are rightly open |
+| K30's four wrong tests | The reasons for `renditions`, `ADeafServer` and the refused seek hold. Those for `ABadLink` and `HoldsReleaseNight…` show that the old limits were no promise, but the new ones are fitted to today's results, and are not as strict |
+| [K13](bugs/K13.md) | The mended cause is real. That it was the audit's is unproven |
+| `Trunks.ABottleneckShowsOnTheLargestFlowAlone` | Still not back. `KnownBug.ARushOnAnUnstatedLink…` now shows the harm on a stream server |
