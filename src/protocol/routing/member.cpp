@@ -276,6 +276,7 @@ void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return;
   }
   give_up_link(now, kPauseAfterRejection);
+  config_.memory.map = {};  // It is for when no director is elected.
   spdlog::error("{} cannot join: {}", config_.self.name,
                 parsed.rejection().empty() ? "malformed message" : parsed.rejection());
 }

@@ -571,6 +571,14 @@ TEST(Restarts, ADrainThatWasOrderedMeanwhileOutranksAnUndrainOnTheDisk) {
   EXPECT_TRUE(plane.member("e0").draining());
 }
 
+TEST(Restarts, AnEdgeThatIsTurnedAwayDoesNotGoByItsOldMap) {
+  ControlPlane plane(1, 1, 1);
+  plane.settle();
+  plane.start("e0", "elsewhere");
+  plane.world.run_for(10s);
+  EXPECT_TRUE(plane.member("elsewhere").stream_servers().empty());
+}
+
 TEST(Restarts, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
   ControlPlane plane(1, 1, 2);
   plane.settle();
