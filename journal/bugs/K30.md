@@ -1,6 +1,6 @@
 # K30: tests that were loosened after a failing run
 
-**State:** fixed
+**State:** partly fixed
 
 **Cost:** none
 

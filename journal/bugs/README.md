@@ -5,6 +5,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
+| [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return puts long-dead edges back in the map | open | none |
+| [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` empties the last edge that can check tokens | open | none |
+| [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node has heard is lost when both it and the director restart | open | none |
+| [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stands still for 1.6 s when its tab is hidden | open | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, a longer route or one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
@@ -18,12 +22,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: three tests each failed once | open | none |
+| [K30](K30.md) | K30: tests that were loosened after a failing run | partly fixed | none |
+| [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
 | [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open | none |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undoes an erasure whose shard has lost all three disks | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
+| [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrites a later save that an edge of 3915fcf made | open | none |
+| [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map has no stream server | open | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | open | none |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
+| [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge can ask the same useless relay for ever | open | none |
+| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks are lost, the only device that plays is told `superseded` | open | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
@@ -120,12 +130,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
-| [K30](K30.md) | K30: tests that were loosened after a failing run | fixed | none |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
-| [K9](K9.md) | With one replica dead, a second that restarts never serves | fixed for an orderly stop. No rule mends a crash | a replica leaves the quorums at SIGTERM, 1.5 s before it exits, and may take 3 s to stop |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [keyless-edge-is-ready](keyless-edge-is-ready.md) | An edge with no platform keys called good tokens bad | fixed | Protocol: status 503, the reason `no_keys`, and a WebSocket that closes with 1013 and no `error`. |
 | [keys-behind-103](keys-behind-103.md) | An interim answer was taken for the platform's keys | fixed | One thread for each fetch. A key set may have 1 MiB. |
@@ -241,6 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [slow-share-makes-nodes-unready](slow-share-makes-nodes-unready.md) | A large library on a file server made every node unready | fixed | up to 64 short-lived threads for each look at a folder |
 | [source-overwritten-during-ingest](source-overwritten-during-ingest.md) | A file that was replaced during its conversion was never ingested | fixed | ingest reads each file twice more |
 | [speed-change-starts-late](speed-change-starts-late.md) | A change of speed showed its first frame after 500 ms | fixed | that run starts with up to 200 ms less cushion |
+| [stale-heir-loses-saves](stale-heir-loses-saves.md) | The handover at an orderly stop could lose acknowledged saves | fixed | [K9](K9.md) is open again for orderly stops |
 | [stale-read-deletes-lecture](stale-read-deletes-lecture.md) | One stale read made ingest delete what it had just published | fixed | after some rare failures unused files stay in the bucket |
 | [start-before-release](start-before-release.md) | `/start` answered before the release | fixed | Protocol: it now gives 403 with `Retry-After`. |
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
@@ -249,6 +258,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
+| [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |

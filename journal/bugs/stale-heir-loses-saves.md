@@ -1,0 +1,12 @@
+# The handover at an orderly stop could lose acknowledged saves
+
+**State:** fixed
+**Cost:** [K9](K9.md) is open again for orderly stops
+
+An independent tester (a model) found it, in trying the latest fixes. A replica stopped in order, and both peers copied its votes. One peer then missed its restart. After a later crash with an empty disk, that peer vouched for votes that it had never seen.
+
+**Cause.** A peer took the next incarnation that *it* heard for the successor of the one that had left. The author's storms and an independent reading of the argument had both missed it.
+
+**Fix.** The handover is taken out. That also ends `new-retention-stops-restart`, a stall that only the handover made possible. A second try must let at most one peer be the heir of a stop.
+
+**Test.** `KnownBug.AShardWithADeadReplicaStopsWhenASecondRestarts` holds that one peer is not enough. No test has the tester's steps.
