@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` empties the last edge that can check tokens | open | none |
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node has heard is lost when both it and the director restart | open | none |
 | [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stands still for 1.6 s when its tab is hidden | open | none |
+| [haproxy-blip-drops-all-edges](haproxy-blip-drops-all-edges.md) | After a short outage HAProxy marks every edge down | open | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, a longer route or one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
