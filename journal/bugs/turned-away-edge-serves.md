@@ -9,4 +9,4 @@ An independent tester (a model) found it, in trying the latest fixes. [The map o
 
 **Fix.** A rejection discards the remembered map.
 
-**Test.** `Restarts.AnEdgeThatIsTurnedAwayDoesNotGoByItsOldMap` failed before the fix.
+**Test.** `Restarts.AnEdgeThatIsTurnedAwayDoesNotGoByItsOldMap` failed before the fix. The script and its control exit 0.
