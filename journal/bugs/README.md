@@ -29,9 +29,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undoes an erasure whose shard has lost all three disks | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
+| [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covers counts as read | open | none |
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrites a later save that an edge of 3915fcf made | open | none |
 | [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map has no stream server | open | none |
+| [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | open | none |
+| [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page leaves a black picture | open | none |
+| [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolls to an offer that was already read | open | none |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
 | [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge can ask the same useless relay for ever | open | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks are lost, the only device that plays is told `superseded` | open | none |
