@@ -38,6 +38,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolls to an offer that was already read | open | none |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
 | [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge can ask the same useless relay for ever | open | none |
+| [relays-pile-up](relays-pile-up.md) | Two relayed links come to share a stream server, whose crash then breaks the rate | open | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks are lost, the only device that plays is told `superseded` | open | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
