@@ -1,12 +1,12 @@
-# After a short outage HAProxy marks every edge down
+# After a short outage HAProxy marked every edge down
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** while no edge is ready, HAProxy asks the unready ones, as nginx does
 
-An independent tester (a model) found it, in trying the latest fixes. Packets to the edges were dropped for 0.6 s six times, and 35 of 570 requests got 503. With the settings of 3915fcf none did.
+An independent tester (a model) found it, in trying earlier fixes. After a cut of 0.6 s, 35 of 570 requests got 503.
 
-**Cause.** [An earlier fix](haproxy-gives-up-with-a-good-edge.md) marks an edge down at one failed connection, and its timeout of 1 s races the first resend.
+**Cause.** [An earlier fix](haproxy-gives-up-with-a-good-edge.md) marks an edge down at its first failed connection, and a blip fails one to each.
 
-**Fix.** None yet, and none was tried.
+**Fix.** Each edge is also its own backup, which nothing marks down.
 
-**Test.** None in the project yet.
+**Test.** `Proxy.AStallOfEveryEdgeCostsNobodyAPage`, which failed with HAProxy without the fix.

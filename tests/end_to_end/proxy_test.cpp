@@ -168,6 +168,17 @@ TEST_P(Proxy, ACrowdGetsItsPagesFromTheOneEdgeThatIsLeft) {
   EXPECT_EQ(std::ranges::count(statuses, 200), kCrowd);
 }
 
+TEST_P(Proxy, AStallOfEveryEdgeCostsNobodyAPage) {
+  const std::vector<std::string> edges{"edge-1", "edge-2", "edge-3"};
+  for (const std::string& edge : edges) cluster_.inject(edge, SIGSTOP);
+  std::vector<std::future<int>> pages(12);
+  for (auto& page : pages) page = std::async(std::launch::async, [&] { return get("/").status; });
+  // Long enough for one connection to each to time out.
+  std::this_thread::sleep_for(1500ms);
+  for (const std::string& edge : edges) cluster_.inject(edge, SIGCONT);
+  for (auto& page : pages) EXPECT_EQ(page.get(), 200);
+}
+
 TEST_P(Proxy, PostersThatNoEdgeCanReadCostNobodyElseAPage) {
   const media::MediaFolder library(cluster_.config().library.folder);
   const media::Storage::Draft draft(library);

@@ -106,8 +106,9 @@ backend convoy_any_edge
   option redispatch 1
   # Only a request that has come whole can be sent again.
   option http-buffer-request
-  # A retry avoids only the edge that failed last, so one that refuses is left out at once.
-  default-server observe layer4 error-limit 1 on-error mark-down
+  # A retry avoids only the edge that failed last, so one that refuses is left out at once. Each is
+  # its own backup, or a short outage of the network would leave none.
+  option allbackups
   retries {retries}
   retry-on conn-failure empty-response response-timeout 503
   http-request replace-path ^\Q{prefix}\E(/.*) \1
@@ -148,8 +149,10 @@ std::string for_haproxy(const Plan& plan) {
   for (const auto& [name, address, admin] : plan.edges) {
     const std::string path = fmt::format("{}/edges/{}", plan.prefix, name);
     rules += fmt::format("  use_backend convoy.{} if {{ path_beg {}/ }}\n", name, path);
-    servers += fmt::format("  server {} {}{} check addr {} port {} inter 1s fall 2 rise 1\n", name,
-                           address, tls, host_of(admin), port_of(admin));
+    servers += fmt::format(
+        "  server {0} {1}{2} check addr {3} port {4} inter 1s fall 2 rise 1"
+        " observe layer4 error-limit 1 on-error mark-down\n  server {0}:backup {1}{2} backup\n",
+        name, address, tls, host_of(admin), port_of(admin));
     backends += fmt::format(
         "backend convoy.{0}\n  retries 0\n  http-request replace-path ^\\Q{1}\\E(/.*) \\1\n"
         "  server {0} {2}{3}\n",
