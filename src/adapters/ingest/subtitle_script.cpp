@@ -1,6 +1,7 @@
 #include "adapters/ingest/subtitle_script.h"
 
 #include <fmt/format.h>
+#include <libxml/HTMLparser.h>
 
 #include <boost/locale/encoding_utf.hpp>
 #include <boost/regex.hpp>
@@ -20,14 +21,15 @@ constexpr const char* kHead =
 
 // Empty if it is not known.
 std::string character_named(const std::string& name) {
-  static const std::map<std::string, std::string> named{
-      {"amp", "&"},  {"lt", "<"},        {"gt", ">"},       {"quot", "\""},
-      {"apos", "'"}, {"nbsp", "\u00A0"}, {"lrm", "\u200E"}, {"rlm", "\u200F"}};
-  if (!name.starts_with('#')) return named.contains(name) ? named.at(name) : "";
-  const bool hexadecimal = name.starts_with("#x");
   std::uint32_t code = 0;
-  std::from_chars(name.data() + (hexadecimal ? 2 : 1), name.data() + name.size(), code,
-                  hexadecimal ? 16 : 10);
+  if (name.starts_with('#')) {
+    const bool hexadecimal = name.starts_with("#x");
+    std::from_chars(name.data() + (hexadecimal ? 2 : 1), name.data() + name.size(), code,
+                    hexadecimal ? 16 : 10);
+  } else if (const auto* entity =
+                 htmlEntityLookup(reinterpret_cast<const xmlChar*>(name.c_str()))) {
+    code = entity->value;
+  }
   return code < ' ' ? "" : boost::locale::conv::utf_to_utf<char>(std::u32string(1, code));
 }
 

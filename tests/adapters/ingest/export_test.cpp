@@ -88,6 +88,15 @@ TEST_F(ExportTest, KeepsOverlappingCuesAndEverySign) {
                         "2\n00:00:01,500 --> 00:00:02,000\nBen answers\n"));
 }
 
+TEST_F(ExportTest, WritesANamedCharacterAsThePlayerShowsIt) {
+  write_file(scratch / "a.vtt",
+             "WEBVTT\n\n00:00.500 --> 00:01.500\nCaf&eacute; &alpha; &lt; &apos;1&apos; R&Dx;\n");
+  const fs::path source = make("a.wav", "-f lavfi -i sine=d=3");
+  export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.vtt"}}}).lecture.id,
+             file);
+  EXPECT_THAT(read_file(file), HasSubstr("Café α < '1' R&Dx;"));
+}
+
 TEST_F(ExportTest, TheFileAndThenItsNameAreOnTheDiskWhenItReturns) {
   std::vector<std::pair<bool, bool>> synced;  // Whether it was a folder, and the file had its name.
   const SyncWatch watch([&](const fs::path& path) {
