@@ -1,5 +1,7 @@
 #include "adapters/media/disk_library.h"
 
+#include <fmt/format.h>
+
 #include "adapters/media/bucket.h"
 #include "adapters/media/cached_source.h"
 #include "adapters/media/kept_recordings.h"
@@ -165,6 +167,11 @@ std::optional<std::string> DiskLibrary::obstacle() const {
 std::optional<std::string> DiskLibrary::trouble() const {
   if (auto trouble = state_->trouble()) return trouble;
   if (auto outage = state_->failures.outage()) return outage;
+  if (const auto latest = catalogue(); !latest->unreadable.empty()) {
+    const std::size_t more = latest->unreadable.size() - 1;
+    return fmt::format("cannot read the description of lecture {}{}", *latest->unreadable.begin(),
+                       more > 0 ? fmt::format(" and of {} more", more) : "");
+  }
   return state_->cache ? state_->cache->trouble() : std::nullopt;
 }
 

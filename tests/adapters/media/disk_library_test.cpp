@@ -294,6 +294,17 @@ TEST_F(DiskLibraryTest, AHungDescriptionKeepsNoRemovedLectureOpenAndCanBeRestore
   const File release(pipe, O_RDWR);
 }
 
+TEST_F(DiskLibraryTest, ADescriptionThatCannotBeReadIsReported) {
+  const LectureId id = publish_and_wait(10);
+  const fs::path description = folder.path_of(id) / "lecture.json";
+  const std::string whole = read_file(description);
+  write_file(description, "{");
+  ASSERT_TRUE(eventually([&] { return library.unsure_of(id); }));
+  EXPECT_EQ(library.trouble(), "cannot read the description of lecture " + std::to_string(id));
+  write_file(description, whole);
+  EXPECT_TRUE(eventually([&] { return !library.trouble(); }));
+}
+
 TEST_F(DiskLibraryTest, AFolderThatHangsMakesTheNodeUnready) {
   struct Hanging : MediaFolder {
     using MediaFolder::MediaFolder;
