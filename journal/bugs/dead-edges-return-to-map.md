@@ -1,12 +1,13 @@
-# One node's return puts long-dead edges back in the map
+# One node's return put long-dead edges back in the map
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** an edge that was lost with most others gets the map, and any order, up to 4 s after it returns
 
-An independent tester (a model) found it, in trying the latest fixes. Plays then wait 4 s. 3915fcf did not do this.
+An independent tester (a model) found it, in trying earlier fixes. Seven of eight edges and a stream server were frozen. When the server woke, the dead edges were in the map for 4 s, and starts waited that long.
 
-**Cause.** By reading, `Roster::join` expects every node that was lost with most others, however long ago, and they are routed to before they are heard.
+**Cause.** [The fix for a returning director](returning-director-refuses-plays.md) guessed that all who were lost together had lived, and told everybody.
 
-**Fix.** None yet, and none was tried.
+**Fix.** The map shows only nodes that have been heard. A returning edge is not given it until the others are back or have had their time, and keeps its own.
+Putting back only the stream servers was considered: in a large cluster an edge's 24 could then all be dead ones.
 
-**Test.** None in the project yet.
+**Test.** `Directors.PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns`, which failed without the fix.

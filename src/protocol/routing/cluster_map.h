@@ -30,12 +30,17 @@ struct NodeInfo {
   Address admin_address;
   std::uint32_t capacity = 0;  // An edge's ceiling, or 0 for none. A stream server's slots.
   bool draining = false;
-  bool full = false;     // An edge that has only its share of the reserve left,
-  bool spent = false;    // or not even that.
-  bool heavy = false;    // An edge that holds more than its share of the viewers,
-  bool crowded = false;  // or far more. roles/director/share.h has the marks.
+  bool drain_passes = false;  // No operator ordered it, so it ends with the node's process.
+  bool full = false;          // An edge that has only its share of the reserve left,
+  bool spent = false;         // or not even that.
+  bool heavy = false;         // An edge that holds more than its share of the viewers,
+  bool crowded = false;       // or far more. roles/director/share.h has the marks.
 
-  void forget_load() { full = spent = heavy = crowded = false; }
+  // Leaves what would still hold after a restart.
+  void forget_passing_marks() {
+    draining = draining && !drain_passes;
+    drain_passes = full = spent = heavy = crowded = false;
+  }
   bool operator==(const NodeInfo&) const = default;
 };
 

@@ -102,6 +102,7 @@ Node encode(const NodeInfo& node) {
   message.set_admin_address(node.admin_address);
   message.set_capacity(node.capacity);
   message.set_draining(node.draining);
+  message.set_drain_passes(node.drain_passes);
   message.set_full(node.full);
   message.set_spent(node.spent);
   message.set_heavy(node.heavy);
@@ -119,6 +120,7 @@ std::optional<NodeInfo> decode(const Node& message) {
                   .admin_address = message.admin_address(),
                   .capacity = message.capacity(),
                   .draining = message.draining(),
+                  .drain_passes = message.drain_passes(),
                   .full = message.full(),
                   .spent = message.spent(),
                   .heavy = message.heavy(),

@@ -23,6 +23,8 @@ static_assert(kStoreLostAfter + 3 * control::kStoreQuestionInterval < promise::k
 
 // Longer than an election takes.
 constexpr Duration kRecallMapAfter = 4s;
+// Longer than a cluster's stream servers take to stop, one after another.
+constexpr Duration kForgetServerAfter = 10min;
 constexpr Duration kPauseAfterRejection = 2s;
 constexpr Duration kShortestRedial = 20ms;
 constexpr Duration kLongestRedial = 200ms;
@@ -60,10 +62,8 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
       clock_offset_(config_.clock_offset),
       calls_(config_.directors.size()) {
   invariant(!config_.directors.empty(), "a member needs a director's address");
-  // An undrain outranks the older drain in an old copy of etcd. A drain is not passed on, as the
-  // directors may have forgotten an undrain that came while this node was away.
-  if (!config_.memory.drain_ordered && config_.memory.order_version > 0) {
-    drain_ordered_ = false;
+  if (config_.memory.order_version > 0) {
+    drain_ordered_ = config_.memory.drain_ordered;
     order_version_ = config_.memory.order_version;
   }
 }
@@ -157,9 +157,21 @@ Time Member::recall_map(Time now) {
   return kNever;
 }
 
-void Member::remember() {
+// Stream servers that have left are kept, as all may be stopping, and one that stays away costs an
+// edge only its dials. A dead edge would cost viewers time.
+void Member::remember(Time now) {
   if (!config_.remember) return;
   MemberMemory memory = MemberMemory::of(router_.map(), drain_ordered(), order_version_);
+  const bool has_servers = std::ranges::any_of(
+      memory.map.nodes, [](const auto& named) { return named.second.role == NodeRole::kStream; });
+  const std::map<NodeName, Time> before = std::exchange(servers_missed_since_, {});
+  for (const auto& [name, node] : config_.memory.map.nodes) {
+    if (node.role != NodeRole::kStream || memory.map.nodes.contains(name)) continue;
+    const Time since = has_servers && before.contains(name) ? before.at(name) : now;
+    if (now - since >= kForgetServerAfter) continue;
+    servers_missed_since_[name] = since;
+    memory.map.nodes[name] = node;
+  }
   if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
 }
 
@@ -337,16 +349,16 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }
-  remember();
+  remember(now);
 }
 
-// A director that sees no stream server at all may be the one that is cut off.
 std::vector<Address> Member::stream_server_addresses() const {
   std::vector<Address> addresses(stream_servers_.size());
   std::ranges::transform(stream_servers_, addresses.begin(), &StreamServerEntry::address);
   return addresses;
 }
 
+// A director that sees no stream server at all may be the one that is cut off.
 void Member::choose_stream_servers() {
   if (config_.self.role != NodeRole::kEdge) return;
   auto subset = server_subset(router_.map(), config_.self.name);

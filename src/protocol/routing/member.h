@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "base/core/network.h"
@@ -98,7 +99,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
   Time recall_map(Time now);
-  void remember();
+  void remember(Time now);
   Time call_directors(Time now);
   void hang_up_calls();
   void choose(Time now, LinkId link);
@@ -120,6 +121,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Random random_;
   Router router_;
   std::vector<StreamServerEntry> stream_servers_;
+  std::map<NodeName, Time> servers_missed_since_;  // Those of the memory that the map lacks.
   std::vector<LectureId> watched_;
   NodeName director_;
   Duration clock_offset_;

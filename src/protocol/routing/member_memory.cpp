@@ -7,7 +7,7 @@ namespace convoy {
 MemberMemory MemberMemory::of(const ClusterMap& map, bool drain_ordered,
                               std::uint64_t order_version) {
   MemberMemory memory{{.nodes = map.nodes}, drain_ordered, order_version};
-  for (auto& [name, node] : memory.map.nodes) node.forget_load();
+  for (auto& [name, node] : memory.map.nodes) node.forget_passing_marks();
   return memory;
 }
 

@@ -8,7 +8,7 @@ namespace convoy {
 
 // What a node's next process needs while it hears no director.
 struct MemberMemory {
-  ClusterMap map;  // The nodes alone, with no marks of load. No director takes over its version, 0.
+  ClusterMap map;  // The nodes alone, with no passing marks. No director takes over its version, 0.
   bool drain_ordered = false;
   std::uint64_t order_version = 0;
 

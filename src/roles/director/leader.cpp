@@ -93,7 +93,8 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   if (!message.has_report()) return true;
   const control::Condition& condition = message.condition();
   roster_.note_readiness(now, peer.name,
-                         condition.obstacle().empty() || condition.obstacle() == kDrainingObstacle);
+                         condition.obstacle().empty() || condition.obstacle() == kDrainingObstacle,
+                         !condition.trouble().empty());
   health_.hear(now, peer.name,
                {condition.obstacle(), condition.shard(), condition.shards(), condition.trouble()});
   return take_report(now, peer, message.report());
@@ -155,10 +156,10 @@ bool Leader::take_report(Time now, const Peer& peer, const control::Report& mess
 
 void Leader::answer(Time now, LinkId link, Peer& peer) {
   control::ToMember message;
-  if (taken_over_) {
+  const Roster::Entry& entry = roster_.entries().at(peer.name);
+  if (taken_over_ && !(peer.gets_map() && roster_.awaits_others(now, entry))) {
     control::Standing& standing = *message.mutable_standing();
     standing.set_clock_us(clock(now).count());
-    const Roster::Entry& entry = roster_.entries().at(peer.name);
     standing.set_drain_ordered(entry.drain_ordered);
     standing.set_order_version(entry.order_version);
     standing.set_stranded(entry.stranded);

@@ -26,9 +26,14 @@ constexpr Duration kPassOverAfter = 3s;
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
 
+bool is_heard(Time now, const Roster::Entry& entry) {
+  return entry.link != 0 && now - entry.last_heard <= kSuspectAfter;
+}
+
 void update_draining(Time now, Roster::Entry& entry) {
   const bool draining = entry.drain_ordered || entry.leaving || entry.stranded;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
+  entry.info.drain_passes = draining && !entry.drain_ordered;
 }
 
 void learn_order(Roster::Entry& entry, bool drain, std::uint64_t version) {
@@ -72,8 +77,8 @@ std::map<NodeName, NodeInfo> Roster::record() const {
   std::map<NodeName, NodeInfo> nodes;
   for (const auto& [name, entry] : entries_) {
     NodeInfo& node = nodes[name] = entry.info;
+    node.forget_passing_marks();
     node.draining = entry.drain_ordered;
-    node.forget_load();
   }
   return nodes;
 }
@@ -90,12 +95,8 @@ bool Roster::is_name_taken(Time now, const NodeInfo& node, std::uint64_t process
 LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<bool> drain_ordered,
                     std::uint64_t order_version, std::uint64_t process) {
   Entry& entry = entries_[node.name];
-  // It lived all along, so the others probably did. A map with the first few would move load to
-  // them.
   if (std::exchange(entry.lost_with_most, false) && entry.process == process) {
-    for (auto& [name, other] : entries_) {
-      if (std::exchange(other.lost_with_most, false)) expect(now, other.info);
-    }
+    entry.others_due = now + kTimeToFindDirector;
   }
   if (!entry.alive)
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
@@ -108,6 +109,12 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
   }
   hear(now, node.name, false);
   return std::exchange(entry.link, link);
+}
+
+bool Roster::awaits_others(Time now, const Entry& entry) const {
+  return now < entry.others_due && std::ranges::any_of(entries_, [](const auto& named) {
+           return named.second.lost_with_most;
+         });
 }
 
 void Roster::hear(Time now, const NodeName& name, bool leaving) {
@@ -127,27 +134,28 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.last_report = now;
 }
 
-void Roster::note_readiness(Time now, const NodeName& name, bool ready) {
-  Time& since = entries_.at(name).unready_since;
-  since = ready ? kNever : std::min(since, now);
+void Roster::note_readiness(Time now, const NodeName& name, bool ready, bool impaired) {
+  Entry& entry = entries_.at(name);
+  entry.unready_since = ready ? kNever : std::min(entry.unready_since, now);
+  entry.impaired = impaired;
 }
 
 void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
   entries_.at(name).order_version_heard = version;
 }
 
-bool Roster::has_ready_peer(const Entry& entry) const {
+bool Roster::has_ready_peer(Time now, const Entry& entry) const {
+  const bool sound = entry.alive && entry.unready_since == kNever && !entry.impaired;
   return std::ranges::any_of(entries_, [&](const auto& other) {
     const Entry& peer = other.second;
-    return &peer != &entry && peer.alive && peer.info.role == entry.info.role &&
-           !peer.info.draining && peer.unready_since == kNever;
+    return &peer != &entry && peer.info.role == entry.info.role && is_heard(now, peer) &&
+           !peer.info.draining && peer.unready_since == kNever && !(sound && peer.impaired);
   });
 }
 
 std::uint32_t Roster::count_heard(Time now) const {
-  return static_cast<std::uint32_t>(std::ranges::count_if(entries_, [now](const auto& named) {
-    return named.second.link != 0 && now - named.second.last_heard <= kSuspectAfter;
-  }));
+  return static_cast<std::uint32_t>(std::ranges::count_if(
+      entries_, [now](const auto& named) { return is_heard(now, named.second); }));
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
@@ -155,7 +163,8 @@ void Roster::review_room(Time now, double reserve_nodes) {
   for (const auto& [name, entry] : entries_) {
     if (entry.info.role != NodeRole::kEdge || entry.room == 0) continue;
     if (entry.alive) {
-      pool.push_back({static_cast<double>(entry.used), entry.info.draining ? 0.0 : entry.room});
+      const bool takes_victims = !entry.info.draining && !entry.passed_over;
+      pool.push_back({static_cast<double>(entry.used), takes_victims ? entry.room : 0.0});
     } else if (now - entry.last_heard < promise::kRecovery) {
       pool.push_back({.used = static_cast<double>(entry.victims)});
     }
@@ -172,7 +181,7 @@ void Roster::review_room(Time now, double reserve_nodes) {
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, newcomer_level_ * entry.room)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity));
-    entry.passed_over = entry.unready_since <= now - kPassOverAfter && has_ready_peer(entry);
+    entry.passed_over = entry.unready_since <= now - kPassOverAfter && has_ready_peer(now, entry);
     if (entry.passed_over) node.full = node.spent = true;
   }
 }
@@ -235,7 +244,7 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
     return "only edges and stream servers carry load that can be drained";
   }
   if (entry.ordered_this_term && entry.drain_ordered == drain) return std::nullopt;
-  if (drain && !has_ready_peer(entry)) return "no other node of its role could take its load";
+  if (drain && !has_ready_peer(now, entry)) return "no other node of its role could take its load";
   spdlog::info("an operator {} {}", drain ? "drains" : "undrains", name);
   entry.drain_ordered = drain;
   entry.ordered_this_term = true;
@@ -260,7 +269,7 @@ bool Roster::is_cut_off(Time now) const {
   for (const auto& [name, entry] : entries_) {
     if (!entry.alive) continue;
     ++alive;
-    if (entry.link == 0 || now - entry.last_heard > kSuspectAfter) ++suspects;
+    if (!is_heard(now, entry)) ++suspects;
   }
   return suspects >= kLeastCrowdOfSuspects && suspects * 2 > alive;
 }

@@ -28,8 +28,10 @@ class Roster {
     bool drain_settled = false;  // By the node itself, which outranks a record of the same version.
     std::uint64_t process = 0;
     Time unready_since = kNever;
+    bool impaired = false;        // It serves in spite of a fault.
     bool passed_over = false;     // It has been unready for a while, and another edge is ready.
     bool lost_with_most = false;  // It was given up while this director seemed cut off.
+    Time others_due{};            // See awaits_others.
     std::uint64_t shards_reached = 0;
     bool leaving = false;
     bool stranded = false;  // See Strandings.
@@ -59,10 +61,13 @@ class Roster {
   // Returns the link that this one replaces, or 0.
   LinkId join(Time now, const NodeInfo& node, LinkId link, std::optional<bool> drain_ordered,
               std::uint64_t order_version = 0, std::uint64_t process = 0);
+  // Whether it was given up with most others and lived all along, as they then probably did. While
+  // they dial again, its own map is better than one of the first few.
+  bool awaits_others(Time now, const Entry& entry) const;
   // These require a node that has joined.
   void hear(Time now, const NodeName& name, bool leaving);
   void note_load(Time now, const NodeName& name, const NodeLoad& load);
-  void note_readiness(Time now, const NodeName& name, bool ready);
+  void note_readiness(Time now, const NodeName& name, bool ready, bool impaired);
   void note_order_heard(const NodeName& name, std::uint64_t version);
   void lose_link(Time now, const NodeName& name);
 
@@ -90,7 +95,8 @@ class Roster {
 
  private:
   bool is_cut_off(Time now) const;
-  bool has_ready_peer(const Entry& entry) const;
+  // Whether another node of its role is ready, and no worse off.
+  bool has_ready_peer(Time now, const Entry& entry) const;
 
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;

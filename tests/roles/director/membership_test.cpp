@@ -455,6 +455,28 @@ TEST_F(Membership, AnUnreadyEdgeIsNoRefugeAndCannotTakeOverFromTheLastReadyOne) 
   }
 }
 
+TEST(Drains, LeaveNoLoadToANodeThatIsWorseOff) {
+  ControlPlane plane(1, 2, 1);
+  plane.node("e1").condition.trouble = "cannot fetch the course platform's keys";
+  plane.settle();
+  plane.world.run_for(2s);
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409);
+  plane.node("e0").condition.trouble = plane.node("e1").condition.trouble;
+  plane.world.run_for(2s);
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 200);
+}
+
+TEST(Drains, LeaveNoLoadToANodeThatANewDirectorHasNotHeard) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  for (const char* name : {"d0", "e1"}) plane.kill(name);
+  plane.start("d0");
+  plane.run_until([&] { return !plane.leaders().empty(); });
+  plane.world.run_for(1s);
+  ASSERT_TRUE(plane.map("e0").nodes.contains("e1"));
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409);
+}
+
 TEST_F(Membership, AnEdgeThatLeftInOrderIsNoTroubleForTheNextDirector) {
   plane.member("e2").drain_self();
   plane.world.run_for(1s);
@@ -499,7 +521,7 @@ TEST(Directors, TurnAwayASecondProcessOfOneNameAndAddress) {
   host.kill();
 }
 
-TEST(Directors, ThatWereCutOffPutAllNodesBackAtOnce) {
+TEST(Directors, ThatWereCutOffGiveNoEdgeAMapOfTheFirstFewToReturn) {
   ControlPlane plane(1, 2, 6);
   plane.settle();
   const std::vector<NodeName> nodes{"e0", "e1", "s0", "s1", "s2", "s3", "s4", "s5"};
@@ -509,6 +531,60 @@ TEST(Directors, ThatWereCutOffPutAllNodesBackAtOnce) {
   plane.world.host("s0").wake();
   plane.world.run_for(2s);
   EXPECT_EQ(plane.map("e0").nodes.size(), 1 + nodes.size());
+}
+
+TEST(Directors, PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns) {
+  ControlPlane plane(1, 8, 2);
+  plane.settle();
+  for (int index = 1; index < 8; ++index) plane.world.host("e" + std::to_string(index)).freeze();
+  plane.world.host("s1").freeze();
+  plane.world.run_for(30s);
+  const auto edges_of = [&](const NodeName& edge) {
+    return plane.member(edge).router().edges().size();
+  };
+  plane.world.host("s1").wake();
+  EXPECT_EQ(plane.run_until([&] { return edges_of("e0") != 1; }, 10s), 10s);
+  EXPECT_EQ(plane.member("e0").stream_servers().size(), 2U);
+
+  plane.world.host("e1").wake();
+  EXPECT_LT(plane.run_until([&] { return edges_of("e1") == 2; }), 6s);
+  EXPECT_EQ(edges_of("e0"), 2U);
+}
+
+TEST(Restarts, AfterAnOrderlyStopOfEverythingAnEdgeStillKnowsEveryNode) {
+  ControlPlane plane(1, 2, 3);
+  plane.settle();
+  plane.admin("PUT", "drains/s2");
+  for (const char* name : {"s0", "s1", "s2"}) {
+    plane.member(name).drain_self();
+    plane.world.run_for(2s);
+    plane.kill(name);
+    plane.world.run_for(2s);
+  }
+  plane.world.run_for(1h);
+  for (const char* name : {"e0", "e1"}) plane.member(name).drain_self();
+  plane.world.run_for(2s);
+  for (const char* name : {"e0", "e1", "d0"}) plane.kill(name);
+  for (const char* name : {"s0", "s1", "s2", "e0", "e1"}) plane.start(name);
+  plane.world.run_for(5s);
+  std::map<NodeName, bool> draining;
+  for (const auto& server : plane.member("e0").stream_servers()) {
+    draining[server.name] = server.draining;
+  }
+  EXPECT_EQ(draining, (std::map<NodeName, bool>{{"s0", false}, {"s1", false}, {"s2", true}}));
+  EXPECT_EQ(plane.member("e0").router().edges().size(), 2U);
+}
+
+TEST(Restarts, AStreamServerThatWasRetiredIsForgotten) {
+  ControlPlane plane(1, 1, 2);
+  plane.settle();
+  plane.kill("s1");
+  plane.world.run_for(11min);
+  for (const char* name : {"d0", "e0"}) plane.kill(name);
+  plane.start("e0");
+  plane.world.run_for(5s);
+  ASSERT_EQ(plane.member("e0").stream_servers().size(), 1U);
+  EXPECT_EQ(plane.member("e0").stream_servers()[0].name, "s0");
 }
 
 TEST(Restarts, WithNoDirectorAnEdgeFindsTheStreamServers) {
@@ -542,18 +618,40 @@ TEST(Restarts, WithNoDirectorADrainedEdgeStaysDrainedAndOneThatWasStoppedDoesNot
   EXPECT_FALSE(plane.map("e1").nodes.at("e1").draining);
 }
 
-TEST(Restarts, ADrainOnTheDiskOutlivesNoUndrainThatTheDirectorsHaveForgotten) {
+bool is_order_kept(ControlPlane& plane, const NodeName& node) {
+  return plane.get("drains/" + node).at("order_kept");
+}
+
+TEST(Restarts, AnUndrainThatWasOrderedMeanwhileOutranksADrainOnTheDisk) {
   ControlPlane plane(1, 2, 1);
   plane.settle();
   plane.admin("PUT", "drains/e0");
   plane.world.run_for(3s);
   plane.kill("e0");
   plane.admin("DELETE", "drains/e0");
+  ASSERT_LT(plane.run_until([&] { return is_order_kept(plane, "e0"); }), 3s);
   plane.kill("d0");
-  plane.etcd.start({});
   for (const char* name : {"d0", "e0"}) plane.start(name);
   plane.world.run_for(10s);
   EXPECT_FALSE(plane.member("e0").draining());
+}
+
+TEST(Restarts, ADrainThatOnlyItsNodeHeardOutlivesTheNodeAndTheDirector) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.world.run_for(3s);
+  plane.etcd.stop();
+  plane.world.run_for(5s);
+  plane.admin("PUT", "drains/e0");
+  ASSERT_LT(plane.run_until([&] { return is_order_kept(plane, "e0"); }), 3s);
+  for (const char* name : {"d0", "e0"}) plane.kill(name);
+  plane.etcd.start();
+  plane.start("d0");
+  plane.world.run_for(10s);
+  plane.start("e0");
+  plane.world.run_for(5s);
+  EXPECT_TRUE(plane.member("e0").joined());
+  EXPECT_TRUE(plane.member("e0").draining());
 }
 
 TEST(Restarts, ADrainThatWasOrderedMeanwhileOutranksAnUndrainOnTheDisk) {

@@ -21,5 +21,22 @@ TEST(Roster, AnEdgeThatHasNotStatedItsRoomMayTakeOverFromADrainingOne) {
   EXPECT_NEAR(roster.newcomer_level(), 0.84, 0.001);
 }
 
+TEST(Roster, AnUnreadyEdgesRoomIsNoReserve) {
+  Time now = Time{} + 1h;
+  Roster roster;
+  for (const LinkId link : {1, 2, 3}) {
+    roster.join(now, {.name = std::to_string(link)}, link, std::nullopt);
+    roster.note_load(now, std::to_string(link), {.room = 1000});
+  }
+  roster.note_readiness(now, "3", false, false);
+  for (int beat = 0; beat < 10; ++beat) {
+    now += 500ms;
+    for (const char* name : {"1", "2", "3"}) roster.hear(now, name, false);
+    roster.review_room(now, 1);
+  }
+  // Either of the other two must be able to take all viewers.
+  EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
+}
+
 }  // namespace
 }  // namespace convoy
