@@ -11,3 +11,5 @@ An independent tester (a model) found it, in trying earlier fixes. Seven of eigh
 Putting back only the stream servers was considered: in a large cluster an edge's 24 could then all be dead ones.
 
 **Test.** `Directors.PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns`, which failed without the fix.
+
+The script and its control exit 0.

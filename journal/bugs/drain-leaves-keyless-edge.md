@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying earlier fixes. The other edg
 **Fix.** The node that takes the load must be heard, ready and no worse off. The same reading showed that an unready edge's room counted as reserve, which it no longer does.
 
 **Tests.** `Drains.LeaveNoLoadToANodeThatIsWorseOff`, `Drains.LeaveNoLoadToANodeThatANewDirectorHasNotHeard` and `Roster.AnUnreadyEdgesRoomIsNoReserve`. Each failed without the fix.
+
+The script and its control exit 0.

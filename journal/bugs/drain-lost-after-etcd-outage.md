@@ -11,3 +11,5 @@ An independent tester (a model) found it, in trying earlier fixes. The drain had
 
 **Tests.** `Restarts.ADrainThatOnlyItsNodeHeardOutlivesTheNodeAndTheDirector`, which failed without the fix. `ADrainOnTheDiskOutlivesNoUndrainThatTheDirectorsHaveForgotten` demanded the bug, for an undrain
 that no command would have confirmed. `AnUndrainThatWasOrderedMeanwhileOutranksADrainOnTheDisk` replaces it, with a confirmed one.
+
+The script and its control exit 0.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying earlier fixes. After a cut o
 **Fix.** Each edge is also its own backup, which nothing marks down.
 
 **Test.** `Proxy.AStallOfEveryEdgeCostsNobodyAPage`, which failed with HAProxy without the fix.
+
+The script and its control exit 0.

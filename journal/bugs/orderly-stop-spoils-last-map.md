@@ -11,3 +11,5 @@ An independent tester (a model) found it, in trying earlier fixes. Stream server
 Keeping only the last list that was not empty would have left one server. Clearing every mark would have put streams on a drained server, as only edges enforce that.
 
 **Tests.** `Restarts.AfterAnOrderlyStopOfEverythingAnEdgeStillKnowsEveryNode`, which failed without the fix, and `AStreamServerThatWasRetiredIsForgotten`.
+
+The script and its control exit 0.
