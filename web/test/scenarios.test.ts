@@ -71,6 +71,7 @@ class Stage implements Environment {
     if (word === "a" || word === "b") return this.direct(this.edges[word], rest);
     if (word === "play") this.play(value);
     else if (word === "seek") this.viewing!.seek(value);
+    else if (word === "speed") this.viewing!.setSpeed(value);
     else if (word === "pause" || word === "resume") this.viewing![word]();
     else if (word === "wait") this.wait(value);
     else if (word === "mark") this.marked = this.shown.length;

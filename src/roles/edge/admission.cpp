@@ -25,13 +25,17 @@ constexpr double kLeastSpareLink = 0.05;
 // Only of a viewer's own action, which can be refused while what they have plays on.
 double lead_in_bytes(const Viewer::Request& request) {
   const wire::Play& play = request.play;
-  const bool own =
-      play.reason == wire::PlayReason::kStart ||
-      (play.reason == wire::PlayReason::kSeek && !play.after_failure && play.patience == 0s);
-  if (!own || !play.feed || !play.lead_in || play.switching) return 0;
+  const bool own = play.reason == wire::PlayReason::kStart ||
+                   (play.reason == wire::PlayReason::kSeek && !play.after_failure);
+  if (!own || play.patience > 0s || !play.feed || !play.lead_in || play.switching) return 0;
   const Frame interval = request.lecture.key_interval;
   const Work second = work_of_sending(request.lecture, kNormalSpeed);
   return second.bytes / second.frames * (play.frame ? *play.frame % interval : interval / 2);
+}
+
+bool grows(const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  return work_of_sending(request.lecture, request.play.speed).bytes > viewer.place.work().bytes;
 }
 
 }  // namespace
@@ -58,12 +62,19 @@ Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // A connection for saving alone costs next to nothing.
   if (!request.needs_place()) return Shortage::kNone;
-  const double lead_in = lead_in_bytes(request);
-  if (lead_in > 0 && lead_ins_ > room_.link_rate() * to_seconds(kLongestLeadIns))
-    return Shortage::kLink;
-  const Shortage short_of = book(viewer);
-  if (short_of == Shortage::kNone) lead_ins_ += lead_in;
+  return lead_in_fits(request) ? book(viewer) : Shortage::kLink;
+}
+
+Shortage Admission::confirm(Viewer& viewer) {
+  if (!lead_in_fits(*viewer.request)) return Shortage::kLink;
+  const Shortage short_of = grows(viewer) ? book(viewer) : Shortage::kNone;
+  if (short_of == Shortage::kNone) lead_ins_ += lead_in_bytes(*viewer.request);
   return short_of;
+}
+
+bool Admission::lead_in_fits(const Viewer::Request& request) const {
+  return lead_in_bytes(request) == 0 ||
+         lead_ins_ <= room_.link_rate() * to_seconds(kLongestLeadIns);
 }
 
 Shortage Admission::book(Viewer& viewer) {
@@ -71,8 +82,7 @@ Shortage Admission::book(Viewer& viewer) {
   const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
   const Work copy = work_of_sending(request.lecture, request.play.speed);
-  const bool grows = copy.bytes > place.work_.bytes;
-  if (owed && place.held_ && !grows) return Shortage::kNone;
+  if (owed && place.held_ && !grows(viewer)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     // A victim has nowhere better to be, whereas one who moves is playing.
@@ -84,7 +94,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (each_stream_.processor == 0) each_stream_ = stream;
   Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
   // Beyond its lead-in a seek costs the link nothing, unless it is to a higher rate.
-  if (!grows) load.link = 0;
+  if (!grows(viewer)) load.link = 0;
   if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);

@@ -14,6 +14,9 @@ class Admission {
 
   // For the viewer's request. Returns what is short, or kNone once the viewer holds a place.
   Shortage take_place(Viewer& viewer);
+  // The same once the request has a slot. Only now are its lead-in and a higher rate certain, and
+  // others may have taken the room for those meanwhile.
+  Shortage confirm(Viewer& viewer);
   // Books the request's rendition and speed, whatever room there is.
   void hold_place(Viewer& viewer, const Viewer::Request& request);
   void free_place(Viewer& viewer);
@@ -33,6 +36,7 @@ class Admission {
   Work booked() const;
   Room::Load load_of(const Work& work, Demand demand) const;
   Shortage book(Viewer& viewer);
+  bool lead_in_fits(const Viewer::Request& request) const;
   // In what the streams leave of the link.
   void send_lead_ins(Duration elapsed);
   void review_streams(Time now);

@@ -182,6 +182,12 @@ void Connections::serve(Time now, Viewer& viewer) {
   if (play.save) handle(now, viewer, *play.save);
 }
 
+bool Connections::confirm(Time now, Viewer& viewer) {
+  const Shortage short_of = admission_.confirm(viewer);
+  if (short_of != Shortage::kNone) refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
+  return short_of == Shortage::kNone;
+}
+
 void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   const Viewer::Request request = *std::exchange(viewer.request, std::nullopt);
   const wire::Play& play = request.play;
@@ -224,8 +230,11 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   if (short_of != Shortage::kNone && !viewer.fed())
     ++waiting_[*(viewer.conduct.waiting_ = request.demand)];
   viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
+  // A full edge still serves those who hold a place on it.
+  const bool placed_elsewhere = viewer.place.has_pass() && !viewer.place.held();
   const bool everywhere = reason == RefusalReason::kEdgeFull && short_of != Shortage::kNone &&
-                          request.demand == Demand::kNew && !directory_.others_have_room();
+                          !placed_elsewhere && request.demand == Demand::kNew &&
+                          !directory_.others_have_room();
   sender_.tell(now, viewer,
                wire::Refused{request.play.request, reason, retry, short_of, everywhere});
 }

@@ -34,6 +34,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void on_source_lost(Time now, SharedStream& stream) override;
   void on_deserted(Time now, SharedStream& stream) override;
   bool stalled(Time now) const override;
+  bool confirm(Time now, Viewer& viewer) override;
   void admit(Time now, Viewer& viewer, Duration due_in) override;
   void refuse(Time now, Viewer& viewer, wire::RefusalReason reason, Shortage short_of) override;
   Viewer* find(LinkId link) override;

@@ -32,10 +32,13 @@ Demand Entitlements::judge(Time now, Viewer& viewer) const {
   if (shown && (!pass || shown->issued > pass->issued)) pass = shown;
   if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
   if (!pass) return Demand::kNew;
+  Viewer::Request& request = *viewer.request;
+  request.covered = play.frame && pass->covers(clock, *play.frame);
   const bool moves_paused = play.reason == PlayReason::kHandover && !play.feed;
   if (moves_paused || only_swaps(viewer)) return Demand::kOwed;
   const bool goes_on = play.reason != PlayReason::kSeek || play.after_failure || play.patience > 0s;
-  return goes_on && play.frame && pass->covers(clock, *play.frame) ? Demand::kOwed : Demand::kNew;
+  // A booking is an action, which can still be refused.
+  return goes_on && request.covered && !request.books() ? Demand::kOwed : Demand::kNew;
 }
 
 std::string Entitlements::on_admitted(Time now, Viewer& viewer,
@@ -44,7 +47,7 @@ std::string Entitlements::on_admitted(Time now, Viewer& viewer,
   if (!request.play.feed) return {};
   if (request.play.reason == PlayReason::kStart) place.pass_.reset();
   // New demand that is admitted before it has a slot is owed nothing until frames flow.
-  place.demand_ = request.stream != nullptr ? Demand::kOwed : request.demand;
+  place.demand_ = request.stream != nullptr || request.promised ? Demand::kOwed : request.demand;
   if (place.demand_ == Demand::kNew) return {};
   const Frame frame = *request.play.frame;
   if (!place.pass_) place.pass_ = {directory_.cluster_clock(now), frame, frame};

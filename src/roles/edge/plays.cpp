@@ -58,20 +58,24 @@ void Plays::place(Time now, Viewer& viewer) {
   if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
     return apply(now, viewer);
   }
-  if (!play.book || can_promise(now, viewer)) return admit_patient(now, viewer);
+  if (!play.book || viewer.request->demand == Demand::kOwed || can_promise(now, viewer)) {
+    return admit_patient(now, viewer);
+  }
   // Only a stream server knows whether it has a slot. The stream closes once it has said so.
-  viewer.request->demand = Demand::kNew;
   apply(now, viewer);
 }
 
 bool Plays::can_promise(Time now, const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Spot spot{request.group(), *request.play.frame};
-  return is_promised(spot, request.play.patience) ||
-         table_.next_to_pass(now, spot.group, spot.frame, request.play.patience,
-                             stream_of_own(viewer)) != nullptr ||
-         kBookingTogether * (booked_millislots_ + millislots_of(request)) <=
-             table_.sources().links().millislots_for_newcomers();
+  if (kBookingTogether * (booked_millislots_ + millislots_of(request)) <=
+      table_.sources().links().millislots_for_newcomers()) {
+    return true;
+  }
+  // Otherwise a newcomer could get a pass for any frame that somebody's stream will reach.
+  return request.covered && (is_promised(spot, request.play.patience) ||
+                             table_.next_to_pass(now, spot.group, spot.frame, request.play.patience,
+                                                 stream_of_own(viewer)) != nullptr);
 }
 
 bool Plays::is_promised(const Spot& spot, Duration patience) const {
@@ -86,7 +90,8 @@ bool Plays::is_promised(const Spot& spot, Duration patience) const {
 void Plays::admit_patient(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
   const StreamId except = stream_of_own(viewer);
-  if (play.book) viewer.request->demand = Demand::kOwed;
+  if (!answers_.confirm(now, viewer)) return;
+  viewer.request->promised = play.book;
   viewer.request->stream = nullptr;
   answers_.admit(now, viewer, {});
   viewer.patience.until_ = now + play.patience;
@@ -161,10 +166,9 @@ SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popul
 }
 
 void Plays::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
-  if (viewer.request->books()) {
-    table_.review(stream);
-    return admit_patient(now, viewer);
-  }
+  table_.review(stream);
+  if (viewer.request->books()) return admit_patient(now, viewer);
+  if (!answers_.confirm(now, viewer)) return;
   const Frame frame = *viewer.request->play.frame;
   viewer.request->stream = &stream;
   answers_.admit(now, viewer, std::max(stream.schedule().due(frame) - now, Duration{}));
@@ -310,7 +314,8 @@ void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) 
   table_.review(stream);
   for (Viewer* viewer : stream.take_applicants()) {
     // A full server says so at once. A slow or damaged disk is no reason to keep a buffer waiting.
-    if (viewer->request->books() && (unreadable || now >= viewer->request->deadline())) {
+    const Viewer::Request& request = *viewer->request;
+    if (request.books() && request.covered && (unreadable || now >= request.deadline())) {
       admit_patient(now, *viewer);
     } else if (!join_passing_stream(now, *viewer)) {
       answers_.refuse(now, *viewer, reason, short_of);

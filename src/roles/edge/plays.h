@@ -12,6 +12,8 @@ class Plays {
   class Answers {
    public:
     virtual ~Answers() = default;
+    // Just before `admit`, when the slot is sure. False if it has refused the request after all.
+    virtual bool confirm(Time now, Viewer& viewer) = 0;
     // `due_in` is the time to the first frame.
     virtual void admit(Time now, Viewer& viewer, Duration due_in) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,

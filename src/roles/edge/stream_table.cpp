@@ -222,8 +222,9 @@ void StreamTable::release(Time now, SharedStream& stream) {
   if (late) sender_.stats().late_frames += sender_.stats().frames_sent - sent_before;
   for (Viewer* viewer : leaving) unseat(*viewer);
   if (leaving = stream.finished(); !leaving.empty()) {
-    sender_.tell_all(now, leaving, wire::Ended{});
+    // A listener is told first where its channel ends, and so waits for the last datagram.
     for (Viewer* viewer : leaving) unseat(*viewer);
+    sender_.tell_all(now, leaving, wire::Ended{});
   } else if (stream.running()) {
     if (!stream.upkeep_.planned && now >= stream.upkeep_.plan_from) plan(now, stream);
     if (now >= stream.upkeep_.next_care) care_for(now, stream);

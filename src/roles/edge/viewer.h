@@ -50,14 +50,18 @@ struct Viewer {
     std::uint64_t highest_epoch = 0;  // As that read found it.
     std::uint64_t version = 0;        // Of the save that it found.
     Demand demand = Demand::kNew;
-    LectureInfo lecture;  // In the rendition asked for.
+    LectureInfo lecture;    // In the rendition asked for.
+    bool covered = false;   // By a good pass: the viewer has been served up to its frame.
+    bool promised = false;  // A booking for which there will be a slot.
 
     // It brings a place along from another edge, though it may want no frames yet.
     bool moves_in() const {
       return play.reason == wire::PlayReason::kHandover && demand == Demand::kOwed;
     }
     bool books() const {
-      return play.book && play.patience > 0s && play.reason != wire::PlayReason::kHandover;
+      const bool acts =
+          play.reason == wire::PlayReason::kStart || play.reason == wire::PlayReason::kSeek;
+      return acts && play.book && play.patience > 0s;
     }
     bool needs_place() const { return play.feed || moves_in(); }
     GroupKey group() const { return {play.lecture, play.speed, play.rendition, play.recording}; }
@@ -155,6 +159,7 @@ struct Viewer {
     const Work& work() const { return work_; }
     // Of a stream that is opened for the viewer between requests.
     Demand demand() const { return demand_; }
+    bool has_pass() const { return pass_.has_value(); }
     // When the cluster first admitted this viewing, on its clock.
     Duration since() const { return pass_ ? pass_->since : Duration::max(); }
 

@@ -88,11 +88,11 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
 std::optional<Frame> Viewing::frame_to_book(const Jump& jump) const {
   const Frame target = *jump.target;
   const auto end = buffer_.end_from(target, frames_in(kLeastVideoWithNoStream, jump.speed));
-  // A victim is owed a stream.
-  if (paused_ || lost_ || interrupted_ || buffer_.capacity() == 0 || !end ||
-      *end >= feed_.lecture_frames()) {
+  if (paused_ || buffer_.capacity() == 0 || !end || *end >= feed_.lecture_frames()) {
     return std::nullopt;
   }
+  if (is_faster(jump.speed)) return end;
+  if (lost_ || interrupted_) return std::nullopt;  // A victim is owed a stream.
   if (!feed_.flowing() || (jump_ && feed_.asked_present_edge())) return end;
   const bool same_video = buffer_.holds(target) && jump.speed == speed_;
   bool has_enough = jump.speed <= speed_;  // A stream of their own makes way for the next.
@@ -146,6 +146,7 @@ void Viewing::absorb(Time now, Frame target, SpeedPercent speed) {
   jump_.reset();
   gated_ = false;
   speed_ = speed;
+  granted_speed_ = std::min(granted_speed_, speed);
   screen_.move_to(target);
   if (paused_) return save(now, target);
   context_.events.on_absorbed(now);
@@ -167,11 +168,12 @@ void Viewing::on_booked(Time now, Frame from) {
 void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from) {
   jump_ = jump;
   jump_->retry_at = kNever;
-  jump_->books_until = book_from ? now + timing::kShowBy : kNever;
+  jump_->books = book_from.has_value();
+  jump_->books_until = book_from && !is_faster(jump.speed) ? now + timing::kShowBy : kNever;
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
-  play.after_failure = jump.after_failure;
+  play.after_failure = jump.after_failure && !is_faster(jump.speed);
   if (book_from) {
     play.frame = book_from;
     play.patience = patience({.end = *book_from, .screen = *jump.target, .speed = jump.speed});
@@ -190,7 +192,7 @@ void Viewing::retry_jump(Time now, const Jump& jump) {
     if (jump.target && jump.target != screen_.position())
       context_.events.on_seek(now, *jump.target);
   }
-  jump.books() ? begin_jump(now, jump) : ask_jump(now, jump);
+  jump.books ? begin_jump(now, jump) : ask_jump(now, jump);
 }
 
 void Viewing::halt(Time now) {
@@ -265,6 +267,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   lost_ = false;
   ask_at_ = Time::min();
   admitted_at_ = now;
+  granted_speed_ = play.speed;
   frames_at_ = kNever;
   if (play.book) return on_booked(now, admitted.frame);
   buffer_.continue_from(admitted.frame);
@@ -283,14 +286,16 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
 
 void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Duration retry) {
   const std::string_view name = reason ? wire::name_of(*reason) : kUnreachable;
-  if (jump_ && jump_->books() && jump_->retry_at == kNever) {
+  const bool is_final =
+      reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden;
+  if (jump_ && jump_->books && jump_->retry_at == kNever) {
     // The booking took the place of any request that had no answer yet.
     patient_ = patient_ && feed_.flowing();
-    if (reason != wire::RefusalReason::kNoSlot && reason != wire::RefusalReason::kEdgeFull) {
-      return use_buffer(now, *jump_);
-    }
+    const bool full =
+        reason == wire::RefusalReason::kNoSlot || reason == wire::RefusalReason::kEdgeFull;
+    if (is_final || (!full && !is_faster(jump_->speed))) return use_buffer(now, *jump_);
   }
-  if (reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden) {
+  if (is_final) {
     if (stopped_) return saver_.abandon();
     context_.events.on_refused(now, name, retry);
     context_.events.on_stop(now);
@@ -314,8 +319,9 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
   if (paused_) return;
   // The old video is no better off with no edge in reach, so such a seek stands and goes on
   // waiting.
-  if (reason || !jump_->optional) context_.events.on_refused(now, name, retry);
-  if (reason && jump_->optional) {
+  const bool stands = !reason && !jump_->books;
+  if (!stands || !jump_->optional) context_.events.on_refused(now, name, retry);
+  if (!stands && jump_->optional) {
     jump_.reset();
     if (!gated_) run_screen(now);
   } else {
@@ -505,7 +511,8 @@ void Viewing::keep_fed(Time now) {
 }
 
 void Viewing::extend(Time now, Duration patience) {
-  if (ask_at_ > now) return;
+  // The resume will ask for a speed that was chosen in the pause.
+  if (ask_at_ > now || (paused_ && is_faster(speed_))) return;
   const bool urgent = patience < 1s;
   // Even a full edge takes a save, which would otherwise wait while one after another refuses.
   if (!urgent && !feed_.connected() && saver_.unsettled() && connect_at_ <= now) return;

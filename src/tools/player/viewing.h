@@ -48,11 +48,9 @@ class Viewing : private Feed::Listener {
     bool optional = false;
     bool after_failure = false;
     Time retry_at = kNever;
-    // The buffer has the video, and the request only books a slot for what follows it. With no
-    // answer by this time, the buffer plays.
-    Time books_until = kNever;
-
-    bool books() const { return books_until != kNever; }
+    // The buffer has the video, and the request only books a slot for what follows it.
+    bool books = false;
+    Time books_until = kNever;  // With no answer by this time, the buffer plays.
   };
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
@@ -67,6 +65,8 @@ class Viewing : private Feed::Listener {
   bool admitted() const { return id_ != 0; }
   std::optional<Frame> position() const { return jump_ ? jump_->target : screen_.position(); }
   SpeedPercent speed() const { return jump_ ? jump_->speed : speed_; }
+  // Than the cluster has agreed to. Nothing is owed at such a speed, so it must say yes first.
+  bool is_faster(SpeedPercent speed) const { return speed > granted_speed_; }
   Frame standing_place() const;
   bool stalled_unsaved() const;
   BufferState buffer_state(Frame screen, SpeedPercent speed) const;
@@ -110,6 +110,7 @@ class Viewing : private Feed::Listener {
   Backoff jump_backoff_;
   std::uint64_t id_ = 0;
   SpeedPercent speed_ = kNormalSpeed;
+  SpeedPercent granted_speed_ = kNormalSpeed;
   std::optional<Jump> jump_;
   std::optional<std::int64_t> early_skip_;  // Made before the saved position was known.
   std::optional<Frame> interrupted_at_;     // The edge waits for a save that names this.

@@ -110,7 +110,74 @@ TEST_F(Admitting, NoWordOfAClientOpensTheReserve) {
   }
 }
 
+TEST_F(Admitting, ABookingGivesANewcomerToAFullClusterNoPass) {
+  fill_up_to_the_reserve();
+  // A stream will pass that frame in time, or there is no such frame.
+  for (const Frame frame : {50'000U, kSyntheticFrames}) {
+    for (const PlayReason reason : {PlayReason::kStart, PlayReason::kSeek, PlayReason::kRecover}) {
+      const Client& late = connect({.lecture = 7,
+                                    .frame = frame,
+                                    .reason = reason,
+                                    .viewing = 5,
+                                    .patience = 50min,
+                                    .book = true});
+      world.run_for(2s);
+      for (const auto& admitted : late.told<wire::Admitted>()) EXPECT_EQ(admitted.pass, "");
+      EXPECT_TRUE(late.told<wire::Pass>().empty());
+    }
+  }
+}
+
+TEST_F(Admitting, ABookingWithALapsedPassGetsAPromiseWhileNewcomersHaveRoom) {
+  start(1, 10);
+  const Client& rested = connect({.lecture = 7,
+                                  .frame = 500,
+                                  .reason = PlayReason::kSeek,
+                                  .viewing = 5,
+                                  .patience = 5s,
+                                  .book = true});
+  world.run_for(1s);
+  for (Frame i = 1; i < 10; ++i) play(i * 5000);
+  world.run_for(5s);
+  EXPECT_NE(rested.told<wire::Admitted>().at(0).pass, "");
+  EXPECT_EQ(rested.frames.at(0).frame, 500U);
+  EXPECT_EQ(streams_served(), 9U);
+}
+
+TEST_F(Admitting, AFullEdgeSendsABookingBackToTheEdgeThatHoldsItsPlace) {
+  directory.room_elsewhere = false;
+  start(1, 100, {.capacity = 1});
+  play(0);
+  world.run_for(1s);
+  const Client& newcomer = play(500);
+  const Client& resuming = book(500, 10s, "ann");
+  world.run_for(1s);
+  EXPECT_TRUE(newcomer.told<wire::Refused>().at(0).everywhere);
+  EXPECT_FALSE(resuming.told<wire::Refused>().at(0).everywhere);
+}
+
 using KnownBug = Admitting;
+
+// As the players of 3915fcf do. Nothing can make one go back to the speed that it holds a place
+// for.
+TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
+  edge_host.machine().set_link(250e3, 250e3);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  for (Frame i = 0; i < 60; ++i) play(i * 1000);
+  world.run_for(3s);
+  const std::size_t playing = edge->stats().fed_viewers;
+  for (Client& client : clients) {
+    if (client.frames.empty()) continue;
+    wire::Play faster = seek(client, client.next());
+    faster.speed = 200;
+    faster.patience = 1s;
+    client.send(wire::Halt{});
+    client.send(faster);
+  }
+  world.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().fed_viewers, playing), "fed_viewers");
+}
 
 TEST_F(KnownBug, AClassOnASlideOverfillsALinkAtEveryKeyFrame) {
   constexpr double kRate = 50e6 / 8;
@@ -226,6 +293,51 @@ TEST_F(AdmittingOnAStatedLink, AFasterStreamNeedsRoomEvenIfItIsOwed) {
   world.run_for(10s);
   EXPECT_GT(refused(), 0);
   EXPECT_LT(edge->stats().link_load, 1.1);
+}
+
+class SpeedingUpTogether : public AdmittingOnAStatedLink {
+ protected:
+  void expect_the_reserve_to_stay(Duration patience) {
+    directory.level = 0.5;
+    edge_host.machine().set_link(kRate, kRate);
+    start(2, 500, {.gauges = &edge_host.machine()});
+    for (Frame i = 0; edge->stats().link_load < 0.4; ++i) {
+      playing.push_back(&play(i * 1000));
+      world.run_for(1s);
+    }
+    for (Client* client : playing) {
+      wire::Play faster = seek(*client, client->next());
+      faster.speed = 200;
+      faster.patience = patience;
+      faster.book = patience > 0s;
+      client->send(faster);
+    }
+    world.run_for(10s);
+    EXPECT_GT(refused(), 0);
+    EXPECT_LT(refused(), std::ssize(playing));
+    EXPECT_LE(edge->stats().link_load, directory.level);
+  }
+};
+
+TEST_F(SpeedingUpTogether, FromTheBufferLeavesTheReserve) { expect_the_reserve_to_stay(5s); }
+TEST_F(SpeedingUpTogether, OutrightLeavesTheReserve) { expect_the_reserve_to_stay(0s); }
+
+TEST_F(AdmittingOnAStatedLink, StartsThatFindNoSlotBookNoLeadIns) {
+  edge_host.machine().set_link(kRate, kRate);
+  start(1, 10, {.gauges = &edge_host.machine()});
+  for (Frame i = 0; i < 9; ++i) connect({.lecture = 0, .frame = i * 1000});
+  world.run_for(3s);
+  Client& scrubber = clients.front();
+  for (Frame turn = 0; turn < 5; ++turn) {
+    for (int i = 0; i < 10; ++i) connect({.lecture = 0, .frame = 50'024});
+    world.run_for(10ms);
+    wire::Play move = seek(scrubber, 20'024 + turn * 1000);
+    move.lecture = 0;
+    scrubber.send(move);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(scrubber.told<wire::Admitted>().size(), 6U);
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kLink), 0U);
 }
 
 // With small frames a handshake is worth most of a second of play.

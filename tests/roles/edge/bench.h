@@ -81,10 +81,12 @@ struct FakeDirectory : EdgeDirectory {
     return drain_to;
   }
   double reserve_nodes() const override { return reserve; }
+  double newcomer_level() const override { return level; }
   bool others_have_room() const override { return room_elsewhere; }
 
   bool room_elsewhere = true;
   double reserve = 1;
+  double level = 1;
   std::vector<StreamServerEntry> servers;
   bool others_save = false;
   std::optional<Address> drain_to;
@@ -121,6 +123,7 @@ class Client : public LinkHandler, public Actor {
     }
     return found;
   }
+  const std::vector<wire::EdgeMessage>& messages() const { return messages_; }
   Frame next() const { return frames.back().frame + 1; }
   StreamId stream() const { return frames.back().stream; }
   bool in_order() const {

@@ -175,5 +175,30 @@ TEST_F(Playback, AVanishedViewerFreesTheirSlot) {
   EXPECT_EQ(edge->viewers(), 0U);
 }
 
+// A listener holds back whatever follows a `tune` until it has the frames before that.
+TEST_F(Playback, AListenerIsToldWhereItsChannelEndsBeforeTheLectureDoes) {
+  struct Air : MulticastSender {
+    bool reaches(LinkId) const override { return true; }
+    std::optional<Channel> open() override { return Channel{.id = 1}; }
+    void close(std::uint64_t) override {}
+    void send(std::uint64_t, std::string_view) override {}
+  } air;
+  start(2, 100, {.multicast = &air});
+  play(kSyntheticFrames - 75);
+  const Client& listener = play(kSyntheticFrames - 75);
+  for (const std::uint64_t channel : {0, 1}) {
+    world.run_for(500ms);
+    for (Client& client : clients) client.send(wire::Listen{channel});
+  }
+  world.run_for(3s);
+  const auto ended = std::ranges::find_if(listener.messages(), [](const auto& message) {
+    return std::holds_alternative<wire::Ended>(message);
+  });
+  ASSERT_NE(ended, listener.messages().end());
+  const auto* tune = std::get_if<wire::Tune>(&*std::prev(ended));
+  ASSERT_NE(tune, nullptr);
+  EXPECT_EQ(tune->frame, kSyntheticFrames);
+}
+
 }  // namespace
 }  // namespace convoy::testing

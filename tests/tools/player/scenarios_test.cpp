@@ -41,6 +41,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     if (word == "a" || word == "b") return direct(word == "a" ? a : b, line);
     if (word == "play") return player->play(now(), 7, take<Frame>(line));
     if (word == "seek") return player->seek(now(), take<Frame>(line));
+    if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
     if (word == "pause") return player->pause(now());
     if (word == "resume") return player->resume(now());
     if (word == "wait") return wait(take<int>(line) * 1ms);
@@ -156,7 +157,8 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     std::size_t& seen = progress_[&edge].plays_seen;
     for (int left = take<int>(line); left > 0 && edge.plays.size() == seen; --left) wait(1ms);
     ASSERT_GT(edge.plays.size(), seen);
-    const auto play = nlohmann::json::parse(wire::encode(wire::PlayerMessage(edge.plays[seen++])));
+    auto play = nlohmann::json::parse(wire::encode(wire::PlayerMessage(edge.plays[seen++])));
+    play.emplace("speed", kNormalSpeed);
     const auto fields = nlohmann::json::parse(line);
     for (const auto& [name, value] : fields.items()) {
       EXPECT_EQ(play.value(name, nlohmann::json()), value) << name;

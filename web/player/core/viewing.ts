@@ -103,6 +103,8 @@ export class Viewing implements FeedListener {
   mayStayConnected = true;
   private readonly backoff: Backoff;
   private playingSpeed: number;
+  /** Nothing is owed at a faster one, so the cluster must say yes to that first. */
+  private grantedSpeed: number;
   private jump?: Jump;
   /** No request of the player's own accord before this, */
   private askAt = -Infinity;
@@ -143,7 +145,7 @@ export class Viewing implements FeedListener {
       options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
     this.playhead = this.place.playhead;
     this.backoff = new Backoff(environment);
-    this.playingSpeed = speed;
+    this.playingSpeed = this.grantedSpeed = speed;
     this.actedAt = options.actedAt ?? environment.now();
     this.askJump({ target: frame, speed, optional: false });
   }
@@ -345,6 +347,7 @@ export class Viewing implements FeedListener {
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
+    this.grantedSpeed = play.speed;
     if (this.booking) return this.onBooked(this.booking, admitted.frame);
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
@@ -365,7 +368,9 @@ export class Viewing implements FeedListener {
     if (this.booking && this.awaitsAnswer) {
       // The booking took the place of any request that had no answer yet.
       this.patient &&= this.feed.flowing;
-      if (reason !== "no_slot" && reason !== "edge_full") return this.useBuffer(this.booking);
+      const full = reason === "no_slot" || reason === "edge_full";
+      if (isFinal(reason) || (!full && this.booking.speed <= this.grantedSpeed))
+        return this.useBuffer(this.booking);
     }
     if (isFinal(reason) && reason !== "replaced" && this.playsFromBuffer()) {
       this.halt();
@@ -392,7 +397,8 @@ export class Viewing implements FeedListener {
     if (jump && victimSince) jump.afterFailure = true;
     const retryAt = this.backoff.afterFailure(victimSince ? REQUEST_GAP_MS : retry);
     // The old video is no better off with no edge in reach, so the student's wish stands.
-    const retrying = !this.jump?.optional || this.paused || reason === "unreachable";
+    const stands = reason === "unreachable" && !this.booking;
+    const retrying = !this.jump?.optional || this.paused || stands;
     if (!this.jump || !this.awaitsAnswer) {
       this.patient = false;
       this.waitUntil(retryAt);
@@ -545,7 +551,8 @@ export class Viewing implements FeedListener {
     const frame = this.frameToBook(jump);
     if (frame === undefined) return this.useBuffer(jump);
     const { target, speed } = jump;
-    this.jump = { ...jump, retryAt: undefined, booksUntil: this.environment.now() + SHOW_BY_MS };
+    const booksUntil = speed > this.grantedSpeed ? Infinity : this.environment.now() + SHOW_BY_MS;
+    this.jump = { ...jump, retryAt: undefined, booksUntil };
     const patience_ms = Math.floor(patience({ ...this.bufferState(target, speed), end: frame }));
     const rendition = this.buffer.renditionEnding(target, frame);
     const play = { ...this.identity(), frame, speed, rendition, patience_ms, book: true };
@@ -558,9 +565,11 @@ export class Viewing implements FeedListener {
    */
   private frameToBook({ target, speed, optional }: Move): number | undefined {
     const end = this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed));
-    // A victim is owed a stream.
-    if (this.paused || this.lost || this.interrupted || this.missing) return undefined;
+    if (this.paused || this.missing) return undefined;
     if (end === undefined || end >= this.options.lecture.frames) return undefined;
+    if (speed > this.grantedSpeed) return end;
+    // A victim is owed a stream.
+    if (this.lost || this.interrupted) return undefined;
     if (!this.feed.flowing || (this.jump && this.feed.askedPresentEdge)) return end;
     const sameVideo = this.canShow(target) && speed === this.playingSpeed;
     // A stream of their own makes way for the next.
@@ -612,13 +621,15 @@ export class Viewing implements FeedListener {
     this.jump = undefined;
     this.place.gated = false;
     this.playingSpeed = speed;
+    this.grantedSpeed = Math.min(this.grantedSpeed, speed);
     this.place.moveTo(target);
     if (this.paused) this.place.save(target);
     else this.runScreen();
   }
 
   private askJump(jump: Jump): void {
-    const { target: frame, speed, afterFailure: after_failure } = jump;
+    const { target: frame, speed } = jump;
+    const after_failure = speed > this.grantedSpeed ? undefined : jump.afterFailure;
     const [{ ladder }, now] = [this, this.environment.now()];
     const fresh = this.paused ? ladder.forStill(now, frame) : ladder.forJump(now, frame, speed);
     const held = this.paused || frame === undefined ? undefined : this.goOn(frame, speed);
@@ -714,6 +725,8 @@ export class Viewing implements FeedListener {
   }
 
   private extend(patienceMs: number): void {
+    // The resume will ask for a speed that was chosen in the pause.
+    if (this.paused && this.playingSpeed > this.grantedSpeed) return;
     const urgent = patienceMs === LEAST_PATIENCE_MS;
     // Even a full edge takes a save, which would otherwise wait while one after another refuses.
     const savesFirst = this.feed.edge === undefined && this.saver.unsettled !== undefined;
