@@ -1,13 +1,17 @@
 # A pass is good for any viewing of that student and lecture
 
-**State:** open
+**State:** fixed on one edge. Open across edges
 
-**Cost:** none
+**Cost:** A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone
 
-Found by an independent tester (a model). A playing student's second connection, with another `viewing` and the first one's pass, got a slot from the reserve.
+Found by an independent tester (a model). A playing student's second connection, with another `viewing` and the first one's pass, got a slot from the reserve. That worked 15 times on each edge.
 
-**Cause.** The signature covers the student and the lecture, and not the viewing.
+**Cause.** Nothing counted a pass's uses. Signing the viewing would gain nothing, as the student can name the first one again, and would void every pass between old and new edges.
 
-**Fix.** None. A student has at most 16 connections to an edge, which bounds the harm. An edge could end the older connection when a pass is shown again, but an honest player keeps a silent connection until another has admitted it, and may go back to it. Signing the viewing is one line, but gains nothing, as the student can name the first viewing again. It would also void every pass between old and new edges, so a full cluster could not drain during the upgrade. A real fix must count a pass's uses across edges.
+**Fix.** An edge lets a pass hold one place. It knows a pass through its renewals by the time of the first admission. A later request of the same viewing takes the place over, and the old connection is detached. Anything else is new demand.
+Letting the last to arrive win would have been simpler. But a withdrawn dial that is held up, or a hedge that a proxy sends to the same edge, would then end the connection that an honest player is using.
 
-**Test.** `KnownBug.APassAlsoServesTheStudentsOtherViewings` in the edge's tests is expected to fail.
+**What is left.** Each further edge gives one more stream. It would have to know that the first edge still serves the viewer, and its being out of reach is just the case that a pass is for.
+A count in the store or the director would make victims depend on a quorum or on that node, which they must not. A count on each stream server would bound it by servers instead of edges, which is no better. Neither was built.
+
+**Test.** The four tests of `ShowingAPassAgain` fail without the fix. The first draft took the pass from a connection that was being fed, which then earned a new one: `ToLoseItEarnsNoSecondOne` shows that. `KnownBug.APassIsOwedAStreamOnEveryEdge` is expected to fail.

@@ -8,7 +8,7 @@ namespace {
 using wire::PlayReason;
 using wire::RefusalReason;
 
-constexpr int kConnectionsPerStudent = 16;
+constexpr std::size_t kConnectionsPerStudent = 16;
 constexpr Duration kPlayInterval = 100ms;
 constexpr int kPlayBurst = 20;
 constexpr Duration kMessageInterval = 5ms;
@@ -65,7 +65,9 @@ void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   viewer.grant = grant;
   viewer.conduct.last_heard_ = viewer.last_sent = now;
   viewer.conduct.asks_by_ = now + kNeverAdmitted;
-  if (++connections_by_student_[grant.student] > kConnectionsPerStudent) {
+  std::vector<Viewer*>& connections = connections_by_student_[grant.student];
+  connections.push_back(&viewer);
+  if (connections.size() > kConnectionsPerStudent) {
     expel(now, viewer, {"flooding", "this student has too many connections to this edge"});
   }
 }
@@ -101,7 +103,8 @@ void Connections::on_close(LinkId link) {
   admission_.free_place(*viewer);
   stop_waiting(*viewer);
   const auto connections = connections_by_student_.find(viewer->grant.student);
-  if (--connections->second == 0) connections_by_student_.erase(connections);
+  std::erase(connections->second, viewer);
+  if (connections->second.empty()) connections_by_student_.erase(connections);
   viewers_.erase(link);
 }
 
@@ -122,7 +125,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   viewer.request->play.switching = play.switching && viewer.seat.stream() != nullptr;
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
-  viewer.request->demand = entitlements_.judge(now, viewer);
+  judge(now, viewer);
   const Shedding::Fate fate = shedding_.fate_of(now, viewer);
   if (fate == Shedding::Fate::kGoes) {
     // The word that it was let go is stuck behind the frames on its old connection.
@@ -138,6 +141,20 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   }
   if (play.frame) return serve(now, viewer);
   saving_.read_saved_position(now, viewer);
+}
+
+// A pass is owed one place and one stream, so the connection that had them gives them up.
+void Connections::judge(Time now, Viewer& viewer) {
+  const std::vector<Viewer*>& connections = connections_by_student_.at(viewer.grant.student);
+  Viewer::Request& request = *viewer.request;
+  request.demand = entitlements_.judge(now, viewer, connections);
+  if (request.demand != Demand::kOwed || !request.needs_place()) return;
+  for (Viewer* other : connections) {
+    if (!Entitlements::is_rival(*other, viewer)) continue;
+    plays_.withdraw_request(*other);
+    if (other->fed()) plays_.detach(now, *other, wire::DetachReason::kSlowReader, {});
+    admission_.free_place(*other);
+  }
 }
 
 std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer,

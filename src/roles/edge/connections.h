@@ -58,6 +58,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::optional<wire::RefusalReason> check_at_door(Time now, Viewer& viewer,
                                                    const wire::Play& play);
   bool end_if_withdrawn(Time now, SharedStream& stream);
+  void judge(Time now, Viewer& viewer);
   void stop_waiting(Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
 
@@ -84,7 +85,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::map<LinkId, Viewer> viewers_;
   Admission admission_;
   Shedding shedding_;
-  std::unordered_map<StudentId, int> connections_by_student_;
+  std::unordered_map<StudentId, std::vector<Viewer*>> connections_by_student_;
   std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.
   Time next_round_ = kNever;
   std::uint64_t round_ = 0;

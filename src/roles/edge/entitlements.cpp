@@ -22,15 +22,43 @@ bool only_swaps(const Viewer& viewer) {
 
 }  // namespace
 
-Demand Entitlements::judge(Time now, Viewer& viewer) const {
+bool Entitlements::is_rival(const Viewer& other, const Viewer& viewer) {
+  // A pass keeps its first time through every renewal, to the millisecond.
+  return &other != &viewer && other.place.held() && other.place.pass_ && viewer.place.pass_ &&
+         other.group->lecture == viewer.group->lecture &&
+         other.place.since() / 1ms == viewer.place.since() / 1ms;
+}
+
+void Entitlements::read_pass(Duration clock, Viewer& viewer) const {
   const wire::Play& play = viewer.request->play;
-  if (play.reason == PlayReason::kStart) return Demand::kNew;
-  const Duration clock = directory_.cluster_clock(now);
   std::optional<Pass>& pass = viewer.place.pass_;
   // Another edge may have served the viewer since this connection was last used.
   const auto shown = passes_.read(clock, play.pass, viewer.grant.student, play.lecture);
-  if (shown && (!pass || shown->issued > pass->issued)) pass = shown;
+  // One who is fed would free the pass that pays for that, to use it on a further connection.
+  if (shown && (!pass || (shown->issued > pass->issued && !viewer.fed()))) pass = shown;
   if (pass && clock - pass->issued > Pass::kLifetime) pass.reset();
+  viewer.place.viewing_ = play.viewing;
+  viewer.place.request_ = play.request;
+}
+
+Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> connections) const {
+  const wire::Play& play = viewer.request->play;
+  if (play.reason == PlayReason::kStart) return Demand::kNew;
+  const Duration clock = directory_.cluster_clock(now);
+  read_pass(clock, viewer);
+  std::optional<Pass>& pass = viewer.place.pass_;
+  // A viewing may take its pass to a new connection. A request that was held up, or came by two
+  // ways, must not end the connection that the player is using, and a handover needs both.
+  const auto keeps_pass = [&](const Viewer* other) {
+    return is_rival(*other, viewer) &&
+           (other->place.viewing_ != play.viewing || other->place.request_ >= play.request ||
+            play.reason == PlayReason::kHandover);
+  };
+  if (std::ranges::any_of(connections, keeps_pass)) {
+    // One who holds a place would be given a pass of their own for it.
+    if (!viewer.place.held()) pass.reset();
+    return Demand::kNew;
+  }
   if (!pass) return Demand::kNew;
   Viewer::Request& request = *viewer.request;
   request.covered = play.frame && pass->covers(clock, *play.frame);
@@ -44,6 +72,8 @@ Demand Entitlements::judge(Time now, Viewer& viewer) const {
 std::string Entitlements::on_admitted(Time now, Viewer& viewer,
                                       const Viewer::Request& request) const {
   Viewer::Place& place = viewer.place;
+  place.viewing_ = viewer.writer->viewing();
+  place.request_ = request.play.request;
   if (!request.play.feed) return {};
   if (request.play.reason == PlayReason::kStart) place.pass_.reset();
   // New demand that is admitted before it has a slot is owed nothing until frames flow.

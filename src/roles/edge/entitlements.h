@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "roles/edge/edge.h"
 #include "roles/edge/shared_stream.h"
 
@@ -12,7 +14,10 @@ class Entitlements {
       : directory_(directory), sender_(sender), passes_(sign) {}
 
   // The one place where a request is found to be a victim's, or that of a screen that is playing.
-  Demand judge(Time now, Viewer& viewer) const;
+  // `connections` are all of that student's.
+  Demand judge(Time now, Viewer& viewer, std::span<Viewer* const> connections) const;
+  // Whether another connection of the student holds a place by the pass that this viewer has.
+  static bool is_rival(const Viewer& other, const Viewer& viewer);
   // The pass for `admitted`, if the viewer is owed frames from now on.
   std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) const;
   // How long ago the cluster first admitted this viewing.
@@ -24,6 +29,7 @@ class Entitlements {
   void on_rewound(Time now, Viewer& viewer, Frame frame);
 
  private:
+  void read_pass(Duration clock, Viewer& viewer) const;
   void send_pass(Time now, Viewer& viewer);
   std::string issue_pass(Time now, Viewer& viewer) const;
 

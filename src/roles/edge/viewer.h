@@ -170,6 +170,9 @@ struct Viewer {
     Demand demand_ = Demand::kNew;
     Work work_;
     std::optional<Pass> pass_;
+    // Of the latest request that had the pass.
+    std::uint64_t viewing_ = 0;
+    wire::RequestId request_ = 0;
   };
 
   class Conduct {

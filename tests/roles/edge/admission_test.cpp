@@ -192,12 +192,70 @@ TEST_F(KnownBug, AClassOnASlideOverfillsALinkAtEveryKeyFrame) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 1s), "longest");
 }
 
-TEST_F(KnownBug, APassAlsoServesTheStudentsOtherViewings) {
+class ShowingAPassAgain : public Admitting {
+ protected:
+  ShowingAPassAgain() { fill_up_to_the_reserve(); }
+  wire::Play recovery_of_first(wire::RequestId request) const {
+    const wire::Admitted first = clients.front().told<wire::Admitted>().at(0);
+    wire::Play play = recovery(0, first.pass);
+    play.viewing = first.viewing;
+    play.request = request;
+    return play;
+  }
+  void expect_no_stream_for(const wire::Play& play) {
+    const Client& second = connect(play, "viewer0");
+    world.run_for(2s);
+    EXPECT_TRUE(second.frames.empty());
+    EXPECT_TRUE(clients.front().told<wire::Detached>().empty());
+  }
+};
+
+TEST_F(ShowingAPassAgain, GivesAnotherViewingNothing) {
+  wire::Play other = recovery_of_first(2);
+  ++other.viewing;
+  expect_no_stream_for(other);
+}
+
+TEST_F(ShowingAPassAgain, InARequestThatIsNotTheLatestEndsNothing) {
+  expect_no_stream_for(recovery_of_first(1));
+}
+
+TEST_F(ShowingAPassAgain, MovesTheViewingsOneStreamToTheNewConnection) {
+  for (wire::RequestId request = 2; request < 6; ++request) {
+    const Client& again = connect(recovery_of_first(request), "viewer0");
+    world.run_for(2s);
+    EXPECT_FALSE(again.frames.empty());
+    EXPECT_EQ(streams_served(), 9U);
+    EXPECT_EQ(edge->viewers(), 9U);
+  }
+  EXPECT_EQ(clients.front().told<wire::Detached>().size(), 1U);
+}
+
+TEST_F(ShowingAPassAgain, ToLoseItEarnsNoSecondOne) {
+  wire::Play far = recovery_of_first(5);
+  far.reason = PlayReason::kSeek;
+  far.frame = 80'000;
+  far.patience = 1min;
+  Client& second = connect(far, "viewer0");
+  world.run_for(100ms);
+  clients.front().send(seek(clients.front(), 70'000));
+  world.run_for(2s);
+  second.send(recovery_of_first(6));
+  world.run_for(2s);
+  EXPECT_FALSE(second.frames.empty());
+  EXPECT_EQ(streams_served(), 9U);
+}
+
+TEST_F(KnownBug, APassIsOwedAStreamOnEveryEdge) {
   fill_up_to_the_reserve();
+  Host& host = world.host("other-edge", false);
+  Edge other(host, store, directory, library, {.sign = sign}, 2);
+  host.listen_for_viewers(other);
+  host.add_actor(other);
+  world.run_for(200ms);
   const wire::Admitted first = clients.front().told<wire::Admitted>().at(0);
-  wire::Play other = recovery(0, first.pass);
-  other.viewing = first.viewing + 1;
-  const Client& second = connect(other, "viewer0");
+  const Client second(world.host("second", false), "viewer0", recovery(0, first.pass),
+                      "other-edge");
   world.run_for(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.frames.empty()), "second.frames.empty()");
 }
@@ -374,9 +432,14 @@ TEST_F(AdmittingOnAStatedLink, SeeksAreRefusedWhileLeadInsFillIt) {
 TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {
   fill_up_to_the_reserve();
   world.run_for(100s);
-  const Client& first = clients.front();
-  const Client& victim =
-      connect(recovery(first.next() + 100, first.told<wire::Pass>().back().pass), "viewer0");
+  Client& first = clients.front();
+  const wire::Play again = recovery(first.next() + 100, first.told<wire::Pass>().back().pass);
+  first.close();
+  world.run_for(100ms);
+  play(80'000);
+  world.run_for(400ms);
+  ASSERT_EQ(streams_served(), 9U);
+  const Client& victim = connect(again, "viewer0");
   world.run_for(1s);
   EXPECT_FALSE(victim.frames.empty());
 }

@@ -106,13 +106,18 @@ class Client : public LinkHandler, public Actor {
     std::size_t message_bytes;
   };
 
-  Client(Host& host, const StudentId& student, const wire::Play& first)
-      : host(host), link_(host.dial_edge("edge", student, wire::encode(first), *this)) {
+  Client(Host& host, const StudentId& student, const wire::Play& first,
+         const Address& edge = "edge")
+      : host(host), link_(host.dial_edge(edge, student, wire::encode(first), *this)) {
     host.add_actor(*this);
   }
 
   void send_text(const std::string& text) { host.send(link_, Encoding::kText, make_bytes(text)); }
   void send(const wire::PlayerMessage& message) { send_text(wire::encode(message)); }
+  void close() {
+    beats = false;
+    host.close(link_);
+  }
   void save(Frame position) { send(wire::Save{++sequence, position}); }
 
   template <typename Message>
