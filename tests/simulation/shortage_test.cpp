@@ -163,6 +163,28 @@ TEST(Shortage, RandomSeedsKeepThePromises) {
   }
 }
 
+// Each seek makes the server send a new stream's whole lead at once.
+TEST(Shortage, ScrubbersDoNotOverfillAServersStatedLink) {
+  Simulation simulation(
+      kSeed, {.stream_servers = 1, .slots = 10'000, .frame_bytes = kFrameBytes, .gauges = true});
+  simulation.cluster().stream_servers[0].host().machine().set_link(kLinkRate, kLinkRate);
+  TraceBuilder watching(kSeed, "watching");
+  watching.add_loners(45, 1s, 4s, 100);
+  const std::size_t watchers = simulation.add({watching.build(), 30s});
+  TraceBuilder scrubbing(kSeed, "scrubbing");
+  for (LectureId lecture = 0; lecture < 25; ++lecture) {
+    const std::uint32_t student = scrubbing.add_student();
+    const Duration offset = lecture * 100ms;
+    scrubbing.add(4s + offset, student, Action::kPlay, lecture, 0);
+    for (int seek = 1; seek <= 40; ++seek)
+      scrubbing.add(12s + offset + seek * 210ms, student, Action::kSeek, lecture, seek * 1000);
+  }
+  const std::size_t scrubbers = simulation.add({scrubbing.build(), 30s});
+  finish_with_no_harm_to(simulation, {watchers, scrubbers});
+  EXPECT_THAT(simulation.findings(watchers).refusals, IsEmpty());
+  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::detached), 0);
+}
+
 class Unstated : public ::testing::TestWithParam<Limit> {};
 
 TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {

@@ -161,7 +161,8 @@ SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popul
   SharedStream& stream =
       table_.create(now, request.group(), request.lecture, *request.play.frame, start);
   if (handover) StreamTable::start_steady(stream, start + edge_rules::kSettlingTime);
-  table_.open_source(now, stream, !handover, request.demand, deadline, queue_until);
+  table_.open_source(now, stream, !handover, request.demand, deadline, queue_until,
+                     request.can_wait());
   return stream;
 }
 

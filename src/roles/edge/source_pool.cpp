@@ -114,6 +114,7 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   open.set_recording(request.lecture.recording);
   open.set_first(std::max(source.next, request.first));
   open.set_lead_in(source.next < request.first);
+  open.set_can_wait(request.can_wait && !source.started());
   if (demand == Demand::kNew) {
     open.set_newcomer_level(server->newcomer_level);
   } else if (!source.evicted_from.empty()) {

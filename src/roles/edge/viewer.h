@@ -63,6 +63,12 @@ struct Viewer {
           play.reason == wire::PlayReason::kStart || play.reason == wire::PlayReason::kSeek;
       return acts && play.book && play.patience > 0s;
     }
+    // The viewer's own action, which can be refused while what they have plays on.
+    bool can_wait() const {
+      if (play.reason == wire::PlayReason::kStart || books()) return true;
+      return play.reason == wire::PlayReason::kSeek && !play.after_failure && play.patience == 0s &&
+             play.lead_in;
+    }
     bool needs_place() const { return play.feed || moves_in(); }
     GroupKey group() const { return {play.lecture, play.speed, play.rendition, play.recording}; }
     Time deadline() const {

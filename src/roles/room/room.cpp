@@ -14,6 +14,10 @@ namespace {
 constexpr double kUsableProcessor = 0.8;
 // The rest absorbs bursts and handshakes.
 constexpr double kUsableLink = 0.85;
+// This much fits any link's queue.
+constexpr Duration kLongestBursts = 40ms;
+// What a link has left when owed demand has taken all that it may.
+constexpr double kLeastSpareLink = 0.05;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
@@ -63,6 +67,14 @@ double Room::link_rate() const {
   return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
+bool Room::full_of_bursts() const { return bursts_ > link_rate() * to_seconds(kLongestBursts); }
+
+void Room::carry_bursts(Duration elapsed, const Work& flowing) {
+  const double rate = link_rate();
+  const double spare = std::max(rate - flowing.bytes, kLeastSpareLink * rate);
+  bursts_ = std::isfinite(rate) ? std::max(bursts_ - spare * to_seconds(elapsed), 0.0) : 0;
+}
+
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
 Shortage Room::guard() const {
@@ -77,6 +89,7 @@ bool Room::look(Time now, const Carried& carried) {
   if (!totals_) totals_ = at_reading_ = before_trouble_ = {.time = now};
   const Duration elapsed = now - totals_->time;
   links_.look(now);
+  carry_bursts(elapsed, carried.flowing);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
              static_cast<double>(carried.frames), links_.bytes()};
   if (now - at_reading_.time >= kReadEvery) calibrate(carried.spared_processor);

@@ -55,6 +55,10 @@ class Room {
   bool in_doubt() const { return link_.in_doubt(); }
   // In the bytes of Work. Infinite until it is stated or found.
   double link_rate() const;
+  // Bytes that go at once, beside the steady flows. The link carries them in what those leave.
+  void book_burst(double bytes) { bursts_ += bytes; }
+  // One more would hold the steady flows up.
+  bool full_of_bursts() const;
 
   LinkWatch& links() { return links_; }
   const LinkWatch& links() const { return links_; }
@@ -77,6 +81,7 @@ class Room {
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
   void calibrate(double spared_processor);
+  void carry_bursts(Duration elapsed, const Work& flowing);
   void start_afresh();
   bool judge_trouble(const Carried& carried);
 
@@ -89,6 +94,7 @@ class Room {
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;
+  double bursts_ = 0;         // Bytes that the link has not had time for yet.
   Duration trouble_{};        // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;    // In seconds of work, during it.
   Work fits_;                 // What got through, in each second.

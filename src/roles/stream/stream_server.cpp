@@ -229,6 +229,7 @@ bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
   if (stats_.used_millislots + millislots > room) return false;
   // Those who were shed come back as owed demand.
   if (edge.full()) return false;
+  if (request.can_wait() && room_.full_of_bursts()) return false;
   return demand == Demand::kOwed ||
          (guard(edge) == Shortage::kNone &&
           fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
@@ -269,6 +270,7 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
                                     .end = lecture->frames};
   stats_.used_millislots += millislots;
   work_ += work;
+  room_.book_burst(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)));
   edge.work += work;
   if (!request.has_newcomer_level()) kept_.take(millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
@@ -326,8 +328,9 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_total_millislots(room);
   delivery_.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery_.set_promised_millislots(promised_millislots());
+  const Shortage unguarded = room_.full_of_bursts() ? Shortage::kLink : tightest();
   delivery_.set_tightest(
-      static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : tightest()));
+      static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : unguarded));
   delivery_.set_guarded(guard(edge) != Shortage::kNone);
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
