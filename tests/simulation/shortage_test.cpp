@@ -200,13 +200,14 @@ TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {
 INSTANTIATE_TEST_SUITE_P(Table, Unstated, ::testing::Values(kHiddenEdgeLink, kHiddenServerLink));
 
 // As many come in each second as the link holds.
-TEST(Shortage, ASteepRushOnAnEdgesUnstatedLinkCostsEarlierViewersNothing) {
-  Crowded crowded(kHiddenEdgeLink, 1, 30);
+TEST(Shortage, ASteepRushOnAServersUnstatedLinkCostsEarlierViewersNothing) {
+  Crowded crowded(kHiddenServerLink, 1, 30);
   finish_with_no_harm_to(crowded.simulation, {crowded.early});
 }
 
+// By the time that the edge can tell its full link from a longer route, too many have come.
 TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
-  Crowded crowded(kHiddenServerLink, 1, 30);
+  Crowded crowded(kHiddenEdgeLink, 1, 30);
   crowded.simulation.finish();
   const check::Verdict early = crowded.simulation.verdict(crowded.early);
   EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);

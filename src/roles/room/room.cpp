@@ -79,10 +79,8 @@ bool Room::troubled() const { return trouble_ >= kBrief; }
 
 Shortage Room::guard() const {
   if (troubled()) return short_of_;
-  // A link that was full a moment ago, or meets a rush, is more likely to be full than to have
-  // grown longer. Refusals end a rush, and with it this suspicion.
-  return links_.delayed() && (link_.being_tested() || in_steep_rush_) ? Shortage::kLink
-                                                                      : Shortage::kNone;
+  // A link that was full a moment ago is more likely to be full again than to have grown longer.
+  return links_.delayed() && link_.being_tested() ? Shortage::kLink : Shortage::kNone;
 }
 
 bool Room::look(Time now, const Carried& carried) {

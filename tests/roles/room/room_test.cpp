@@ -104,11 +104,11 @@ class RoomWithALongerRoute : public ::testing::Test {
   Room::Carried carried;
 };
 
-TEST_F(RoomWithALongerRoute, RefusesForAMomentInASteepRushAndLetsNobodyGo) {
+TEST_F(RoomWithALongerRoute, RefusesNobodyInASteepRush) {
   EXPECT_EQ(run(8s, 15), 0s);
+  ASSERT_TRUE(room.in_steep_rush());
   lengthen();
-  EXPECT_GT(run(4s, 15), 1s);
-  EXPECT_EQ(run(20s, 15), 0s);
+  EXPECT_EQ(run(24s, 15), 0s);
 }
 
 TEST_F(RoomWithALongerRoute, RefusesNobodyWhileItFillsSlowly) {
