@@ -43,6 +43,8 @@ void FrameFileWriter::append(std::string_view payload) {
   put(block_, static_cast<std::uint32_t>(payload.size()));
   put(block_, checksum(rendition_.salt, count_, payload));
   block_.append(payload);
+  rendition_.largest_frame_bytes =
+      std::max(rendition_.largest_frame_bytes, static_cast<std::uint32_t>(payload.size()));
   if (++count_ % kBlockFrames == 0) write_block();
 }
 

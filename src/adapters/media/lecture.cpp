@@ -10,8 +10,9 @@
 
 namespace convoy::media {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredRendition, prefix, salt, bytes, peak_bits_per_second,
-                                   picture_codec, width, height)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredRendition, prefix, salt, bytes,
+                                                peak_bits_per_second, picture_codec, width, height,
+                                                largest_frame_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, frames, key_interval, sound, renditions, poster_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionTrack, language, file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
@@ -76,6 +77,7 @@ LectureInfo Lecture::info(Rendition rendition) const {
   return {.frames = recording.frames,
           .key_interval = recording.key_interval,
           .millislots = static_cast<std::uint32_t>(std::max(share, 1.0)),
+          .largest_frame_bytes = recording.renditions.at(rendition).largest_frame_bytes,
           .renditions = static_cast<Rendition>(recording.renditions.size()),
           .released = released(),
           .recording = recording.standard().salt,

@@ -24,6 +24,7 @@ struct StoredRendition {
   std::string picture_codec;               // As WebCodecs names it. Empty if there is no picture.
   int width = 0;
   int height = 0;
+  std::uint32_t largest_frame_bytes = 0;  // 0 in a description that does not say.
 
   std::string frames_file() const { return prefix + "frames"; }
   std::string index_file() const { return prefix + "index"; }

@@ -17,6 +17,7 @@ struct LectureInfo {
   // normal speed, in thousandths.
   std::uint32_t millislots = 1000;
   std::uint32_t frame_bytes = 0;  // Of a synthetic lecture, which takes a slot whatever its rate.
+  std::uint32_t largest_frame_bytes = 0;  // 0 if that is not known, or all are of one size.
   Rendition renditions = 1;
   bool released = true;  // Its release time has come.
   // Stream servers fetch it from an object store, so it starts sooner on one that has sent it.

@@ -17,20 +17,24 @@ constexpr int kTelling = 10;
 // and comes back in the second.
 constexpr int kReviewsToStopSteering = 8;
 constexpr int kReviewsToResumeSteering = 64;
-// Lead-ins go out at once, ahead of other viewers' frames. This much fits any link's queue.
-constexpr Duration kLongestLeadIns = 40ms;
-// What a link has left when owed demand has taken all that it may.
-constexpr double kLeastSpareLink = 0.05;
 
-// Only of a viewer's own action, which can be refused while what they have plays on.
+// A viewer's own start or seek, which can be refused while what they have plays on.
+bool jumps(const Viewer::Request& request) {
+  return request.can_wait() && request.play.patience == 0s && request.play.feed &&
+         request.play.lead_in && !request.play.switching;
+}
+
+// A lead-in goes out at once, ahead of other viewers' frames.
 double lead_in_bytes(const Viewer::Request& request) {
-  const wire::Play& play = request.play;
-  const bool own = play.reason == wire::PlayReason::kStart ||
-                   (play.reason == wire::PlayReason::kSeek && !play.after_failure);
-  if (!own || play.patience > 0s || !play.feed || !play.lead_in || play.switching) return 0;
   const Frame interval = request.lecture.key_interval;
+  const Frame frames = request.play.frame ? *request.play.frame % interval : interval / 2;
+  if (!jumps(request) || frames == 0) return 0;
   const Work second = work_of_sending(request.lecture, kNormalSpeed);
-  return second.bytes / second.frames * (play.frame ? *play.frame % interval : interval / 2);
+  return second.bytes / second.frames * frames + key_frame_excess(request.lecture);
+}
+
+KeyFrames::Audience audience_of(const Viewer::Request& request) {
+  return {request.lecture, request.play.speed, static_cast<double>(request.play.frame.value_or(0))};
 }
 
 bool grows(const Viewer& viewer) {
@@ -62,19 +66,23 @@ Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // A connection for saving alone costs next to nothing.
   if (!request.needs_place()) return Shortage::kNone;
-  return lead_in_fits(request) ? book(viewer) : Shortage::kLink;
+  return bursts_fit(request) ? book(viewer) : Shortage::kLink;
 }
 
 Shortage Admission::confirm(Viewer& viewer) {
-  if (!lead_in_fits(*viewer.request)) return Shortage::kLink;
+  const Viewer::Request& request = *viewer.request;
+  if (!bursts_fit(request)) return Shortage::kLink;
   const Shortage short_of = grows(viewer) ? book(viewer) : Shortage::kNone;
-  if (short_of == Shortage::kNone) lead_ins_ += lead_in_bytes(*viewer.request);
-  return short_of;
+  if (short_of != Shortage::kNone) return short_of;
+  room_.book_burst(lead_in_bytes(request));
+  if (jumps(request)) key_frames_.book(looked_, audience_of(request));
+  return Shortage::kNone;
 }
 
-bool Admission::lead_in_fits(const Viewer::Request& request) const {
-  return lead_in_bytes(request) == 0 ||
-         lead_ins_ <= room_.link_rate() * to_seconds(kLongestLeadIns);
+bool Admission::bursts_fit(const Viewer::Request& request) const {
+  if (lead_in_bytes(request) > 0 && room_.full_of_bursts()) return false;
+  return !jumps(request) || !request.play.frame ||
+         key_frames_.fit(looked_, audience_of(request), room_.link_rate());
 }
 
 Shortage Admission::book(Viewer& viewer) {
@@ -122,8 +130,8 @@ void Admission::watch(Time now, const Viewer& viewer) {
 }
 
 bool Admission::look(Time now) {
-  if (reviewed_ == kNever) reviewed_ = looked_ = now;
-  send_lead_ins(now - std::exchange(looked_, now));
+  if (reviewed_ == kNever) reviewed_ = now;
+  looked_ = now;
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
@@ -138,17 +146,12 @@ bool Admission::look(Time now) {
   return must_shed;
 }
 
-void Admission::send_lead_ins(Duration elapsed) {
-  const double rate = room_.link_rate();
-  const double spare = std::max(rate - carried_.flowing.bytes, kLeastSpareLink * rate);
-  lead_ins_ = std::isfinite(rate) ? std::max(lead_ins_ - spare * to_seconds(elapsed), 0.0) : 0;
-}
-
 void Admission::review_streams(Time now) {
   Work sending;
   Work receiving;
   Work steering;
   carried_.spared_processor = 0;
+  key_frames_.clear();
   for (const auto& [id, stream] : table_.streams()) {
     const SpeedPercent speed = stream.group().speed;
     const auto members = static_cast<double>(stream.members().size());
@@ -157,6 +160,10 @@ void Admission::review_streams(Time now) {
     sending += copy * members;
     receiving += work_of_receiving(stream.lecture(), speed);
     steering += steered * members;
+    if (stream.scheduled()) {
+      key_frames_.book(
+          now, {stream.lecture(), speed, stream.schedule().position(now), stream.audience_size()});
+    }
     if (!multicasts_) continue;
     const auto listeners = static_cast<double>(std::ranges::count_if(
         stream.members(), [](const Viewer* viewer) { return viewer->listening.hears(); }));

@@ -2,6 +2,7 @@
 
 #include "roles/edge/edge.h"
 #include "roles/edge/stream_table.h"
+#include "roles/room/key_frames.h"
 #include "roles/room/room.h"
 
 namespace convoy {
@@ -36,9 +37,8 @@ class Admission {
   Work booked() const;
   Room::Load load_of(const Work& work, Demand demand) const;
   Shortage book(Viewer& viewer);
-  bool lead_in_fits(const Viewer::Request& request) const;
-  // In what the streams leave of the link.
-  void send_lead_ins(Duration elapsed);
+  // Its lead-in and its key frames.
+  bool bursts_fit(const Viewer::Request& request) const;
   void review_streams(Time now);
 
   const EdgeDirectory& directory_;
@@ -51,8 +51,8 @@ class Admission {
   Work places_;       // Of all who hold one.
   Work each_stream_;  // The mean.
   Room::Carried carried_;
-  double victims_ = 0;   // Of the last few seconds.
-  double lead_ins_ = 0;  // Bytes that the link has not had time for yet.
+  double victims_ = 0;  // Of the last few seconds.
+  KeyFrames key_frames_;
   Time looked_;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.

@@ -89,7 +89,7 @@ std::size_t Handovers::most_new_offers() const {
 bool Handovers::may_offer(Time now, const SharedStream& stream) const {
   if (stream.members().empty() || offers_.contains(stream.id())) return false;
   // A stranded edge's streams do not wait to settle.
-  return stream.planned() ||
+  return stream.planned() || stream.kept_apart() ||
          (directory_.stranded() && stream.running() && now >= stream.start_time + Mover::kRound);
 }
 

@@ -24,6 +24,7 @@ class Sender {
   void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message);
 
   void set_link_rate(double bytes_per_second) { link_rate_ = bytes_per_second; }
+  double link_rate() const { return link_rate_; }
   // Whether copies of so many bytes in all would have to wait.
   bool spreads(double bytes) const;
   void drop_waiting() { waiting_.clear(); }

@@ -36,6 +36,8 @@ class SharedStream {
   bool scheduled() const { return scheduled_; }
   // It is in its merge group.
   bool planned() const { return upkeep_.planned; }
+  // It would be, if its audience were not as large as the link allows.
+  bool kept_apart() const { return upkeep_.kept_apart; }
 
   const std::vector<Viewer*>& members() const { return members_; }
   std::size_t audience_size() const { return members_.size() + waiters_.size(); }
@@ -109,6 +111,7 @@ class SharedStream {
     Time paced;
     Time next_care;
     bool planned = false;
+    bool kept_apart = false;
   };
   friend class StreamTable;
   static constexpr LinkId kNoViewer = 0;

@@ -6,6 +6,7 @@
 
 #include "base/core/invariant.h"
 #include "protocol/routing/hashing.h"
+#include "roles/room/key_frames.h"
 
 namespace convoy {
 namespace {
@@ -100,6 +101,7 @@ void StreamTable::name_server(Time now, Viewer& viewer) {
 void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
   unplan(now, stream);
   stream.upkeep_.plan_from = until;
+  stream.upkeep_.kept_apart = false;
   // It goes on batching. Streams are held when the edge is busiest, and five times the writes would
   // then make more of them slip.
   stream.steer(now, stream.schedule().position(now), 0, steady_batch(now, stream));
@@ -301,7 +303,7 @@ void StreamTable::review_audiences(Time now) {
                waiters_fit_apart(*stream)) {
       listener_.on_deserted(now, *stream);
       invariant(stream->audience_size() == 0, "a deserted stream is emptied");
-    } else if (stream->upkeep_.planned) {
+    } else if (stream->upkeep_.planned && !keep_apart(now, *stream)) {
       groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->audience_size());
     }
   }
@@ -314,7 +316,14 @@ bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
          (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
 }
 
+bool StreamTable::keep_apart(Time now, SharedStream& stream) {
+  const bool full = is_full_class(stream.lecture(), stream.audience_size(), sender_.link_rate());
+  if (full) hold_steady(now, stream, now + kSettlingTime);
+  return stream.upkeep_.kept_apart = full;
+}
+
 void StreamTable::plan(Time now, SharedStream& stream) {
+  if (keep_apart(now, stream)) return;
   Group& group = groups_
                      .try_emplace(stream.group(), planner_settings_, stream.lecture().frames,
                                   stream.group().speed)

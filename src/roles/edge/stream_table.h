@@ -90,6 +90,8 @@ class StreamTable : SourcePool::Listener {
   void obey(Time now, const Merge& merge);
   void review_audiences(Time now);
   bool waiters_fit_apart(const SharedStream& stream) const;
+  // True if it is a full class, which then runs at nominal rate and merges with no other.
+  bool keep_apart(Time now, SharedStream& stream);
   void plan(Time now, SharedStream& stream);
   void unplan(Time now, SharedStream& stream);
   Needs needs_of(Time now, const SharedStream& stream) const;

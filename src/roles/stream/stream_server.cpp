@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/core/promises.h"
+#include "roles/room/key_frames.h"
 
 namespace convoy {
 namespace {
@@ -270,7 +271,8 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
                                     .end = lecture->frames};
   stats_.used_millislots += millislots;
   work_ += work;
-  room_.book_burst(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)));
+  room_.book_burst(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
+                   key_frame_excess(*lecture));
   edge.work += work;
   if (!request.has_newcomer_level()) kept_.take(millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);

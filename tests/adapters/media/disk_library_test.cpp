@@ -111,6 +111,14 @@ TEST_F(DiskLibraryTest, ReadsEachRenditionAndChargesForIt) {
   ASSERT_TRUE(eventually([&] { return library.find(id).has_value(); }));
   EXPECT_EQ(library.find(id)->renditions, 2);
   EXPECT_EQ(library.find(id, 1)->millislots, 200);
+  const auto reader = library.open(id, 0, 1);
+  std::size_t largest = 0;
+  for (Frame frame = 0; frame < 30; ++frame) {
+    std::optional<std::string> payload;
+    ASSERT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
+    largest = std::max(largest, payload.value_or("").size());
+  }
+  EXPECT_EQ(library.find(id, 1)->largest_frame_bytes, largest);
   EXPECT_FALSE(library.find(id, 2));
   expect_frames(*library.open(id, 0, 1), 1, 31);
 }

@@ -156,6 +156,53 @@ TEST_F(Admitting, AFullEdgeSendsABookingBackToTheEdgeThatHoldsItsPlace) {
   EXPECT_FALSE(resuming.told<wire::Refused>().at(0).everywhere);
 }
 
+class AdmittingToASlide : public Admitting {
+ protected:
+  AdmittingToASlide() {
+    constexpr double kRate = 50e6 / 8;
+    edge_host.machine().set_link(kRate, kRate);
+    start(2, 500, {.gauges = &edge_host.machine()});
+    world.run_for(1s);
+  }
+
+  // A hundred, which is two thirds of what the link holds by their mean rate.
+  void start_all(Duration apart) {
+    for (int i = 0; i < 100; ++i) {
+      connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+      world.run_for(apart);
+    }
+  }
+  double worst_drift() const {
+    double worst = 0;
+    for (const Client& client : clients) worst = std::max(worst, client.worst_drift());
+    return worst;
+  }
+};
+
+TEST_F(AdmittingToASlide, AClassGetsNoLargerThanTheLinkCarriesAtEachKeyFrame) {
+  start_all(0s);
+  world.run_for(15s);
+  EXPECT_GT(edge->stats().fed_viewers, 10U);
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kLink), 100 - edge->stats().fed_viewers);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
+TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyIntoSmallClasses) {
+  start_all(140ms);
+  world.run_for(90s);
+  EXPECT_EQ(edge->stats().fed_viewers, 100U);
+  EXPECT_LT(streams_served(), 60U);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
+TEST_F(AdmittingToASlide, AClassThatIsKeptApartStillLeavesAnEdgeThatDrains) {
+  for (int i = 0; i < 10; ++i) connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+  world.run_for(7s);
+  directory.drain_to = "other";
+  world.run_for(5s);
+  EXPECT_FALSE(clients.front().told<wire::Handover>().empty());
+}
+
 using KnownBug = Admitting;
 
 // As the players of 3915fcf do. Nothing can make one go back to the speed that it holds a place
@@ -179,12 +226,12 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().fed_viewers, playing), "fed_viewers");
 }
 
-TEST_F(KnownBug, AClassOnASlideOverfillsALinkAtEveryKeyFrame) {
+TEST_F(KnownBug, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
   constexpr double kRate = 50e6 / 8;
   edge_host.machine().set_link(kRate, kRate);
   start(2, 500, {.gauges = &edge_host.machine()});
   world.run_for(1s);
-  for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+  for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kOlderSlide, .frame = 0});
   world.run_for(15s);
   Duration longest{};
   for (const Client& client : clients) longest = std::max(longest, client.longest_gap());

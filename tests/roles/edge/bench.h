@@ -209,19 +209,22 @@ class BenchLibrary : public SyntheticLibrary {
   static constexpr std::size_t kLargeFrameBytes = 5000;
   // A still slide, whose bytes are nearly all in its key frames.
   static constexpr LectureId kSlide = 11'998;
+  // The same, with a description that does not give its largest frame.
+  static constexpr LectureId kOlderSlide = 11'997;
 
   std::optional<LectureInfo> find(LectureId lecture, Rendition rendition) const override {
     const bool large = lecture == 0 && rendition == 1;
     std::optional<LectureInfo> info = SyntheticLibrary::find(lecture, large ? 0 : rendition);
     if (info && lecture == 0) info->key_interval = kFramesPerSecond;
-    if (info && lecture == kSlide) {
+    if (info && is_slide(lecture)) {
       info->key_interval = Slide::kKeyInterval;
+      info->largest_frame_bytes = lecture == kSlide ? Slide::kKeyBytes : 0;
       info->frame_bytes = Slide::kKeyBytes / Slide::kKeyInterval + 1;
     }
     return info;
   }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first, Rendition rendition) override {
-    if (lecture == kSlide) return std::make_unique<Slide>(first);
+    if (is_slide(lecture)) return std::make_unique<Slide>(first);
     return rendition == 1 ? large_.open(lecture, first, 0)
                           : SyntheticLibrary::open(lecture, first, 0);
   }
@@ -237,6 +240,8 @@ class BenchLibrary : public SyntheticLibrary {
     }
     Frame frame;
   };
+
+  static bool is_slide(LectureId lecture) { return lecture == kSlide || lecture == kOlderSlide; }
 
   SyntheticLibrary large_{kLargeFrameBytes};
 };
