@@ -1,19 +1,24 @@
 # A merged class on a slide loses the rate at every key frame
 
-**State:** open
+**State:** open for lectures that an earlier release ingested, and fixed for the rest
 
-**Cost:** none
+**Cost:** Where the link's rate is known, a herd for one frame is admitted in turns, and classes with large key frames stay small, which takes more streams
 
-Found by an independent tester (a model). On a stated 50 Mbit/s, 53 to 63 of 70 viewers lost the rate at the socket, with under half of the link booked. 41 viewers kept it.
+Found by an independent tester (a model). On a stated 50 Mbit/s, 79 to 92 of 118 viewers lost the rate at the socket, and 53 to 63 of 70 with under half of the link booked.
 
-**Cause.** A slide's bytes are nearly all in its key frames. Viewers are booked by their mean, but a class gets each key frame at one moment.
+**Cause.** A slide's bytes are nearly all in its key frames. Viewers were booked by their mean, but a class gets each key frame at one moment.
 
-**Fix.** None was built, for want of time. On paper:
+**Fix.** Ingest records each rendition's largest frame. `KeyFrames` books when each viewer's next ones are due, and an edge refuses a start or seek whose key frames would queue for over half of the covered delay.
+A retry falls on another moment, so the link still fills: 110 of the script's 118 were playing after 18 s. A stream whose copies of a key frame take over 20 ms of the link leaves its merge group.
 
-| Way | Fault |
-|---|---|
-| Book each viewer by the largest frame | A link would hold a quarter to a seventh as many viewers of slides, merged or not |
-| Refuse one who joins a large class | Classes also grow by merging |
-| Let the planner keep large classes apart by the time that their key frame takes | Probably right. It needs the frames' sizes, and costs streams against the fraction |
+**What failed.**
 
-**Test.** `KnownBug.AClassOnASlideOverfillsALinkAtEveryKeyFrame` is expected to fail.
+- Booking every viewer by the largest frame, or every viewer of one lecture, was dropped on paper. It refuses three quarters of an audience that is spread out and in no danger.
+- A queue of 265 ms with classes of up to 53 ms left 7 of 113 with as few as 236 frames. Streams drift as they merge, so key frames that were apart come to coincide.
+  On the test bench, 2 of 6 patterns of arrival had a violation with those classes, and none of 9 with classes of 33 or 22 ms. That is a margin against chance, and no proof.
+- A stream outside its merge group was never offered to another edge, so a drain would not have ended. I found that by reading.
+
+**Left.** An older description lacks the size, and an edge reads nothing else of a lecture. Measuring key frames as they pass was not built: a class that merged on a plain slide would be too large for a later, detailed one.
+Victims and classes that are handed over are not refused for their key frames.
+
+**Test.** `AdmittingToASlide.*`. Each of the three fails without its part of the fix. The script exits 0. `KnownBug.AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame` is expected to fail.
