@@ -1,12 +1,12 @@
-# A cut-off edge can ask the same useless relay for ever
+# A cut-off edge could ask the same useless relay for ever
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 An independent tester (a model) found it, in trying the latest fixes. One replica was dead, and one of two stream servers could not relay.
 
-**Cause.** `Caller::try_detour` has one counter for all replicas, which retry in step. Each needs its own.
+**Cause.** `Caller::try_detour` had one counter for all replicas, which retry in step.
 
-**Fix.** None yet, and none was tried.
+**Fix.** Each link remembers the relays that it has asked, and asks every other before any again.
 
-**Test.** None in the project yet.
+**Test.** `Relays.OneThatWorksIsFoundBesideOneThatDoesNotAndADeadReplica`.

@@ -1,12 +1,13 @@
-# Two relayed links come to share a stream server, whose crash then breaks the rate
+# Two relayed links came to share a stream server, whose crash then broke the rate
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a link that shares a relay asks a free one once a second, until it has moved
 
 An independent tester (a model) found it, in trying the latest fixes. Viewers of a cut-off edge lost about 6% of the rate, and nobody was sent back.
 
-**Cause.** `Caller::try_detour` takes the next relay whatever the shard's other links use, as in [relay-choice-sticks](relay-choice-sticks.md).
+**Cause.** `Caller::try_detour` took the next relay whatever the shard's other links used, and nothing spread them again.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A link asks the relay with the fewest of its shard's links, and moves when another has fewer. It keeps the old link until the new one is open.
+With two servers one must carry two links. So a relay that closes is now replaced at the next retry of a save, not a second later. One that freezes still costs that second.
 
-**Test.** None in the project yet.
+**Tests.** `Relays.SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded` and `Relays.OneThatCrashesWithTwoLinksIsReplacedAtOnce`.

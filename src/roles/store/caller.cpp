@@ -87,7 +87,7 @@ void Caller::probe(Time now, const Address& address) {
     if (const std::uint64_t clock = std::min(reply->status().clock(), kLatestEpoch); clock != 0) {
       line.clock_offset = static_cast<std::int64_t>(clock) * 1us - then.time_since_epoch();
     }
-    if (line.relayed) return;
+    if (line.relayed()) return;
     line.last_serving = then;
     line.store_served = reply->store();
   };
@@ -134,20 +134,53 @@ void Caller::insist(Time now, const Address& address) {
   send_scout(address, line, kMaxScouts);
 }
 
-void Caller::try_detour(Time now, const Address& address, const std::vector<Address>& relays) {
-  Line& line = lines_[address];
-  if (!line.next_detour) line.next_detour = now + kDetourPause;
-  if (relays.empty() || network_.read_until(now) < *line.next_detour) return;
-  line.next_detour = now + kDetourPause;
-  recall_detour(line);
-  line.detour = network_.dial_node(relays[detours_++ % relays.size()], *this);
-  addresses_.emplace(line.detour, address);
-  network_.send(line.detour, Encoding::kBinary, relay_request(address));
+void Caller::try_detours(Time now, const std::vector<Address>& replicas,
+                         const std::vector<Address>& relays) {
+  for (const Address& address : replicas) {
+    Line& line = lines_[address];
+    if (!line.silent_at) line.silent_at = now + kDetourPause;
+    const bool silent = network_.read_until(now) >= *line.silent_at;
+    if (relays.empty() || network_.read_until(now) < line.next_detour) continue;
+    if (!silent && !line.relayed()) continue;
+    const auto tried = [&](const Address& relay) { return line.relays_tried.contains(relay); };
+    if (std::ranges::all_of(relays, tried)) line.relays_tried = {line.relay};
+    const auto cost = [&](const Address& relay) {
+      return std::pair(tried(relay), load_of(relay, line, replicas));
+    };
+    std::vector<Address> in_turn = relays;
+    std::ranges::rotate(in_turn, in_turn.begin() + static_cast<int>(detours_ % relays.size()));
+    const Address best = std::ranges::min(in_turn, {}, cost);
+    if (!silent && cost(best).second.first >= cost(line.relay).second.first) {
+      line.relays_tried = {line.relay};
+      recall_detour(line);
+      continue;
+    }
+    ++detours_;
+    line.next_detour = now + kDetourPause;
+    recall_detour(line);
+    line.relays_tried.insert(line.relay_asked = best);
+    line.detour = network_.dial_node(best, *this);
+    addresses_.emplace(line.detour, address);
+    network_.send(line.detour, Encoding::kBinary, relay_request(address));
+  }
+}
+
+// One that is moving counts at both relays, or two would leave for the same one.
+std::pair<int, int> Caller::load_of(const Address& relay, const Line& line,
+                                    const std::vector<Address>& replicas) {
+  std::pair<int, int> load;
+  for (const Address& address : replicas) {
+    const Line& other = lines_[address];
+    if (&other == &line) continue;
+    const bool asked = other.detour != 0 && other.relay_asked == relay;
+    if (other.relay == relay || asked) ++(other.relayed() ? load.first : load.second);
+  }
+  return load;
 }
 
 void Caller::end_detours(Time now) {
   for (auto& [address, line] : lines_) {
-    if (!line.relayed || now < line.next_scout) continue;
+    if (!line.relayed() || now < line.next_scout) continue;
     line.next_scout = now + kDetourPause / 2;
     send_scout(address, line, 2);
   }
@@ -177,13 +210,15 @@ void Caller::on_open(Time now, LinkId link) {
   if (link == line.detour) return;
   std::erase(line.scouts, link);
   recall_scouts(line);
-  if (link != line.link) take_over(now, address, link, /*relayed=*/false);
+  if (link != line.link) take_over(now, address, link, /*relay=*/{});
 }
 
-void Caller::take_over(Time now, const Address& address, LinkId link, bool relayed) {
+void Caller::take_over(Time now, const Address& address, LinkId link, const Address& relay) {
   Line& line = lines_.at(address);
-  if (relayed && !line.relayed) spdlog::warn("store: {} is in reach only through a relay", address);
-  line.relayed = relayed;
+  if (!relay.empty() && !line.relayed())
+    spdlog::warn("store: {} is in reach only through a relay", address);
+  line.relay = relay;
+  line.relays_tried = {relay};
   if (line.link != 0) network_.reset(line.link);
   addresses_.erase(std::exchange(line.link, link));
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
@@ -211,7 +246,8 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
   const Address address = addresses_.at(link);
   Line& line = lines_.at(address);
   if (link == line.detour) {
-    if (is_relay_opened(message)) take_over(now, address, std::exchange(line.detour, 0), true);
+    if (is_relay_opened(message))
+      take_over(now, address, std::exchange(line.detour, 0), line.relay_asked);
     return;
   }
   pb::Reply reply;
@@ -227,9 +263,11 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return on_close(now, link);
   }
   line.heard = now;
-  line.next_detour = now + kDetourPause;
-  recall_detour(line);
-  if (!line.relayed) recall_scouts(line);
+  line.silent_at = now + kDetourPause;
+  if (!line.relayed()) {
+    recall_detour(line);
+    recall_scouts(line);
+  }
   const auto call = line.waiting.extract(reply.id());
   if (reply.layout_number() < layout_.number &&
       (reply.layout_number() == 0 ? recruits_ : reply.store() == layout_.store)) {
@@ -246,7 +284,9 @@ void Caller::on_close(Time now, LinkId link) {
   }
   if (std::erase(line.scouts, link) > 0) return;
   recall_scouts(line);
-  line.relayed = false;
+  // The direct way is known to be shut, so another relay is asked at once.
+  if (line.relayed()) line.silent_at = Time{};
+  line.relay.clear();
   line.link = 0;
   line.tried = true;
   line.next_dial = now + kRedialPause;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/core/network.h"
 #include "roles/store/layout.h"
@@ -63,9 +64,11 @@ class Caller final : public LinkHandler, public Actor {
   // After an outage TCP waits for seconds before it sends again. So while nothing gets through to
   // the replica, this dials it anew ten times a second, and the first link that opens takes over.
   void insist(Time now, const Address& address);
-  // If the replica has been silent for a second, asks the next of `relays` for a link to it, which
-  // takes over if it opens. Call it twice a second or so, and `end_detours` as often.
-  void try_detour(Time now, const Address& address, const std::vector<Address>& relays);
+  // Asks one of `relays` for a link, which takes over if it opens, to each of a shard's replicas
+  // that has been silent for a second, or whose relay carries more of them than another would.
+  // Call it at least twice a second, and `end_detours` as often.
+  void try_detours(Time now, const std::vector<Address>& replicas,
+                   const std::vector<Address>& relays);
   // Dials each replica that it reaches through a relay. A link that opens takes over.
   void end_detours(Time now);
 
@@ -89,16 +92,24 @@ class Caller final : public LinkHandler, public Actor {
     bool tried = false;
     std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.
     Time next_scout{};
-    bool relayed = false;  // `link` goes to a relay.
-    LinkId detour = 0;     // To a relay that has yet to reach the replica.
-    std::optional<Time> next_detour;
+    Address relay;      // Where `link` goes, or empty if that is the replica.
+    LinkId detour = 0;  // To `relay_asked`, which has yet to reach the replica.
+    Address relay_asked;
+    std::set<Address> relays_tried;  // Each has its turn before any has a second.
+    std::optional<Time> silent_at;
+    Time next_detour{};
+
+    bool relayed() const { return !relay.empty(); }
   };
 
   void share_layout(Time now, const Address& address, Line& line);
   void send_scout(const Address& address, Line& line, std::size_t most);
   void recall_scouts(Line& line, std::size_t keep = 0);
+  // How many of the other replicas are reached through it, and how many have asked it.
+  std::pair<int, int> load_of(const Address& relay, const Line& line,
+                              const std::vector<Address>& replicas);
   void recall_detour(Line& line);
-  void take_over(Time now, const Address& address, LinkId link, bool relayed);
+  void take_over(Time now, const Address& address, LinkId link, const Address& relay);
 
   Network& network_;
   const Layout& layout_;

@@ -147,17 +147,14 @@ void StoreClient::greet(Time now) {
   if (relays_) try_detours(now);
 }
 
-// Each replica gets another relay, so a relay's failure leaves a quorum.
+// Each replica gets another relay if there is one, so a relay's failure leaves a quorum.
 void StoreClient::try_detours(Time now) {
   caller_.end_detours(now);
-  std::vector<Address> wanted = layout_.known() ? std::vector<Address>() : seeds_;
+  if (!layout_.known()) caller_.try_detours(now, seeds_, relays_());
   for (const Shard& shard : layout_.shards) {
-    if (!reaches(now, shard))
-      std::ranges::transform(shard, std::back_inserter(wanted), &Member::address);
+    if (reaches(now, shard)) continue;
+    caller_.try_detours(now, {shard[0].address, shard[1].address, shard[2].address}, relays_());
   }
-  if (wanted.empty()) return;
-  const std::vector<Address> relays = relays_();
-  for (const Address& address : wanted) caller_.try_detour(now, address, relays);
 }
 
 void StoreClient::hear(Time now, const Layout& layout) {
@@ -331,6 +328,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
 void StoreClient::review(Time now) {
   const bool retry = now >= next_retry_;
   if (retry) next_retry_ = now + kRetryPeriod;
+  if (retry && relays_ && !batches_.empty()) try_detours(now);
   Time earliest = expire(now, queued_);
   std::erase_if(queued_, [](const Operation& operation) { return !operation.done; });
   for (auto next = batches_.begin(); next != batches_.end();) {
