@@ -91,7 +91,7 @@ No browser test, audit or `spin` search was run. The tests that this check added
 |---|---|
 | Launch tokens' countersignatures | Sound. One covers the signer's id and all claims, cannot pass for a token's own signature, and counts only from the node's newest key of that audience, which cannot be retired. The header and the last part of such a token go unchecked, and grant nothing |
 | A restored save yields to a player's higher epoch | The 16 bits guard against a mix-up, and are no secret. A wrong ticket passes once in 65,536, and no model has the step |
-| [K9](bugs/K9.md)'s handover | The argument holds. A peer takes a farewell only from the incarnation that it knows, and copies its votes before it says so |
+| [K9](bugs/K9.md)'s handover | This check was wrong to pass it. It missed a peer that sleeps through the next run, by which [saves were lost](bugs/stale-heir-loses-saves.md). The handover is taken out |
 | [A place that was never heard of](bugs/paused-in-outage-loses-place.md), [a save from before the upgrade](bugs/pre-upgrade-save-beats-backup.md), [an empty folder](bugs/ready-on-empty-folder.md) | They hold: each has two histories that look the same. The first assumes that no clock orders saves |
 | [K2](bugs/K2.md)'s rest | Holds for today's record only. A record with its save's time would narrow it, at the cost of a new format |
 | [K23](bugs/K23.md): a burst of 25 frames | Holds, as 262 − 238 is 24 |

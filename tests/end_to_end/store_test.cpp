@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "end_to_end/harness.h"
 #include "roles/store/backup_file.h"
@@ -51,6 +52,30 @@ TEST_F(StoreCommands, PositionsSurviveTheReplacementOfEveryReplica) {
     std::ranges::replace(cluster_.config().store.shards.front(), leaving, joining);
     ASSERT_EQ(resume(positions_), positions_) << name;
   }
+}
+
+// store-2 holds all of store-1's votes at its orderly stop, and may miss a whole run of it.
+TEST_F(StoreCommands, AnEmptyDiskIsNotFilledFromOnePeerThatMissedItsLastRun) {
+  const auto serves_soon = [&] {
+    cluster_.launch({"store-1"});
+    std::this_thread::sleep_for(2s);
+    return cluster_.probe().is_ready("store-1");
+  };
+  cluster_.stop("store-1");
+  cluster_.inject("store-2", SIGSTOP);
+  if (!serves_soon()) {
+    cluster_.inject("store-2", SIGCONT);
+    wait_until("store-1 serves", [&] { return cluster_.probe().is_ready("store-1"); });
+    cluster_.inject("store-2", SIGSTOP);
+  }
+  operate({"positions", "erase", "student1"});
+  cluster_.inject("store-3", SIGKILL);
+  destroy("store-1");
+  cluster_.inject("store-2", SIGCONT);
+  EXPECT_FALSE(serves_soon());
+  cluster_.start("store-3");
+  EXPECT_THAT(operate({"positions", "export", "student1"}),
+              ::testing::HasSubstr(R"("positions": [])"));
 }
 
 TEST_F(StoreCommands, AnotherIssuersStudentsInheritNoPlaceAndTheFirstOnesKeepTheirs) {

@@ -117,7 +117,7 @@ void LocalCluster::start_all() { start_together(probe_.names()); }
 
 void LocalCluster::start(const std::string& name) { start_together({name}); }
 
-void LocalCluster::start_together(const std::vector<std::string>& names) {
+void LocalCluster::launch(const std::vector<std::string>& names) {
   save_config();
   for (const std::string& name : names) {
     emulate_links_to(name);
@@ -125,6 +125,10 @@ void LocalCluster::start_together(const std::vector<std::string>& names) {
     processes_[name] = std::make_unique<Process>(command_of(name), log_of(name));
     expected_down_.erase(name);
   }
+}
+
+void LocalCluster::start_together(const std::vector<std::string>& names) {
+  launch(names);
   const auto deadline = std::chrono::steady_clock::now() + kStartLimit;
   for (const std::string& name : names) {
     // An order to drain outlasts the cluster that it was given to.

@@ -36,6 +36,8 @@ class LocalCluster {
   // Both return once the nodes are ready.
   void start_all();
   void start(const std::string& name);
+  // Does not wait for them.
+  void launch(const std::vector<std::string>& names);
   // Tells the node to stop, and returns its exit code.
   int stop(const std::string& name);
   // SIGKILL or SIGSTOP. Its death is then no failure.
