@@ -28,12 +28,21 @@ The restore writes the backup's ticket first and judges again by the answer, as 
 We looked for a rule with no clock. A record would have to name its ancestors or its store's last start, and a running cluster of 3915fcf cannot take a longer value. The replicas' logs
 know what changed since the return, but are trimmed within seconds.
 
-**What is left.** If the stored save's ticket is from within 11 minutes before the backup, the two histories have the same bytes. The store's stays, and `restore` counts the backup's as left out.
-Backups of two unrelated stores rank by their tickets, so within 11 minutes the earlier save may win. Both are still in their files. Two wrong clocks can mislead a restore.
-A backup of an earlier release names no store, and does not mend one that went back.
+## The third fix
 
-`KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup` and `KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` show the first two.
+That left out a backup's save if the stored ticket was from within 11 minutes before the backup. We had said that the two histories have the same bytes. They need not.
+
+A shard goes back only if two replicas restart, and every vote names their incarnations. So an edge now renews any ticket from before it saw the second of those restarts, before it acknowledges a save.
+A save made since the return then has a ticket from after the backup, and the 11 minutes are gone from the rule. An edge that has just started treats its first vote as such a restart.
+
+It costs two more rounds for each viewing after two replicas have restarted, as in a rolling restart, and for a ticket that is older than its edge. It asks more of the clocks: two must be right to within the time from the backup to the return.
+
+**What is left.** Backups of two unrelated stores rank by their tickets, so within 11 minutes the earlier save may win. That takes two stores that served one student at the same time, and both saves are still in their files.
+Only a time in each save would mend it. A value has no room for one, and a ticket for each save would triple the store's work.
+Two wrong clocks can mislead a restore. A backup of an earlier release names no store, and does not mend one that went back. Its saves [tell only their day](pre-upgrade-save-beats-backup.md).
+
+`KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` shows the first.
 
 **Tests.** `GoneBackInTime.ARestoreBringsBackTheLaterViewing` and `Restoring.OfTwoStoresBackupsTheLaterViewingWins` fail with the fix taken out.
 `Saving.ATicketTellsTheTimeOfItsSavesToTenMinutes` failed before renewal. Two more tests of `GoneBackInTime` show what a restore must keep.
-`GoneBackInTime.ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore` and `NoOneWrongClockTimesATicketOrABackup` cover the second fix.
+`GoneBackInTime.NoOneWrongClockTimesATicketOrABackup` covers the second fix, and the suite `WentBack` the third.

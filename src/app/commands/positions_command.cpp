@@ -209,6 +209,7 @@ std::string restore(Console& console, const Config& config, const std::string& p
   } else if (!issuer.empty()) {
     throw std::runtime_error("the backup names its platforms itself: leave out --issuer");
   }
+  summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
   const Restore job(console.session(), std::move(summary), [&] {
     std::optional<std::string> entries;

@@ -13,6 +13,18 @@ constexpr std::uint64_t kEpochMargin = 1 << 20;
 // An epoch from before 2008 was counted, or made up by a restore.
 bool tells_the_time(std::uint64_t epoch) { return day_of_epoch(epoch) >= 14'000; }
 
+// Only its day tells a restore when a save with a counted epoch was made. So a ticket alone leaves
+// that as it is, where it cannot put off an expiry.
+Value with_day_of_save(const Value& held, const Value& sent) {
+  std::optional<PositionRecord> ticket = decode_value(sent);
+  if (!ticket || ticket->origin != PositionRecord::Origin::kNone) return sent;
+  const std::optional<PositionRecord> save = decode_value(held);
+  if (!save || !save->place() || save->version.epoch >= kCountedEpochs || save->day == 0)
+    return sent;
+  ticket->day = save->day;
+  return encode_value(*ticket);
+}
+
 }  // namespace
 
 PositionKey erasure_key(std::string_view student) {
@@ -79,7 +91,7 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
 }
 
 Value Forgetting::accepted(std::string_view key, const Value& held, const Value& sent) const {
-  if (!is_proposal(sent)) return sent;
+  if (!is_proposal(sent)) return expiry_.hide_before == 0 ? with_day_of_save(held, sent) : sent;
   const std::optional<PositionRecord> save = convoy::accepted(
       decode_value(shown(key, held)), decode_value(sent).value_or(PositionRecord()));
   return save ? encode_value(*save) : kAbsent;

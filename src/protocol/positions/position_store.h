@@ -21,6 +21,8 @@ class PositionStore {
     // With a quorum: all that its replicas held, merged, and now durable. That includes the write,
     // unless it is a proposal that they all turned down.
     std::optional<PositionRecord> record;
+    // The key's shard has not gone back in time since, as by the loss of two disks.
+    Time intact_since = Time::min();
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
   };
@@ -36,8 +38,8 @@ class PositionStore {
                               Callback done) {
     write(now, key, record, std::move(done));
   }
-  // New tickets begin here if they can, so that a restore can order two records that share no
-  // history. No save's safety rests on it.
+  // New tickets begin here if they can, so that two records that share no history can be
+  // ordered. While the store keeps its guarantee, no save's safety rests on it.
   virtual std::uint64_t epoch_by_the_clock(Time /*now*/, const PositionKey& /*key*/) const {
     return 0;
   }

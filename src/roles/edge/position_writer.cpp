@@ -69,7 +69,8 @@ void PositionWriter::judge_write(Time now, const PositionRecord& written) {
   if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
       stored_.version >= written.version) {
     const Duration life = in_haste_ ? store::kTicketLife : kRenewAfter;
-    const bool stale = written.version.epoch + life / 1us < store_.epoch_by_the_clock(now, key_);
+    // Under an older one, a restore would take this for a save from before the store went back.
+    const bool stale = written.version.epoch < epoch_at(now, std::max(now - life, intact_since_));
     if (stale) return take_ticket(now, &PositionWriter::judge_renewal);
     const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
     return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
@@ -84,13 +85,13 @@ void PositionWriter::seek_ticket(Time now) {
       return offer_ticket(now);
     return take_ticket(now, &PositionWriter::offer_ticket);
   }
-  if (has_unknown_rival()) return judge_renewal(now);
+  if (has_unknown_rival(now)) return judge_renewal(now);
   take_ticket(now, &PositionWriter::judge_renewal);
 }
 
 // The answer that granted the ticket showed every save that a lower one can have acknowledged.
 void PositionWriter::judge_renewal(Time now) {
-  if (!has_unknown_rival()) {
+  if (!has_unknown_rival(now)) {
     epoch_ = stored_.ticket.epoch;
     return write(now);
   }
@@ -118,7 +119,8 @@ void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
   const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
   const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
-  const Ticket ticket{clock == 0 ? above : signed_from(std::max(above, clock)), viewing_};
+  const Ticket ticket{clock == 0 ? above : store::signed_from(std::max(above, clock), key_),
+                      viewing_};
   submit(now, ticket_alone(ticket), [=, this](Time then) {
     invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
     const bool highest = stored_.highest_ticket() == ticket &&
@@ -135,6 +137,7 @@ void PositionWriter::submit(Time now, const PositionRecord& record,
                   [self = shared_from_this(), next = std::move(next)](
                       Time then, const PositionStore::Result& result) {
                     if (!result.quorum) return self->fail(then);
+                    self->intact_since_ = result.intact_since;
                     self->note(result.record.value_or(ticket_alone({})));
                     next(then);
                   });
@@ -152,18 +155,25 @@ bool PositionWriter::has_rival() const {
   return (stored_.place() || stored_.owner() != Ticket{}) && stored_.version.viewing != viewing_;
 }
 
-// A viewing whose ticket for this record is above a restored save's had displaced that save in the
-// store that was lost.
-bool PositionWriter::has_unknown_rival() const {
-  const std::uint64_t held = in_hand_->epoch;
-  const bool displaced = stored_.origin == PositionRecord::Origin::kRestored &&
-                         held > stored_.version.epoch && signed_from(held) == held;
-  return has_rival() && !displaced && in_hand_->replaces != store::version_for_players(stored_);
+bool PositionWriter::has_unknown_rival(Time now) const {
+  return has_rival() && !had_displaced_it(now) &&
+         in_hand_->replaces != store::version_for_players(stored_);
 }
 
-// Its last 16 bits are a hash of the key, which tells it from another student's or lecture's.
-std::uint64_t PositionWriter::signed_from(std::uint64_t epoch) const {
-  return epoch + static_cast<std::uint16_t>(store::name_of(store::encode_key(key_)).first - epoch);
+// A viewing whose ticket for this record is above a save's had displaced that save in the history
+// that was lost. A live save is of that history if its ticket is from before the loss.
+bool PositionWriter::had_displaced_it(Time now) const {
+  const std::uint64_t held = in_hand_->epoch;
+  if (held <= stored_.version.epoch || !store::is_signed(held, key_)) return false;
+  if (stored_.origin == PositionRecord::Origin::kRestored) return true;
+  return stored_.place() && store::is_signed(stored_.version.epoch, key_) &&
+         held < epoch_at(now, intact_since_);
+}
+
+std::uint64_t PositionWriter::epoch_at(Time now, Time moment) const {
+  if (moment == Time::min()) return 0;
+  const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
+  return clock - std::min<std::uint64_t>(clock, (now - std::min(moment, now)) / 1us);
 }
 
 // A save that has waited for the start's ticket has waited for a quorum long enough.

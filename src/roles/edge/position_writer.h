@@ -43,9 +43,10 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   // Whether another viewing's save is stored, or an erasure.
   bool has_rival() const;
   // The same, unless the viewing has shown that it played after that one.
-  bool has_unknown_rival() const;
-  // The first epoch from this one on that carries the record's sign.
-  std::uint64_t signed_from(std::uint64_t epoch) const;
+  bool has_unknown_rival(Time now) const;
+  bool had_displaced_it(Time now) const;
+  // What the clock said at that moment, or 0.
+  std::uint64_t epoch_at(Time now, Time moment) const;
 
   PositionStore& store_;
   PositionKey key_;
@@ -53,6 +54,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   Answer answer_;
 
   PositionRecord stored_ = ticket_alone({});  // As the latest answer had it.
+  Time intact_since_ = Time::min();           // Likewise.
   std::uint64_t highest_epoch_ = 0;
   std::uint64_t epoch_ = 0;  // Of the ticket to propose under, or 0. The replicas judge it.
   std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.

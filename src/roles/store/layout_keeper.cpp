@@ -117,6 +117,10 @@ void LayoutKeeper::save(std::function<void(bool)> done) {
   std::vector<KeyRange> discard;
   if (seat_ && (std::exchange(holds_stray_keys_, false) || newest_layout_ != saved_layout_)) {
     discard = newest_layout_.ranges_not_held(seat_->shard);
+    // What is left from an earlier seat would outrank all that has been restored since.
+    const std::optional<Seat> before = saved_layout_.seat_of(self_);
+    const bool kept_seat = before && saved_layout_.at(*before) == newest_layout_.at(*seat_);
+    if (saved_layout_.known() && !kept_seat) discard = {{slot_boundary(0), slot_boundary(kSlots)}};
   }
   ++saves_under_way_;
   disk_.save_state(state_.SerializeAsString(), std::move(discard),

@@ -28,4 +28,17 @@ std::optional<std::array<const Vote*, 2>> find_quorum(const Votes& votes) {
   return std::nullopt;
 }
 
+void Restarts::note(Time now, const Vote& vote) {
+  for (std::size_t seat = 0; seat < kReplicas; ++seat) {
+    if (known_[seat] != vote.crash_vector[seat]) noticed_[seat] = now;
+  }
+  known_ = vote.crash_vector;
+}
+
+Time Restarts::intact_since() const {
+  std::array<Time, kReplicas> times = noticed_;
+  std::ranges::sort(times, std::greater());
+  return times[1];
+}
+
 }  // namespace convoy::store

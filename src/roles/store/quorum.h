@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/core/time.h"
 #include "roles/store/layout.h"
 
 namespace convoy::store {
@@ -33,5 +34,18 @@ std::optional<Vote> vote_in(const pb::Reply& reply);
 // Two votes whose replicas knew each other's incarnation. Otherwise one of them has restarted since
 // it voted, and may have lost the write and caught up from the other before that one had it.
 std::optional<std::array<const Vote*, 2>> find_quorum(const Votes& votes);
+
+// When a shard's replicas restarted, as one client has seen it. A shard can go back in time only
+// by losing two disks, and the first vote after that names both of their new incarnations.
+class Restarts {
+ public:
+  void note(Time now, const Vote& vote);
+  // At most one replica has restarted since.
+  Time intact_since() const;
+
+ private:
+  CrashVector known_{};
+  std::array<Time, kReplicas> noticed_{};
+};
 
 }  // namespace convoy::store

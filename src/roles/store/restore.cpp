@@ -4,6 +4,7 @@
 
 #include "protocol/positions/clock_epoch.h"
 #include "roles/store/backup.h"
+#include "roles/store/save_time.h"
 
 namespace convoy::store {
 namespace {
@@ -12,9 +13,6 @@ using Origin = PositionRecord::Origin;
 using Result = PositionStore::Result;
 
 constexpr Duration kRetryPause = 100ms;
-
-// Lower epochs were counted from 1 in each store, also over a restored save.
-constexpr std::uint64_t kCountedEpochs = std::uint64_t{1} << 33;
 
 bool is_tombstone(const PositionRecord& record) {
   return record.origin != Origin::kNone && !record.place() && record.version.sequence == 0;
@@ -48,23 +46,12 @@ PositionRecord as_restored_erasure(const PositionRecord& erasure) {
   return {{rank, 0, 0}, kNoPosition, Origin::kRestored, {rank, 0}, erasure.day};
 }
 
-// For a store that has gone back in time, which it did after the backup began. Its save may have
-// been made since, unless its day or its ticket shows that it is from before.
-bool is_surely_earlier(const PositionRecord& stored, std::uint64_t backup_began) {
-  if (stored.day < day_of_epoch(backup_began)) return true;
-  // The day is that of the last write, which may be a later ticket's: the lecture was only opened.
-  const std::uint64_t life = kTicketLife / 1us;
-  const bool tells_the_time = stored.version.epoch >= kCountedEpochs &&
-                              day_of_epoch(stored.highest_epoch() + life) >= stored.day;
-  return tells_the_time && stored.version.epoch + life < backup_began;
-}
-
 }  // namespace
 
 void BackupSummary::add(std::string_view entries) {
   for (const auto& [key, value] : unpack_trusted(entries)) {
     const std::optional<PositionRecord> record = decode_value(value);
-    if (!record) continue;
+    if (!record || is_erasure_copy(key)) continue;
     if (is_erasure(key)) {
       forgetting.note_erasure(key, value);
       erasures.emplace(student_of(key), *record);
@@ -87,7 +74,7 @@ Restore::Restore(Session& session, BackupSummary summary,
 }
 
 void Restore::begin(Time now) {
-  if (!backup_.first_issuer) return write_page(now);
+  if (!backup_.first_issuer) return mend_erasures(now);
   session_.set_activity("asking the shards which issuer was the first");
   find_first_issuer(now, session_.client(), backup_.first_issuer,
                     [this, source = *backup_.first_issuer](Time then, const IssuerAnswer& answer) {
@@ -95,14 +82,34 @@ void Restore::begin(Time now) {
                         return session_.at(then + kRetryPause,
                                            [this](Time later) { begin(later); });
                       }
-                      if (source.id != answer.first->id) {
-                        rename_ = [source, own = *answer.first](const StudentId& stored) {
-                          return own.translated(stored, source);
-                        };
-                      }
+                      choose_names(source, *answer.first);
                       copy_first_issuer(then, session_.client(), *answer.first);
-                      write_page(then);
+                      mend_erasures(then);
                     });
+}
+
+void Restore::choose_names(FirstIssuer source, const FirstIssuer& own) {
+  if (source.id == own.id) return;
+  const IssuerId preferred = backup_.preferred_issuer.value_or(source.id);
+  if (source.gives_plain_ids_to(preferred)) source.id = preferred;
+  if (source.id == own.id) return;
+  rename_ = [source, own](const StudentId& stored) { return own.translated(stored, source); };
+}
+
+// Before any position, so that none of an erased student's is ever shown.
+void Restore::mend_erasures(Time now) {
+  const bool own = backup_.store == session_.layout().store && !rename_;
+  lost_erasures_.emplace(session_, own ? backup_.erasures : LostErasures::Erasures(), backup_.began)
+      .find(now, [this](Time then, LostErasures::Findings lost) {
+        not_erased_ = std::move(lost.students_in_doubt);
+        for (const auto& [hash, erasure] : lost.in_doubt) {
+          append_entry(lost.to_write, encode_key({hash, kErasures}),
+                       encode_value(as_restored_erasure(erasure)));
+        }
+        session_.set_activity("writing erasures to two replicas of each shard");
+        erasure_writer_.write(then, std::move(lost.to_write),
+                              [this](Time later) { write_page(later); });
+      });
 }
 
 void Restore::write_page(Time now) {
@@ -119,9 +126,11 @@ void Restore::restore(Time now, const Entry& entry, const Done& done) {
   const std::optional<PositionRecord> record =
       decode_value(backup_.forgetting.kept(entry.key, entry.value));
   // An erasure holds only a hash of the id, which may be another student's here.
-  const bool lost_erasure = is_erasure(entry.key) && rename_;
+  const bool copy = is_erasure_copy(entry.key);
+  const bool lost_erasure = is_erasure(entry.key) && !copy && rename_;
   erasures_left_out_ += lost_erasure ? 1 : 0;
-  if (!record || lost_erasure || key.lecture == kNoLecture || is_about_first_issuer(key.student)) {
+  if (!record || copy || lost_erasure || key.lecture == kNoLecture ||
+      is_about_first_issuer(key.student)) {
     return session_.at(now, [done](Time then) { done(then, true); });
   }
   if (rename_) key.student = rename_(key.student);
@@ -177,8 +186,8 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
       if (!shows_a_step_back(backed_up, stored)) later.version.epoch = stored.version.epoch;
       return later.version.sequence > stored.version.sequence ? std::optional(later) : std::nullopt;
     }
-    const bool lost =
-        shows_a_step_back(backed_up, stored) && is_surely_earlier(stored, backup_.began);
+    const bool lost = shows_a_step_back(backed_up, stored) &&
+                      is_surely_earlier(decode_key(key), stored, backup_.began);
     return lost ? std::optional(later) : std::nullopt;
   }
   // Earlier releases restored a counted epoch as it was, and left no trace of its origin.
@@ -222,6 +231,12 @@ std::string Restore::report() const {
                   "erasures, as this store began under another issuer. If you restore an earlier "
                   "backup too, erase those students again")}) {
     if (number > 0) text += fmt::format("\nleft out {} {}", number, why);
+  }
+  for (const StudentId& student : not_erased_) {
+    text += fmt::format(
+        "\nthe store has lost the erasure of {}, and holds a position that may have been saved "
+        "since: check it with export, or erase it",
+        student);
   }
   return text;
 }

@@ -4,6 +4,7 @@
 
 #include "protocol/positions/forgetting.h"
 #include "roles/store/bulk.h"
+#include "roles/store/erasure_copies.h"
 #include "roles/store/first_issuer.h"
 
 namespace convoy::store {
@@ -17,7 +18,9 @@ struct BackupSummary {
   std::uint64_t began = 0;             // As an epoch, if it says.
   std::optional<FirstIssuer> first_issuer;
   Forgetting forgetting;
-  std::map<StudentId, PositionRecord> erasures;  // By erasure_key().student.
+  // The plain ids may be two platforms'. If the store parts those, they go to this one.
+  std::optional<IssuerId> preferred_issuer;
+  LostErasures::Erasures erasures;
 };
 
 // Writes a backup's positions into a store of any layout, keeping any that are newer, and ends the
@@ -34,6 +37,8 @@ class Restore {
   using Done = BulkWriter::StepDone;
 
   void begin(Time now);
+  void choose_names(FirstIssuer source, const FirstIssuer& own);
+  void mend_erasures(Time now);
   void write_page(Time now);
   void restore(Time now, const Entry& entry, const Done& done);
   // `stored` is the store's latest answer.
@@ -49,7 +54,10 @@ class Restore {
   Session& session_;
   BackupSummary backup_;
   std::function<std::optional<std::string>()> next_;
+  std::optional<LostErasures> lost_erasures_;
+  BulkWriter erasure_writer_{session_};
   BulkWriter writer_;
+  std::set<StudentId> not_erased_;
   // Empty unless the store and the backup give the plain ids to different issuers.
   std::function<StudentId(const StudentId&)> rename_;
   std::uint64_t restored_ = 0;

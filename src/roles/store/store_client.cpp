@@ -272,6 +272,7 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
   if (reply == nullptr || !answers(reply->values(), batch.operations)) return;
   std::optional<Vote> vote = vote_in(*reply);
   if (!vote) return;
+  restarts_[seat.shard].note(now, *vote);
   voted.votes[seat.index] = std::move(vote);
 
   std::vector<const Vote*> quorum;
@@ -303,6 +304,10 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
   for (std::size_t i = 0; i < batch.operations.size(); ++i) {
     Operation& operation = batch.operations[i];
     if (!operation.done) continue;
+    for (const ShardVotes& voted : batch.shards) {
+      operation.intact_since =
+          std::max(operation.intact_since, restarts_[voted.shard].intact_since());
+    }
     bool unanimous = true;
     const bool proposed = is_proposal(operation.value);
     if (!operation.writing_back) {
@@ -366,7 +371,8 @@ void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   invariant(operation.done && stats_.pending > 0, "each operation is answered once");
   --stats_.pending;
   ++(!quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
-  const Result result{quorum, decode_value(quorum ? operation.value : kAbsent)};
+  const Result result{quorum, decode_value(quorum ? operation.value : kAbsent),
+                      operation.intact_since};
   std::exchange(operation.done, nullptr)(now, result);
 }
 

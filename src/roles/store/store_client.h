@@ -70,6 +70,7 @@ class StoreClient final : public PositionStore, public Actor {
     bool is_read = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;
+    Time intact_since = Time::min();
   };
   struct ShardVotes {
     std::size_t shard = 0;
@@ -118,6 +119,7 @@ class StoreClient final : public PositionStore, public Actor {
   std::vector<Operation> queued_;
   std::vector<Operation> failed_;
   std::map<std::uint64_t, Batch> batches_;
+  std::array<Restarts, kMaxShards> restarts_;
   Time next_send_{};
   Time next_review_{};
   Time next_retry_{};

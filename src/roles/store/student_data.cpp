@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/positions/forgetting.h"
+#include "roles/store/erasure_copies.h"
 #include "roles/store/first_issuer.h"
 
 namespace convoy::store {
@@ -54,11 +55,7 @@ void StudentData::act(Time now) {
     return session_.end(false, options_.if_unknown);
   if (action_ == Action::kExport) return session_.end(true, describe());
   const std::map<PositionKey, PositionRecord> left = remaining();
-  if (erased_ && left.empty()) {
-    return session_.end(true,
-                        fmt::format("erased {} position{} of {}", erased_->size(),
-                                    erased_->size() == 1 ? "" : "s", without_prefix(student_)));
-  }
+  if (erased_ && left.empty()) return copy_erasures(now, erased_->size());
   if (!erased_) erased_.emplace();
   for (const auto& [key, record] : left) {
     if (record.place()) erased_->insert(key);
@@ -112,7 +109,31 @@ void StudentData::erase(Time now, std::set<StudentId>::const_iterator id) {
   const auto done = [this, id](Time then, const PositionStore::Result& result) {
     erase(then, result.quorum ? std::next(id) : id);
   };
-  session_.client().write(now, erasure_key(*id), erasure_above(all, options_.epoch_now), done);
+  const std::uint64_t clock = session_.client().agreed_epoch(now, {*id, 0}, options_.epoch_now);
+  session_.client().write(now, erasure_key(*id), erasure_above(all, clock), done);
+}
+
+// Another shard's outage must not stop an erasure, so each gets one try.
+void StudentData::copy_erasures(Time now, std::size_t erased) {
+  const auto end = [this, erased] {
+    session_.end(true, fmt::format("erased {} position{} of {}{}", erased, erased == 1 ? "" : "s",
+                                   without_prefix(student_),
+                                   all_copied_ ? ""
+                                               : "\nanother shard did not answer, and has no copy "
+                                                 "of the erasure: run this again when it is back"));
+  };
+  for (const auto& [key, value] : records_) {
+    const std::optional<PositionRecord> erasure = decode_value(value);
+    if (!erasure || !is_erasure(key)) continue;
+    for (const PositionKey& copy : copies_of(decode_key(key), session_.layout())) {
+      ++copies_awaited_;
+      session_.client().write(now, copy, *erasure, [=, this](Time, const auto& result) {
+        all_copied_ = all_copied_ && result.quorum;
+        if (--copies_awaited_ == 0) end();
+      });
+    }
+  }
+  if (copies_awaited_ == 0) end();
 }
 
 }  // namespace convoy::store

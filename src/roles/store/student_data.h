@@ -31,6 +31,7 @@ class StudentData {
   std::map<PositionKey, PositionRecord> remaining() const;
   std::string describe() const;
   void erase(Time now, std::set<StudentId>::const_iterator id);
+  void copy_erasures(Time now, std::size_t erased);
 
   Session& session_;
   Action action_;
@@ -40,6 +41,8 @@ class StudentData {
   std::optional<BulkReader> reader_;
   std::optional<std::set<PositionKey>> erased_;  // Those with a position, once it has begun.
   std::map<std::string, Value> records_;         // With the student's erasure, if there is one.
+  std::size_t copies_awaited_ = 0;
+  bool all_copied_ = true;
 };
 
 }  // namespace convoy::store

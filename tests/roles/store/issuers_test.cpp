@@ -219,6 +219,16 @@ TEST(Issuers, AnUpgradedStoresBackupGoesToItsIssuerWhereNoneWasFirst) {
   EXPECT_EQ(Platform(fresh, kOld).place(), 100U);
 }
 
+TEST(Issuers, IdsThatTwoPlatformsSharedStayWithTheOneInTheConfig) {
+  OperatedStore lost;
+  claim_as_an_earlier_release(lost, kOld);
+  Platform(lost, "").save(100);
+  OperatedStore fresh;
+  Platform(fresh, "").read();
+  fresh.restore(lost.back_up(), id_of_issuer(kNoIssuer));
+  EXPECT_EQ(Platform(fresh, "").place(), 100U);
+}
+
 TEST(Issuers, AnEdgeThatRunsThroughARestoreFindsItsOwnStudents) {
   OperatedStore lost;
   Platform(lost, kOld).save(100);

@@ -40,8 +40,8 @@ class OperatedStore : public StoreCluster {
     run<store::Backup>([&](const std::string& page) { pages.push_back(page); }, epoch_now);
     return pages;
   }
-  std::string restore(const Pages& pages) {
-    store::BackupSummary summary;
+  std::string restore(const Pages& pages, std::optional<store::IssuerId> configured = {}) {
+    store::BackupSummary summary{.preferred_issuer = configured};
     for (const std::string& page : pages) summary.add(page);
     return run<store::Restore>(summary, [&, next = pages.begin()]() mutable {
       return next == pages.end() ? std::nullopt : std::optional(*next++);

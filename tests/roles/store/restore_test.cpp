@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/positions/clock_epoch.h"
+#include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
 
 namespace convoy::store {
@@ -22,7 +24,19 @@ std::uint64_t epoch_at(Day day, int hour) { return (day * 24h + hour * 1h) / 1us
 // As an edge does for a new viewing, whose id is its position here.
 void play(OperatedStore& store, const PositionKey& key, Frame position, std::uint64_t clock) {
   const std::uint64_t highest = store.read(key).record.value_or(ticket_alone({})).highest_epoch();
-  store.write(key, {{std::max(highest + 1, clock), position, 1}, position});
+  const Ticket ticket{signed_from(std::max(highest + 1, clock), key), position};
+  store.write(key, {{ticket.epoch, position, 1}, position, Origin::kLive, ticket});
+}
+
+void lose_shard_of(OperatedStore& store, const StudentId& student) {
+  const std::vector<Address> shard =
+      OperatedStore::shard(store.client.layout().route(slot_for(student)).source);
+  for (const Address& name : shard) store.node(name).stop();
+  for (const Address& name : shard) {
+    store.node(name).disk().contents = {};
+    store.node(name).start();
+  }
+  ASSERT_TRUE(store.run_until_ready(shard, 30s));
 }
 
 Pages backup_of(const std::vector<std::pair<PositionKey, PositionRecord>>& records) {
@@ -183,13 +197,17 @@ class GoneBackInTime : public ::testing::Test {
     store.set_day(day);
     play(store, kAda, 50'000, saved);
     Pages backup = store.back_up(backed_up);
+    go_back();
+    return backup;
+  }
+
+  void go_back() {
     for (auto& [name, node] : store.nodes) node.stop();
     for (auto& [name, node] : store.nodes) {
       node.disk().contents = snapshot.at(name);
       node.start();
     }
     EXPECT_TRUE(store.run_until_ready(store.seeds()));
-    return backup;
   }
 
   OperatedStore store;
@@ -214,15 +232,6 @@ TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceEvenUnderASlowClock) {
 }
 
 constexpr std::uint64_t kMinute = 1min / 1us;
-
-// The first device was left open, and its ticket is the store's highest again.
-TEST_F(GoneBackInTime, ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore) {
-  const std::uint64_t nine = epoch_at(kMonday, 9);
-  const Pages backup = save_back_up_and_go_back(kMonday, nine + kMinute, nine + 2 * kMinute);
-  store.write(kAda, {{nine, 1000, 2}, 70});
-  EXPECT_THAT(store.restore(backup), HasSubstr("may have been saved since"));
-  EXPECT_EQ(store.place(), 70);
-}
 
 TEST_F(GoneBackInTime, ALectureThatWasOnlyOpenedSinceDoesNotKeepTheOlderPlace) {
   const Pages backup = save_back_up_and_go_back(kMonday + 1);
@@ -275,18 +284,35 @@ TEST_F(GoneBackInTime, NoOneWrongClockTimesATicketOrABackup) {
   }
 }
 
-// Either could as well have been saved after the store went back: under a ticket that was still
-// good, or by an earlier release, whose saves tell only their day.
-TEST(KnownBug, ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup) {
+// An earlier release saved 1000. The store then lost a save of 50,000 that Monday's backup holds,
+// and the lecture was opened before the restore.
+std::optional<Frame> restored_over_an_earlier_releases_save(Day saved, Day retention_days) {
   const std::uint64_t noon = epoch_at(kMonday, 12);
-  for (const std::uint64_t epoch : {noon - 2 * kMinute, std::uint64_t{1}}) {
-    OperatedStore store;
-    store.set_day(kMonday);
-    play(store, kAda, 1000, epoch);
-    Pages backup = store.back_up(noon);
-    backup.insert(backup.begin(), backup_of({{kAda, {{noon - kMinute, 2, 1}, 50'000}}}).front());
-    store.restore(backup);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 50'000) << "it is left out", "it is left out");
+  OperatedStore store;
+  for (auto& [name, node] : store.nodes) {
+    node.retention_days = retention_days;
+    node.start();
+  }
+  store.set_day(saved);
+  store.write(kAda, {{1, 1, 1}, 1000});
+  store.set_day(kMonday);
+  Pages backup = store.back_up(noon);
+  backup.insert(backup.begin(), backup_of({{kAda, {{noon - kMinute, 2, 1}, 50'000}}}).front());
+  store.write(kAda, ticket_alone({noon + kMinute, 3}));
+  store.restore(backup);
+  return store.place();
+}
+
+TEST(Restoring, ReplacesAnEarlierReleasesSaveOfAnEarlierDayThoughTheLectureWasOpenedSince) {
+  EXPECT_EQ(restored_over_an_earlier_releases_save(kMonday - 1, 0), 50'000);
+}
+
+// It could as well have been saved after the store went back, as it tells only its day.
+TEST(KnownBug, ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup) {
+  for (const auto& [saved, retention_days] : {std::pair<Day, Day>(kMonday, 0), {kMonday - 1, 90}}) {
+    const std::optional<Frame> place =
+        restored_over_an_earlier_releases_save(saved, retention_days);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 50'000) << "it is left out", "it is left out");
   }
 }
 
@@ -317,22 +343,111 @@ TEST(Restoring, OfTwoBackupsOfOneSaveTheLaterDayCounts) {
   EXPECT_EQ(store.read(kAda).record.value().day, record.day);
 }
 
-// An erasure is kept only in its student's shard.
-TEST(KnownBug, ARestoreUndoesAnErasureWhoseShardHasLostEveryDisk) {
+TEST(Restoring, AnErasureOutlivesEveryDiskOfItsShard) {
+  const PositionKey since{"ada", 8};
+  OperatedStore store(2);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const Pages backup = store.back_up(epoch_at(kMonday, 10));
+  store.erase("ada", epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  play(store, since, 70, epoch_at(kMonday, 12));
+  EXPECT_THAT(store.restore(backup), HasSubstr("1 positions, as their students were erased"));
+  EXPECT_EQ(store.place(), std::nullopt);
+  EXPECT_EQ(store.place(since), 70);
+}
+
+TEST(Restoring, AnErasureOutlivesTwoShardsThatAreLostInTurn) {
   OperatedStore store(2);
   play(store, kAda, 1000, 0);
   const Pages backup = store.back_up();
   store.erase();
-  const std::vector<Address> shard =
-      OperatedStore::shard(store.client.layout().route(slot_for(kAda.student)).source);
-  for (const Address& name : shard) store.node(name).stop();
-  for (const Address& name : shard) {
-    store.node(name).disk().contents = {};
-    store.node(name).start();
+  const Layout layout = store.client.layout();
+  std::size_t other = 0;
+  while (layout.route(slot_for(key(other).student)) == layout.route(slot_for("ada"))) ++other;
+  for (const StudentId& student : {key(other).student, kAda.student}) {
+    lose_shard_of(store, student);
+    store.restore(backup);
+    EXPECT_EQ(store.place(), std::nullopt);
   }
-  ASSERT_TRUE(store.run_until_ready(shard, 30s));
+}
+
+// An earlier release's edge counts its tickets from 1.
+TEST(Restoring, ALostErasureDeletesNoSaveThatMayBeLater) {
+  const PositionKey since{"ada", 8};
+  OperatedStore store(2);
+  store.set_day(kMonday);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const Pages backup = store.back_up(epoch_at(kMonday, 10));
+  store.erase("ada", epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  store.write(since, {{1, 1, 1}, 70});
+  EXPECT_THAT(store.restore(backup), HasSubstr("lost the erasure of ada"));
+  EXPECT_EQ(store.place(), std::nullopt);
+  EXPECT_EQ(store.place(since), 70);
+}
+
+TEST(Restoring, AnotherShardsOutageStopsNoErasureAndIsReported) {
+  OperatedStore store(2);
+  play(store, kAda, 1000, 0);
+  const std::size_t other = 1 - store.client.layout().route(slot_for("ada")).source;
+  for (const Address& name : OperatedStore::shard(other)) store.node(name).stop();
+  EXPECT_THAT(store.erase(), HasSubstr("no copy of the erasure"));
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
+TEST_F(GoneBackInTime, ABackupsErasureDeletesWhatTheOldDisksHoldAndKeepsWhatFollowedIt) {
+  const PositionKey after{"ada", 8};
+  store.erase("ada", epoch_at(kMonday, 10));
+  play(store, after, 70, epoch_at(kMonday, 11));
+  const Pages backup = store.back_up(epoch_at(kMonday, 12));
+  go_back();
+  EXPECT_EQ(store.restore(backup), "restored 1 positions");
+  EXPECT_EQ(store.place(), std::nullopt);
+  EXPECT_EQ(store.place(after), 70);
+}
+
+TEST(Restoring, ARetiredNodeThatIsSeatedAgainUndoesNothing) {
+  OperatedStore store(2);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const Address retired =
+      OperatedStore::shard(store.client.layout().route(slot_for("ada")).source)[2];
+  store.node("spare");
+  store.run<LayoutChange>(Replacement{retired, "spare"}, 1);
+  store.node(retired).stop();
+  const auto left_over = store.node(retired).disk().contents;
+  store.node(retired).start();
+  store.run<LayoutChange>(Replacement{"spare", retired}, 2);
+  play(store, kAda, 50'000, epoch_at(kMonday, 10));
+  const Pages backup = store.back_up();
+  lose_shard_of(store, "ada");
   store.restore(backup);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), std::nullopt) << "it is back", "it is back");
+  store.run<LayoutChange>(Replacement{retired, "spare"}, 3);
+  store.node(retired).stop();
+  store.node(retired).disk().contents = left_over;
+  store.node(retired).start();
+  store.run<LayoutChange>(Replacement{"spare", retired}, 4);
+  store.world.run_for(40s);
+  EXPECT_EQ(store.place(), 50'000);
+}
+
+TEST(KnownBug, AnOldDiskThatReturnsAfterARestoreOutranksIt) {
+  OperatedStore store(2);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  store.world.run_for(3s);
+  testing::SimulatedStoreNode& node =
+      store.node(OperatedStore::shard(store.client.layout().route(slot_for("ada")).source)[0]);
+  const auto old_disk = node.disk().contents;
+  play(store, kAda, 50'000, epoch_at(kMonday, 10));
+  const Pages backup = store.back_up(epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  store.restore(backup);
+  node.stop();
+  node.disk().contents = old_disk;
+  node.start();
+  store.world.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 50'000) << "it went back", "it went back");
+  store.restore(backup);
+  EXPECT_EQ(store.place(), 50'000);
 }
 
 TEST(Restoring, KeepsLaterSavesAndSaysWhatItLeftOut) {

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "roles/store/bulk.h"
+
+// An erasure must outlive its shard's disks, or a restore would bring the student back. So the
+// other shards keep copies of it, which erase nothing.
+
+namespace convoy::store {
+
+// A key in each shard but its own.
+std::vector<PositionKey> copies_of(const PositionKey& erasure, const Layout& layout);
+bool is_erasure_copy(std::string_view key);
+
+// Finds the erasures that a store made and has lost, from their copies and a backup of its own.
+class LostErasures {
+ public:
+  // By erasure_key().student.
+  using Erasures = std::map<StudentId, PositionRecord>;
+
+  struct Findings {
+    std::string to_write;  // Packed erasures and copies, as they were.
+    // These would delete a place that may have been saved since.
+    Erasures in_doubt;
+    std::set<StudentId> students_in_doubt;
+  };
+  using Done = std::function<void(Time, Findings)>;
+
+  // `backup_began` is an epoch. Requires that the session knows a layout.
+  LostErasures(Session& session, const Erasures& backed_up, std::uint64_t backup_began);
+  void find(Time now, Done done);
+
+ private:
+  struct Known {
+    PositionRecord erasure = ticket_alone({});
+    std::uint64_t lost_after = 0;  // An epoch.
+  };
+
+  void read(Time now, const std::function<void(const Entry&)>& take, const Session::Task& done);
+  void note(const StudentId& hash, const PositionRecord& erasure, std::uint64_t lost_after);
+  bool lacks(const PositionKey& key, const PositionRecord& erasure) const;
+  void check_places(Time now);
+  void check_place(const Entry& entry);
+  void finish(Time now);
+
+  Session& session_;
+  std::optional<BulkReader> reader_;
+  std::map<StudentId, Known> known_;
+  Erasures stored_;  // With the copies.
+  Findings findings_;
+  Done done_;
+};
+
+}  // namespace convoy::store

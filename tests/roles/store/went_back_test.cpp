@@ -1,0 +1,163 @@
+// Viewings that save through an edge while every disk of the store is put back to a snapshot.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "protocol/positions/clock_epoch.h"
+#include "roles/edge/position_writer.h"
+#include "roles/store/operated_store.h"
+
+namespace convoy::store {
+namespace {
+
+const PositionKey kAda{"ada", 7};
+constexpr Day kToday = 20'003;
+
+struct Tab {
+  std::uint64_t viewing = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t epoch = 0;
+};
+
+// The disks have the first tab's save. The backup has the second's.
+class TwoTabs : private PositionStore {
+ public:
+  explicit TwoTabs(bool first_before_the_upgrade = false) {
+    store.set_day(kToday);
+    if (first_before_the_upgrade) {
+      save_through_an_earlier_release(first, 1000);
+    } else {
+      EXPECT_TRUE(save(first, 1000, /*claim=*/true));
+    }
+    store.world.run_for(3s);
+    for (auto& [name, node] : store.nodes) snapshot_[name] = node.disk().contents;
+    EXPECT_TRUE(save(second, 50'000, /*claim=*/true));
+    store.world.run_for(1s);
+    backup = store.back_up(clock());
+    for (auto& [name, node] : store.nodes) node.stop();
+    for (auto& [name, node] : store.nodes) {
+      node.disk().contents = snapshot_.at(name);
+      node.start();
+    }
+    EXPECT_TRUE(store.run_until_ready(store.seeds()));
+  }
+
+  // On a new connection. It takes up an offer, and says whether it was acknowledged.
+  bool save(Tab& tab, Frame position, bool claim = false) {
+    wire::EdgeMessage answer;
+    const auto writer =
+        std::make_shared<PositionWriter>(static_cast<PositionStore&>(*this), kAda, tab.viewing,
+                                         [&](Time, const wire::EdgeMessage& got) { answer = got; });
+    store.await([&](Time now) {
+      writer->save(now, {++tab.sequence, position, {}, tab.epoch, claim});
+    });
+    if (const auto* offer = std::get_if<wire::Ticket>(&answer)) {
+      tab.epoch = offer->epoch;
+      return save(tab, position, claim);
+    }
+    const auto* saved = std::get_if<wire::Saved>(&answer);
+    if (saved != nullptr) tab.epoch = saved->epoch;
+    return saved != nullptr;
+  }
+
+  // It proposes nothing, and counts a ticket up when its own is not the highest.
+  void save_through_an_earlier_release(Tab& tab, Frame position) {
+    for (int tries = 0; tries < 3; ++tries) {
+      const PositionRecord save{{tab.epoch, tab.viewing, ++tab.sequence}, position};
+      const Ticket highest = store.write(kAda, save).record.value().highest_ticket();
+      if (highest == save.owner()) return;
+      tab.epoch = highest.epoch + 1;
+      store.write(kAda, ticket_alone({tab.epoch, tab.viewing}));
+    }
+    FAIL() << "it is never acknowledged";
+  }
+
+  std::uint64_t clock() const {
+    return epoch_of_day(kToday) + (12h - slow_by + store.world.now().time_since_epoch()) / 1us;
+  }
+
+  testing::OperatedStore store;
+  Tab first{1};
+  Tab second{2};
+  testing::Pages backup;
+  Duration slow_by{};
+
+ private:
+  void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
+    store.client.read(now, key, deadline, std::move(done));
+  }
+  void write(Time now, const PositionKey& key, const PositionRecord& record,
+             Callback done) override {
+    store.client.write(now, key, record, std::move(done));
+  }
+  std::uint64_t epoch_by_the_clock(Time, const PositionKey&) const override { return clock(); }
+
+  std::map<Address, testing::SimulatedDisk::Contents> snapshot_;
+};
+
+class WentBack : public ::testing::Test, public TwoTabs {};
+
+TEST_F(WentBack, ARestoreReplacesASaveOfSecondsBeforeTheBackup) {
+  EXPECT_EQ(store.restore(backup), "restored 1 positions");
+  EXPECT_EQ(store.place(), 50'000);
+}
+
+// The first tab was left open, and its ticket is the store's highest again.
+TEST_F(WentBack, ARestoreKeepsWhatWasSavedSinceUnderATicketFromBefore) {
+  ASSERT_TRUE(save(first, 70));
+  store.restore(backup);
+  EXPECT_EQ(store.place(), 70);
+}
+
+TEST_F(WentBack, ARestoreKeepsWhatAnEarlierReleasesEdgeSavedSince) {
+  Tab third{3};
+  for (Tab* tab : {&first, &third}) {
+    save_through_an_earlier_release(*tab, 70 + tab->viewing);
+    EXPECT_THAT(store.restore(backup), ::testing::HasSubstr("may have been saved since"));
+    EXPECT_EQ(store.place(), 70 + tab->viewing);
+  }
+}
+
+TEST_F(WentBack, TheOnlyDeviceThatPlaysSavesOn) {
+  EXPECT_TRUE(save(second, 50'125));
+  EXPECT_EQ(store.place(), 50'125);
+  EXPECT_FALSE(save(first, 70));
+}
+
+TEST_F(WentBack, ItGivesWayToASaveMadeSince) {
+  ASSERT_TRUE(save(first, 70));
+  EXPECT_FALSE(save(second, 50'125));
+  EXPECT_EQ(store.place(), 70);
+}
+
+TEST_F(WentBack, ItDoesSoThoughEveryClockIsNowSlow) {
+  slow_by = 1h;
+  ASSERT_TRUE(save(first, 70));
+  EXPECT_FALSE(save(second, 50'125));
+  EXPECT_EQ(store.place(), 70);
+}
+
+TEST_F(WentBack, ItGivesWayToAnEarlierReleasesSave) {
+  save_through_an_earlier_release(first, 70);
+  EXPECT_FALSE(save(second, 50'125));
+}
+
+// It tells only its day, and so might have been made since.
+TEST(KnownBug, AnEarlierReleasesSaveOnOldDisksSupersedesTheOnlyDevice) {
+  TwoTabs tabs(/*first_before_the_upgrade=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << "superseded",
+                          "superseded");
+}
+
+TEST_F(WentBack, OneReplicasRestartCostsNoTicket) {
+  ASSERT_TRUE(save(second, 50'125));
+  const std::uint64_t epoch = second.epoch;
+  store.world.run_for(1s);
+  store.node("a0").start();
+  ASSERT_TRUE(store.run_until_ready({"a0"}));
+  ASSERT_TRUE(save(second, 50'250));
+  EXPECT_EQ(second.epoch, epoch);
+}
+
+}  // namespace
+}  // namespace convoy::store
