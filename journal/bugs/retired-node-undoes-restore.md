@@ -1,7 +1,7 @@
 # A retired node that was seated again undid a restore
 
-**State:** fixed
-**Cost:** none
+**State:** fixed for a retired node
+**Cost:** a restore into the backup's own store writes twice for each missing position
 
 Found by an independent tester (a model). A node was replaced, its shard later lost every disk and was restored, and `replace` then seated the node again with its old folder. Places went back, and an erased student returned.
 
@@ -9,6 +9,9 @@ Found by an independent tester (a model). A node was replaced, its shard later l
 
 **Fix.** A node that takes a new seat discards all its positions, in the step that saves the layout. The shard counts it as an empty disk anyway.
 
-**What is left.** A member's own disk from before the loss, put back after the restore, still outranks what was restored. Running `restore` again mends that, as for any store that has gone back.
+A member's own old disk did the same. So a store's own backup now puts a save back as it was, if its ticket tells its time.
 
-**Tests.** `Restoring.ARetiredNodeThatIsSeatedAgainUndoesNothing`. `KnownBug.AnOldDiskThatReturnsAfterARestoreOutranksIt` shows the rest.
+**What is left.** A save of an earlier release, or one that was itself restored, still comes back as a restored one. An earlier release's could not be told from a save made since, and would hold off a later backup of its day.
+An old disk of a member outranks it until `restore` is run again, and that mends it only by [K2](K2.md)'s rule.
+
+**Tests.** `Restoring.ARetiredNodeThatIsSeatedAgainUndoesNothing` and `Restoring.AnOldDiskThatReturnsAfterwardsUndoesNothing`. `KnownBug.AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored` shows the rest.

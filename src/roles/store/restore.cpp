@@ -98,7 +98,7 @@ void Restore::choose_names(FirstIssuer source, const FirstIssuer& own) {
 
 // Before any position, so that none of an erased student's is ever shown.
 void Restore::mend_erasures(Time now) {
-  const bool own = backup_.store == session_.layout().store && !rename_;
+  const bool own = is_own_backup();
   lost_erasures_.emplace(session_, own ? backup_.erasures : LostErasures::Erasures(), backup_.began)
       .find(now, [this](Time then, LostErasures::Findings lost) {
         not_erased_ = std::move(lost.students_in_doubt);
@@ -146,26 +146,29 @@ void Restore::restore(Time now, const Entry& entry, const Done& done) {
 
 void Restore::mend(Time now, const Entry& entry, const PositionKey& key,
                    const PositionRecord& backed_up, const Result& stored,
-                   const PositionStore::Callback& finish) {
+                   const PositionStore::Callback& finish, bool ticket_written) {
   const PositionRecord held = stored.record.value_or(ticket_alone({}));
   const std::optional<PositionRecord> wanted = to_write(entry.key, backed_up, held);
   if (!stored.quorum || !wanted) return finish(now, stored);
-  if (!held.place() || wanted->owner() <= held.highest_ticket()) {
+  if (ticket_written || wanted->owner() <= held.highest_ticket()) {
     return session_.client().write(now, key, *wanted, finish);
   }
   // As for any viewing, the answer to its ticket shows every save that a lower one can have made.
   PositionRecord ticket = ticket_alone(wanted->owner());
-  ticket.day = std::max<Day>(held.day, 1);  // With none, the replicas would date it today.
+  // With none, the replicas would date it today.
+  ticket.day = std::max<Day>(held.place() ? held.day : wanted->day, 1);
   session_.client().write(now, key, ticket, [=, this](Time then, const Result& result) {
-    mend(then, entry, key, backed_up, result, finish);
+    mend(then, entry, key, backed_up, result, finish, /*ticket_written=*/true);
   });
 }
+
+bool Restore::is_own_backup() const { return backup_.store == session_.layout().store && !rename_; }
 
 // A store that has kept its course holds at least what any backup of it does.
 bool Restore::shows_a_step_back(const PositionRecord& backed_up,
                                 const PositionRecord& stored) const {
-  return backup_.store == session_.layout().store && backed_up.origin == Origin::kLive &&
-         stored.origin == Origin::kLive && backed_up.version > stored.version;
+  return is_own_backup() && backed_up.origin == Origin::kLive && stored.origin == Origin::kLive &&
+         backed_up.version > stored.version;
 }
 
 std::optional<PositionRecord> Restore::to_write(std::string_view key,
@@ -173,9 +176,9 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
                                                 const PositionRecord& stored) const {
   const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
   const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
+  PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
   if (stored.origin == Origin::kLive) {
     if (!backed_up.place()) return std::nullopt;
-    PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
     if (!stored.place()) {
       // The backup holds this very erasure, and so its save was made afterwards.
       const bool outlived = erasure != nullptr && erasure->version == stored.version;
@@ -202,7 +205,11 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
   const bool lacks =
       stored.origin == Origin::kNone || stored.version < restored.version ||
       (stored.version == restored.version && stored.place() && stored.day < restored.day);
-  return lacks ? std::optional(restored) : std::nullopt;
+  if (!lacks) return std::nullopt;
+  // As a restored one it would lose to any earlier save on an old disk of this store.
+  const bool as_it_was = is_own_backup() && backed_up.origin == Origin::kLive &&
+                         backed_up.place() && has_signed_ticket(decode_key(key), backed_up);
+  return as_it_was ? later : restored;
 }
 
 void Restore::count(const PositionRecord& backed_up, const PositionRecord& stored) {

@@ -43,7 +43,9 @@ class Restore {
   void restore(Time now, const Entry& entry, const Done& done);
   // `stored` is the store's latest answer.
   void mend(Time now, const Entry& entry, const PositionKey& key, const PositionRecord& backed_up,
-            const PositionStore::Result& stored, const PositionStore::Callback& finish);
+            const PositionStore::Result& stored, const PositionStore::Callback& finish,
+            bool ticket_written = false);
+  bool is_own_backup() const;
   // What to write for a record of the backup, if the store lacks it.
   std::optional<PositionRecord> to_write(std::string_view key, const PositionRecord& backed_up,
                                          const PositionRecord& stored) const;

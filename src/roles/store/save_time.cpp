@@ -4,13 +4,10 @@
 #include "roles/store/first_issuer.h"
 
 namespace convoy::store {
-namespace {
 
 bool has_signed_ticket(const PositionKey& key, const PositionRecord& save) {
   return is_signed(save.version.epoch, {without_prefix(key.student), key.lecture});
 }
-
-}  // namespace
 
 bool is_surely_earlier(const PositionKey& key, const PositionRecord& stored, std::uint64_t moment) {
   if (stored.day < day_of_epoch(moment)) return true;

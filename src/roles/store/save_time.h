@@ -7,8 +7,11 @@
 
 namespace convoy::store {
 
+// `key` is the stored one, here and below.
+bool has_signed_ticket(const PositionKey& key, const PositionRecord& save);
+
 // Whether the live save in `stored` was made before the store went back, which it did after
-// `moment`. `key` is the stored one.
+// `moment`.
 bool is_surely_earlier(const PositionKey& key, const PositionRecord& stored, std::uint64_t moment);
 
 // What a replica merges for a client's write. An earlier release's edge saves without proposing,

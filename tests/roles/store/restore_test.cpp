@@ -408,7 +408,7 @@ TEST_F(GoneBackInTime, ABackupsErasureDeletesWhatTheOldDisksHoldAndKeepsWhatFoll
 
 TEST(Restoring, ARetiredNodeThatIsSeatedAgainUndoesNothing) {
   OperatedStore store(2);
-  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  store.write(kAda, {{1, 1, 1}, 1000});
   const Address retired =
       OperatedStore::shard(store.client.layout().route(slot_for("ada")).source)[2];
   store.node("spare");
@@ -417,7 +417,7 @@ TEST(Restoring, ARetiredNodeThatIsSeatedAgainUndoesNothing) {
   const auto left_over = store.node(retired).disk().contents;
   store.node(retired).start();
   store.run<LayoutChange>(Replacement{"spare", retired}, 2);
-  play(store, kAda, 50'000, epoch_at(kMonday, 10));
+  store.write(kAda, {{2, 2, 1}, 50'000});
   const Pages backup = store.back_up();
   lose_shard_of(store, "ada");
   store.restore(backup);
@@ -430,14 +430,15 @@ TEST(Restoring, ARetiredNodeThatIsSeatedAgainUndoesNothing) {
   EXPECT_EQ(store.place(), 50'000);
 }
 
-TEST(KnownBug, AnOldDiskThatReturnsAfterARestoreOutranksIt) {
+// Her shard loses every disk and is restored. Then one disk from before her last save returns.
+std::optional<Frame> restored_under_an_old_disk(const std::function<void(OperatedStore&)>& save) {
   OperatedStore store(2);
-  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  store.write(kAda, {{1, 1, 1}, 1000});
   store.world.run_for(3s);
   testing::SimulatedStoreNode& node =
       store.node(OperatedStore::shard(store.client.layout().route(slot_for("ada")).source)[0]);
   const auto old_disk = node.disk().contents;
-  play(store, kAda, 50'000, epoch_at(kMonday, 10));
+  save(store);
   const Pages backup = store.back_up(epoch_at(kMonday, 11));
   lose_shard_of(store, "ada");
   store.restore(backup);
@@ -445,9 +446,31 @@ TEST(KnownBug, AnOldDiskThatReturnsAfterARestoreOutranksIt) {
   node.disk().contents = old_disk;
   node.start();
   store.world.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.place(), 50'000) << "it went back", "it went back");
-  store.restore(backup);
-  EXPECT_EQ(store.place(), 50'000);
+  return store.place();
+}
+
+TEST(Restoring, AnOldDiskThatReturnsAfterwardsUndoesNothing) {
+  const auto save = [](OperatedStore& store) { play(store, kAda, 50'000, epoch_at(kMonday, 10)); };
+  EXPECT_EQ(restored_under_an_old_disk(save), 50'000);
+}
+
+TEST(KnownBug, AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored) {
+  const std::optional<Frame> place = restored_under_an_old_disk([](OperatedStore& store) {
+    store.write(kAda, {{2, 2, 1}, 50'000});
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 50'000) << "it went back", "it went back");
+}
+
+TEST(Restoring, AnExpiredSaveOfTheStoresOwnIsLeftOut) {
+  OperatedStore store(2);
+  store.set_day(kMonday);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const Pages backup = store.back_up(epoch_at(kMonday, 11));
+  for (auto& [name, node] : store.nodes) node.retention_days = 5;
+  lose_shard_of(store, "ada");
+  store.set_day(kMonday + 9);
+  EXPECT_THAT(store.restore(backup), HasSubstr("1 positions, as they are older"));
+  EXPECT_EQ(store.place(), std::nullopt);
 }
 
 TEST(Restoring, KeepsLaterSavesAndSaysWhatItLeftOut) {
