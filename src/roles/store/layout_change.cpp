@@ -15,9 +15,8 @@ LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std
 
 LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
                            std::uint32_t seed)
-    : LayoutChange(session, new_shard, seed, /*accept_loss=*/false, [this](const auto& replies) {
-        return plan_new_shard(session_.layout(), replies, others_, copied_);
-      }) {}
+    : LayoutChange(session, new_shard, seed, /*accept_loss=*/false,
+                   std::bind_front(&LayoutChange::plan_move, this)) {}
 
 LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed,
                            bool accept_loss, Plan plan)
@@ -28,6 +27,31 @@ LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::u
       vote_(session.caller(), session.layout(), seed, accept_loss),
       writer_(session) {
   session_.at({}, [this](Time now) { look(now); });
+}
+
+// The old shards delete their copies when the move ends. So two of the new replicas must have run
+// since before the copy, as any that has restarted may have lost what it was given.
+Step LayoutChange::plan_move(const Caller::Replies& replies) {
+  const Layout& layout = session_.layout();
+  if (!layout.moving) return plan_new_shard(layout, replies, others_, copied_);
+  int unbroken = 0;
+  int silent = 0;
+  for (const Member& member : layout.shards.back()) {
+    const auto before = before_copy_.find(member.address);
+    const auto reply = replies.find(member.address);
+    if (before == before_copy_.end()) continue;
+    if (reply == replies.end()) {
+      ++silent;
+    } else if (reply->second.incarnation() == before->second.incarnation()) {
+      ++unbroken;
+    }
+  }
+  copied_ = copied_ && unbroken + silent >= 2;
+  if (copied_ && unbroken < 2) {
+    return {Step::Kind::kWait, "waiting for two replicas of the new shard"};
+  }
+  if (!copied_) before_copy_ = replies;
+  return plan_new_shard(layout, replies, others_, copied_);
 }
 
 void LayoutChange::look(Time now) {

@@ -22,6 +22,7 @@ class LayoutChange {
   LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed, bool accept_loss,
                Plan plan);
 
+  Step plan_move(const Caller::Replies& replies);
   void look(Time now);
   void look_again(Time now);
   void take(Time now, const Step& step);
@@ -36,6 +37,7 @@ class LayoutChange {
   std::set<std::string> steps_seen_;
   std::unique_ptr<BulkReader> reader_;
   BulkWriter writer_;
+  Caller::Replies before_copy_;
   bool begun_ = false;
   bool copied_ = false;
 };

@@ -85,6 +85,19 @@ TEST_F(OneFault, ANewShardsNodeThatDiesAsItIsSeatedGivesWayToAnother) {
   EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys);
 }
 
+TEST_F(OneFault, AMoveBeginsAgainIfTheNewShardLosesWhatItWasGiven) {
+  auto job = begin(spares);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.node("a1").stats().writes > 10; }));
+  ASSERT_TRUE(job->session().layout().moving);
+  for (const Address& address : spares) cluster.node(address).stop();
+  for (const Address& address : spares) {
+    cluster.node(address).disk().contents = {};
+    cluster.node(address).start();
+  }
+  EXPECT_TRUE(finish(std::move(job)).success);
+  EXPECT_EQ(cluster.read_many(kKeys), kKeys);
+}
+
 TEST_F(OneFault, ANodeOfAShardThatWasNeverAddedCanReplaceAReplica) {
   cluster.world.cut("a1", "c1");
   EXPECT_FALSE(finish(begin(spares)).success);
