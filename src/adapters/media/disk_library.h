@@ -54,6 +54,7 @@ class DiskLibrary : public Library {
   std::optional<LectureInfo> find(LectureId lecture,
                                   Rendition rendition = kStandardRendition) const override;
   bool unsure_of(LectureId lecture) const override { return catalogue()->unsure_of(lecture); }
+  bool lost() const override { return obstacle().has_value(); }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first,
                                     Rendition rendition = kStandardRendition) override;
 

@@ -46,6 +46,8 @@ class Library {
                                           Rendition rendition = kStandardRendition) const = 0;
   // This node cannot read whether the lecture exists. Another node may have it.
   virtual bool unsure_of(LectureId /*lecture*/) const { return false; }
+  // This node has lost its lectures, or has not got them yet, whatever other nodes have.
+  virtual bool lost() const { return false; }
   // Requires that find(lecture, rendition) succeeds and `first` is one of its frames.
   virtual std::unique_ptr<FrameReader> open(LectureId lecture, Frame first,
                                             Rendition rendition = kStandardRendition) = 0;

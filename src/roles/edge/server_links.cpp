@@ -243,6 +243,7 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
   server.promised_millislots = delivery_.promised_millislots();
   server.congested = delivery_.congested();
   server.guarded = delivery_.guarded();
+  server.unready = delivery_.unready();
   server.tightest = static_cast<wire::Shortage>(
       std::min(delivery_.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {

@@ -34,11 +34,12 @@ class ServerLinks : public LinkHandler {
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
     bool guarded = false;
+    bool unready = false;
     std::set<StreamId> streams;  // Open or opening here, by their ids on this link.
     stream_link::Orders orders;
     bool urgent = false;  // The orders should not wait for the next beat.
 
-    bool retiring() const { return entry.draining || !listed; }
+    bool retiring() const { return entry.draining || !listed || unready; }
     std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
     // Until when it is known to have both spoken and listened.
     Time in_touch() const { return std::min(heard, owes_since); }

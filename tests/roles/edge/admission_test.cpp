@@ -203,6 +203,22 @@ TEST_F(AdmittingToASlide, AClassThatIsKeptApartStillLeavesAnEdgeThatDrains) {
   EXPECT_FALSE(clients.front().told<wire::Handover>().empty());
 }
 
+TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
+  struct Lost : BenchLibrary {
+    std::optional<LectureInfo> find(LectureId, Rendition) const override { return {}; }
+    bool lost() const override { return true; }
+  } lost;
+  Host& host = world.host("unready");
+  StreamServer unready(host, lost, 10);
+  host.listen_for_nodes(unready);
+  host.add_actor(unready);
+  directory.servers.push_back({"unready", "unready"});
+  start(2, 10);
+  for (Frame i = 0; i < 30; ++i) play(i * 2000);
+  world.run_for(2s);
+  EXPECT_EQ(streams_served(), 10U);
+}
+
 using KnownBug = Admitting;
 
 // As the players of 3915fcf do. Nothing can make one go back to the speed that it holds a place
