@@ -28,7 +28,7 @@ Found by the overload benchmark. It shows in a rush, and again when the ceiling 
 **What failed.** Closing a server's guard at any way's first rise gave 4, 31, 32 and 41, and failed `Unstated.StopsAdmissions…`.
 The ways' ceilings together leave the link full, so it overflows again and again. 3915fcf gave the whole server a ceiling when one flow fell behind, which is what let one edge close the cluster.
 In one trace two servers shed, their streams moved to the third, and it went from 66 to 85 streams on a link for 63. It dropped no packet, but one edge's flow got half of its share.
-So I let a server's shed streams go at once if most had just come, as an edge does. That gave 14, and it lets viewers go although another server has room, so it was not kept.
+So I let a server's shed streams go at once if most had just come, as an edge does. That gave 5 and 14, which is within the spread, and it lets viewers go although another server has room. It was not kept.
 The simulator's link is one queue, in which no flow starves, so it does not show this side.
 Not built: taking the spared links' round trips, 15 ms above their least, for proof that the link is shared; and withholding frames from a way's newest streams once its backlog nears the lead.
 
