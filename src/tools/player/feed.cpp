@@ -105,8 +105,8 @@ bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage&
   const auto* admitted = std::get_if<wire::Admitted>(&message);
   if (admitted == nullptr || is_present(link.id()) || !requester_.has_asked(&link)) return false;
   const Request& request = *requester_.request();
-  return request.needs_its_rivals(now) && request.play().feed && admitted->due_in == 0s &&
-         request.play().lecture < kSyntheticLectures;
+  return request.needs_its_rivals(now) && request.play().feed && !request.play().book &&
+         admitted->due_in == 0s && request.play().lecture < kSyntheticLectures;
 }
 
 void Feed::on_close(Time now, LinkId link) {

@@ -201,7 +201,8 @@ export class Feed implements LinkEvents {
     // Rivals would crowd the link with their own copies of a large first frame.
     const small =
       this.listener.timeToCarry(request.play.rendition ?? STANDARD_RENDITION) < HEDGE_MS / 4;
-    const prompt = small && request.play.feed !== false && !message.due_in_ms;
+    const { feed, book } = request.play;
+    const prompt = small && feed !== false && !book && !message.due_in_ms;
     return prompt && request.needsItsRivals(this.routes.handshake);
   }
 
