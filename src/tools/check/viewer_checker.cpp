@@ -138,6 +138,7 @@ void ViewerChecker::on_served_by(Time now, std::string_view edge, std::string_vi
 
 void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
   witness_.note(now - start_, cause);
+  lost_in_wait_ = fed_at_ && !socket_rate_.flowing();
   note_outage(now - start_, cause);
 }
 
@@ -154,6 +155,7 @@ void ViewerChecker::on_rewound(Time now, Frame frame) {
 void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::string_view payload) {
   const Duration time = now - start_;
   ++witness_.findings.frames_received;
+  lost_in_wait_ = false;
   check_silence(time);
   if (recovery_.awaits_socket()) {
     if (!recovery_.awaits_source()) resume_feed(time, frame);
@@ -224,8 +226,9 @@ void ViewerChecker::on_ended(Time now) {
 }
 
 void ViewerChecker::on_save_sent(Time now, std::uint64_t sequence, Frame position) {
-  resume_.on_save_sent(now - start_, sequence, position,
-                       recovery_.awaits_socket() ? socket_order_.next() : std::nullopt);
+  resume_.on_save_sent(
+      now - start_, sequence, position,
+      recovery_.awaits_socket() || lost_in_wait_ ? socket_order_.next() : std::nullopt);
 }
 
 void ViewerChecker::on_saved(Time now, std::uint64_t sequence, Frame position) {
@@ -262,6 +265,7 @@ void ViewerChecker::end_feed(Duration time) {
   recovery_.abandon(time);
   socket_rate_.end_run(time);
   fed_at_.reset();
+  lost_in_wait_ = false;
   backlog_until_.reset();
 }
 

@@ -89,6 +89,7 @@ class ViewerChecker final : public ViewerEvents {
   ResumeChecker resume_{witness_};
   RecoveryChecker recovery_{witness_};
 
+  bool lost_in_wait_ = false;       // Told that frames which had not begun yet will not come.
   std::optional<Duration> fed_at_;  // The last sign of a feed that is owed. Absent if none is.
   // What a doubted edge had sent comes all at once, until then. The new run begins after it.
   std::optional<Duration> backlog_until_;

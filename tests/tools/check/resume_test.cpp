@@ -121,6 +121,31 @@ TEST_F(Resume, ASeekAndAStopAreSaved) {
               ElementsAre(broke("resume", "was not saved"), broke("resume", "was not saved")));
 }
 
+class WaitingForAStream : public Resume {
+ protected:
+  // The screen plays from a buffer that ends at frame 140, and saves that frame 0.6 s before it.
+  std::vector<std::string> save_ahead(bool lost) {
+    saves = false;
+    play(0);
+    events.on_feed_halted(now);
+    events.on_feed_started(now, 140, speed, kSyntheticFrames, false);
+    receives = false;
+    flow(4960ms);
+    if (lost) events.on_feed_lost(now, "no_slot");
+    save(140);
+    flow(600ms);
+    return violations();
+  }
+};
+
+TEST_F(WaitingForAStream, AVictimsPlaceIsTheEndOfTheBuffer) {
+  EXPECT_THAT(save_ahead(true), IsEmpty());
+}
+
+TEST_F(WaitingForAStream, NobodyElseMaySaveAheadOfTheScreen) {
+  EXPECT_THAT(save_ahead(false), Contains(broke("resume", "without a save")));
+}
+
 TEST_F(Resume, OnlyTheLossOfTwoReplicasExcusesAMissingAcknowledgement) {
   acknowledges = false;
   play(0);
