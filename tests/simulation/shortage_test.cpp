@@ -300,6 +300,23 @@ TEST(Shortage, AnEdgeThatIsCutOffFromItsViewersAloneFreesTheirSlots) {
   EXPECT_GT(simulation.verdict(audience).victims, 300 - kViewers);
 }
 
+TEST(Shortage, AnEdgeThatIsCutOffFromAFewOfItsViewersFreesTheirSlots) {
+  Simulation simulation(kSeed, {.edges = 2, .stream_servers = 20, .slots = 30});
+  TraceBuilder campus(kSeed, "campus");
+  campus.add_loners(90, 0s, 2s, 0);
+  const std::size_t few = simulation.add({campus.build(), 25s});
+  TraceBuilder builder(kSeed);
+  builder.add_loners(478, 0s, 2s, 100);
+  const std::size_t others = simulation.add({builder.build(), 25s});
+  simulation.run_until(8s);
+  EdgeNode& edge = simulation.cluster().busiest_edge();
+  simulation.cluster().cut(edge.name(), simulation.machine_of(few).address(), edge);
+  simulation.cluster().cut(simulation.machine_of(few).address(), edge.name(), edge);
+  simulation.at(22s, [&] { simulation.cluster().repair(edge); });
+  finish_with_no_harm_to(simulation, {few, others});
+  EXPECT_GT(simulation.verdict(few).victims, 32);
+}
+
 TEST(Shortage, ARestartedServerRefillsTheReserveBeforeItTakesNewcomers) {
   Simulation simulation(kSeed, {.stream_servers = 14, .slots = 50});
   TraceBuilder builder(kSeed);

@@ -13,8 +13,6 @@ constexpr Duration kLookEvery = 25ms;
 // By then a player that was offered another edge has moved, or has been refused there. One who has
 // let two offers pass is let go.
 constexpr Duration kTimeToMove = promise::kRecovery;
-// Fewer are the troubles of single homes, which the reserve absorbs.
-constexpr double kShareUnreachable = 0.25;
 
 }  // namespace
 
@@ -22,8 +20,7 @@ Time Shedding::poll(Time now) {
   if (now < next_look_) return next_look_;
   if (admission_.look(now) && began_ == kNever) began_ = next_shed_ = now;
   if (now >= next_shed_) shed(now);
-  if (now >= next_sweep_ &&
-      admission_.room().links().share_silent_for(promise::kUnreachable) >= kShareUnreachable) {
+  if (now >= next_sweep_ && admission_.room().links().share_silent_for(promise::kUnreachable) > 0) {
     next_sweep_ = now + promise::kVictimRetry;
     free_slots_of_unreachable(now);
   }
