@@ -1,6 +1,6 @@
 # K30: tests that were loosened after a failing run
 
-**State:** partly fixed
+**State:** fixed, but for the stall that the ten-slot seeds still find
 
 **Cost:** none
 
@@ -8,7 +8,7 @@ Found by a reading of the journal. A model that had loosened none of them examin
 
 | Test | Verdict |
 |---|---|
-| The overload seeds' slots | Back at 10, for one seed in 100, with [K14](k14-buffered-speed-change.md) |
+| The overload seeds' slots | Back at 10, for one seed in 100, with [K14](k14-buffered-speed-change.md), and with the two-device students. [One of 4,000 such runs still fails](overtaken-seek-loses-stream.md) |
 | `renditions.test.ts` | [The old test was wrong](K30-renditions.md) |
 | `MachineGauges` | The old limit is back in `TellAPartOfACoreToWithinATenth`. The result depends on how idle the cores are, which the test now supplies |
 | `Detection.ADeafServer…` | The old test was wrong. It gave a server up after 580 ms without an echo, 180 of them silent. A blackout of 250 ms leaves 680 ms of both, and `TheSilenceAfterABlackoutBetweenNodes…` demands that it is no death. The present limit still fails an edge that counts from the last frame |

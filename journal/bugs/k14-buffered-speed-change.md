@@ -22,6 +22,6 @@ Seeds on a server of 10 slots then showed four more leaks, all mended:
 We expected the last two to end the failures, and they changed nothing that we could measure: 14 of 4,210 seeds failed before them, and 7 of 1,381 after. In most of those, sleeping devices
 had come back as victims and taken the reserve of one slot. Without such devices 2 of 4,000 failed, before the second leak was mended. One of the two was that leak.
 
-**What still needs the reserve,** because no action can be refused for it: a fast shared stream that fills a buffer, and a seek that is admitted after the viewer has overtaken it. A reserve of one slot can be too little for those.
+**What still needs the reserve,** because no action can be refused for it: a fast shared stream that fills a buffer, and [a seek that is admitted after the viewer has overtaken it](overtaken-seek-loses-stream.md). A reserve of one slot can be too little for those.
 
-**Test.** `Overload.AResumeFromTheBufferIsRefusedIfItWouldHaveNoSlot` was the expected failure. `Admitting` and `tests/scenarios/refusals.txt` have the parts. One seed in 100 runs on 10 slots again, without the sleeping devices. The script and its control exit 0.
+**Test.** `Overload.AResumeFromTheBufferIsRefusedIfItWouldHaveNoSlot` was the expected failure. `Admitting` and `tests/scenarios/refusals.txt` have the parts. One seed in 100 runs on 10 slots again. The script and its control exit 0.

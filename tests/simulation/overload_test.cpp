@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -64,6 +66,36 @@ TEST(Overload, AResumeFromTheBufferIsRefusedIfItWouldHaveNoSlot) {
   finish_with_no_harm_to(simulation, {audience});
   EXPECT_GT(simulation.findings(audience).refusals.at("no_slot"), 0);
   EXPECT_THAT(simulation.findings(audience).outages, IsEmpty());
+}
+
+// Nine classes fill a server of ten slots. One student of each seeks a few frames ahead, which the
+// class's stream can serve, and before that is admitted goes on to frames that need a slot.
+std::vector<std::string> problems_of_scrubbing_for(Duration length) {
+  Simulation simulation(kSeed,
+                        {.edges = 1, .stream_servers = 1, .slots = 10, .viewer_distance = 40ms});
+  TraceBuilder builder(kSeed);
+  for (LectureId lecture = 0; lecture < 9; ++lecture) {
+    builder.add_cohort(2, 1s, lecture, 0);
+    const std::uint32_t student = builder.add_student();
+    const Duration begins = 8s + lecture * 1s;
+    builder.add(1s, student, Action::kPlay, lecture, 0);
+    builder.add(begins, student, Action::kSeek, lecture, frames_in(begins - 1s, kNormalSpeed) + 3);
+    for (Duration after = 40ms; after <= length; after += 70ms)
+      builder.add(begins + after, student, Action::kSeek, lecture, 5000);
+  }
+  const std::size_t audience = simulation.add({builder.build(), 30s, 0s});
+  simulation.finish();
+  EXPECT_GE(simulation.findings(audience).refusals.at("no_slot"), 9);
+  return simulation.broken_promises(audience);
+}
+
+TEST(Overload, ARefusedSeekLeavesTheOldStreamPlayingThoughTheOneBeforeItWasAdmitted) {
+  EXPECT_THAT(problems_of_scrubbing_for(110ms), IsEmpty());
+}
+
+TEST(KnownBug, AReserveOfOneSlotLetsAScreenStall) {
+  const std::vector<std::string> problems = problems_of_scrubbing_for(700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, IsEmpty()), "no frame on the screen");
 }
 
 TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {

@@ -1,5 +1,5 @@
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "simulation/harness/random_run.h"
 
@@ -31,17 +31,6 @@ TEST_P(Seeds, KeepThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
-
-// About one seed in 400 shows it. The search begins at one that does, to be quick.
-TEST(KnownBug, AReserveOfOneSlotLetsAScreenStall) {
-  const std::string stall = "no frame on the screen";
-  std::string problems;
-  for (std::uint32_t seed = 1653; seed < 8000 && problems.find(stall) == problems.npos; ++seed) {
-    const RunResult result = run_seed(seed, Weather::kTenSlots, /*always_unruly=*/true);
-    problems = fmt::format("{}", fmt::join(result.problems, "\n"));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problems, ""), stall);
-}
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {
   std::set<std::uint64_t> fingerprints;

@@ -12,6 +12,9 @@ inline constexpr Duration kSettlingTime = 5s;
 // How often a viewer who can wait looks for a stream that will pass.
 inline constexpr Duration kLookEvery = 1s;
 
+// A viewer can go back to the stream that they left this long ago. A brake can spread that much.
+inline constexpr Duration kWayBack = 500ms;
+
 // Time for a distant player to connect, be admitted and tell the old edge.
 inline constexpr Duration kHandoverNotice = 1500ms;
 

@@ -87,14 +87,42 @@ bool Plays::is_promised(const Spot& spot, Duration patience) const {
          spot.frame - nearest.frame <= frames_in(reach, spot.group.speed);
 }
 
+void Plays::keep_way_back(Time now, Viewer& viewer) {
+  if (viewer.state() != Viewer::State::kMember || stream_of_own(viewer) != 0) return;
+  SharedStream& present = *viewer.seat.stream();
+  Viewer::Patience& patience = viewer.patience;
+  // One who scrubs may never have seen the streams in between.
+  if (now < patience.may_return_until_ && present.id() != patience.left_) return;
+  patience.left_ = present.id();
+  patience.may_return_until_ = now + edge_rules::kWayBack;
+  present.keep_sent_frames(patience.may_return_until_);
+}
+
+SharedStream* Plays::way_back(Time now, const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  // The frames that were missed come at once, which only a report keeps within the rate.
+  if (now >= viewer.patience.may_return_until_ || request.books() || !request.play.reports) {
+    return nullptr;
+  }
+  SharedStream* left = table_.find(viewer.patience.left_);
+  const Frame frame = *request.play.frame;
+  const bool serves = left != nullptr && left->group() == request.group() &&
+                      !left->members().empty() && frame <= left->next() &&
+                      left->can_serve(now, frame);
+  return serves ? left : nullptr;
+}
+
 void Plays::admit_patient(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
   const StreamId except = stream_of_own(viewer);
   if (!answers_.confirm(now, viewer)) return;
   viewer.request->promised = play.book;
   viewer.request->stream = nullptr;
+  SharedStream* left = way_back(now, viewer);
+  keep_way_back(now, viewer);
   answers_.admit(now, viewer, {});
   viewer.patience.until_ = now + play.patience;
+  if (left != nullptr) return table_.seat_behind(now, viewer, *left, *play.frame);
   wait_for(now, viewer, *play.frame, except);
 }
 
@@ -172,6 +200,7 @@ void Plays::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
   if (!answers_.confirm(now, viewer)) return;
   const Frame frame = *viewer.request->play.frame;
   viewer.request->stream = &stream;
+  keep_way_back(now, viewer);
   answers_.admit(now, viewer, std::max(stream.schedule().due(frame) - now, Duration{}));
   table_.seat(now, viewer, stream, frame);
 }
@@ -306,9 +335,10 @@ void Plays::on_running(Time now, SharedStream& stream) {
 
 void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
   const bool unreadable = short_of == wire::Shortage::kMedia;
-  if (!unreadable) short_of_slots_until_ = now + kShortage;
+  const bool unanswered = short_of == wire::Shortage::kNone;
+  if (!unreadable && !unanswered) short_of_slots_until_ = now + kShortage;
   // Then the shortage may be this edge's alone, and players should ask another.
-  const bool local = !unreadable && table_.sources().links().misses_a_server();
+  const bool local = unanswered || (!unreadable && table_.sources().links().misses_a_server());
   const wire::RefusalReason reason = unreadable ? wire::RefusalReason::kNoMedia
                                      : local    ? wire::RefusalReason::kEdgeFull
                                                 : wire::RefusalReason::kNoSlot;

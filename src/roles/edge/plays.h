@@ -85,6 +85,10 @@ class Plays {
   bool lacks_promise(Time now, const Viewer& parked) const;
   // Returns what the stream will take.
   std::uint64_t note_promise(const Viewer& parked);
+  // A player may overtake an action that is being admitted. If the next one is refused, it goes on
+  // with the old video, and is owed a stream for that.
+  static void keep_way_back(Time now, Viewer& viewer);
+  SharedStream* way_back(Time now, const Viewer& viewer);
   void admit_patient(Time now, Viewer& viewer);
 
   StreamTable& table_;

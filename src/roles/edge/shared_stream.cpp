@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "roles/edge/edge_rules.h"
 
 namespace convoy {
 namespace {
@@ -177,7 +178,8 @@ void SharedStream::receive(Time now, Frame first, HeldFrames::Payloads payloads)
   // A frame stays until the next is due, as a merge may bring viewers who have not had it yet.
   Frame needed = std::min(next_, earliest_needed());
   for (const Viewer* viewer : behind()) needed = std::min(needed, viewer->seat.behind_at_);
-  while (held_.first() < needed && schedule_.due(held_.first() + 1) < now) held_.drop_first();
+  const Time past = now < keeps_sent_until_ ? now - edge_rules::kWayBack : now;
+  while (held_.first() < needed && schedule_.due(held_.first() + 1) < past) held_.drop_first();
 }
 
 void SharedStream::start(Time when, int batch) {

@@ -70,6 +70,8 @@ class SharedStream {
   void notice_brake(const Viewer& viewer);
   // No message will span this frame, so that a viewer can leave just before it.
   void cut_before(Frame frame) { cuts_.emplace(frame, kNoViewer); }
+  // Until then it holds each frame for a while after sending it.
+  void keep_sent_frames(Time until) { keeps_sent_until_ = until; }
   // Replaces the viewer's earlier halt.
   void halt_before(Viewer& viewer, Frame frame);
 
@@ -149,6 +151,7 @@ class SharedStream {
   Frame first_braked_ = Brake::kNoFrame;  // No member in step has a hold before this frame.
   std::map<std::pair<Frame, LinkId>, Viewer*> waiters_;
   std::set<std::pair<Frame, LinkId>> cuts_;  // Each with the viewer who halts there.
+  Time keeps_sent_until_;
   bool scheduled_ = false;
   bool running_ = false;
 };

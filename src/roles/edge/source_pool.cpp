@@ -142,10 +142,11 @@ Time SourcePool::poll(Time now) {
 void SourcePool::tend_opening(Time now, StreamId stream) {
   Source& source = *sources_.at(stream);
   if (now < source.yields_until) return;
+  const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
+  const bool unanswered = tap.server != nullptr && links_.suspect(now, *tap.server);
   if (now < source.request.deadline) {
-    const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
     if (tap.server != nullptr) {
-      if (links_.suspect(now, *tap.server)) try_server(now, stream, source);
+      if (unanswered) try_server(now, stream, source);
       return;
     }
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
@@ -157,7 +158,10 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   // Beside those that could not read it, only a server that is still trying has been asked.
   const bool unreadable = !source.starved_on.empty() && source.tried.size() <= 1;
   close(stream);
-  listener_.on_no_slot(now, stream, unreadable ? wire::Shortage::kMedia : links_.tightest());
+  listener_.on_no_slot(now, stream,
+                       unreadable   ? wire::Shortage::kMedia
+                       : unanswered ? wire::Shortage::kNone
+                                    : links_.tightest());
 }
 
 void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& delivery) {

@@ -28,7 +28,8 @@ class SourcePool : ServerLinks::Listener {
     virtual void on_frames_done(Time now, StreamId stream) = 0;
     // A server has shed it, and no other takes it. `on_no_slot` follows.
     virtual void on_shed(Time now, StreamId stream) = 0;
-    // After either of these two, the stream is closed.
+    // After either of these two, the stream is closed. Nothing is short if a server that seemed to
+    // have room has fallen silent.
     virtual void on_no_slot(Time now, StreamId stream, wire::Shortage short_of) = 0;
     virtual void on_source_lost(Time now, StreamId stream) = 0;
     // When the earliest of its viewers was admitted. The newest streams are given up first.

@@ -77,6 +77,13 @@ void StreamTable::seat(Time now, Viewer& viewer, SharedStream& stream, Frame fir
   review(stream);
 }
 
+void StreamTable::seat_behind(Time now, Viewer& viewer, SharedStream& stream, Frame first) {
+  stream.seat_merged(viewer, first);
+  name_server(now, viewer);
+  schedule_release(stream);
+  review(stream);
+}
+
 void StreamTable::skip_to(Time now, SharedStream& stream, Frame first) {
   stream.skip_to(first);
   stream.steer(std::max(now, stream.start_time), first, 0, stream.batch());

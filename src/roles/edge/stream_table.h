@@ -43,6 +43,8 @@ class StreamTable : SourcePool::Listener {
   const std::map<StreamId, SharedStream>& streams() const { return streams_; }
 
   void seat(Time now, Viewer& viewer, SharedStream& stream, Frame first);
+  // For a viewer whose first frame the stream has sent already, and still holds.
+  void seat_behind(Time now, Viewer& viewer, SharedStream& stream, Frame first);
   void unseat(Viewer& viewer);
   // For a stream that has just got its first frames: it begins at this later one instead.
   void skip_to(Time now, SharedStream& stream, Frame first);

@@ -104,6 +104,9 @@ struct Viewer {
     friend Viewer;
     std::optional<Frame> parked_at_;
     Time until_;
+    // The shared stream that an action has just taken the viewer off.
+    StreamId left_ = 0;
+    Time may_return_until_;
   };
 
   // Where a victim of a failure is in saving the place where they stand.

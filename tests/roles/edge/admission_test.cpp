@@ -592,6 +592,17 @@ TEST_F(Admitting, AStartWithNoSlotJoinsNoStreamWhoseServerIsOutOfTouch) {
   EXPECT_EQ(late.told<wire::Refused>().size(), 1U);
 }
 
+// `no_slot` would end the player's tries at other edges.
+TEST_F(Admitting, AServersBriefSilenceIsNoLackOfSlots) {
+  start(1);
+  world.run_for(1s);
+  world.cut("edge", "stream0");
+  const Client& late = play(0);
+  world.run_for(400ms);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).reason, RefusalReason::kEdgeFull);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).short_of, Shortage::kNone);
+}
+
 // Each of ten servers of 15 slots keeps a slot and a half.
 TEST_F(Admitting, NewcomersGetEverySlotBeyondTheReserve) {
   start(10, 15);

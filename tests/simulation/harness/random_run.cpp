@@ -127,7 +127,7 @@ std::vector<Weather> weathers_of(std::uint32_t seed) {
   return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
 
-RunResult run_seed(std::uint32_t seed, Weather weather, bool always_unruly) {
+RunResult run_seed(std::uint32_t seed, Weather weather) {
   Random random(seed);
   const int viewers = any_of(random, {12, 24, 48});
   const Shape shape = draw_shape(random, weather, viewers + 8);
@@ -147,10 +147,7 @@ RunResult run_seed(std::uint32_t seed, Weather weather, bool always_unruly) {
   }
   const std::size_t newcomers =
       simulation.add(restless(random, shape, "new", 4, kHealedBy, kNewcomersLeave));
-  // Each that comes back is a victim, and a reserve of one slot has no room for several.
-  const std::vector<std::size_t> unruly = weather == Weather::kTenSlots && !always_unruly
-                                              ? std::vector<std::size_t>()
-                                              : add_unruly(simulation, random);
+  const std::vector<std::size_t> unruly = add_unruly(simulation, random);
   const Nemesis nemesis(simulation, random(), weather, kFaultsFrom, kFaultsTo);
   simulation.finish();
 

@@ -25,8 +25,7 @@ struct SeedRange {
 SeedRange seeds_to_run(std::uint32_t one_in = 1);
 
 // The seed decides the cluster's size and settings, the viewers and each fault.
-// A server of ten slots gets the students with two devices only with `always_unruly`.
-RunResult run_seed(std::uint32_t seed, Weather weather, bool always_unruly = false);
+RunResult run_seed(std::uint32_t seed, Weather weather);
 // Those that the seed is run in.
 std::vector<Weather> weathers_of(std::uint32_t seed);
 
