@@ -84,7 +84,7 @@ No browser test, audit or `spin` search was run. The tests that this check added
 | `Actions.AFullBufferHalts…` | A booking comes first | As strict |
 | `GoneBackInTime`, the storm, `Multicast`, `BenchLibrary`, `ControlPlane`, `Proxy` | Fixtures gained a time, a mode or a setting | The same limits and draws |
 | Former `KnownBug` tests of `Stranded`, `Restarts`, `Margins`, `Overload` and the web player, `DamagedDisk.*`, `CoursePlatform.*` | They demand the mended behaviour | As strict, or stricter |
-| Seed 346 of `random-faults.test.ts` | Nothing | The judge is wrong, as a replay showed. The page froze with frames up to 1015 in its buffer, before 1013 was due, and the screen had not stalled. It alone fails of 0 to 1999. The judge is unchanged |
+| Seed 346 of `random-faults.test.ts` | Nothing | The judge is wrong, as a replay showed. The page froze with frames up to 1015 in its buffer, before 1013 was due, and the screen had not stalled. It alone failed of 0 to 1999. The judge now excuses a frame only if it had reached the page when the page froze, before it was due, and no recovery followed. The seed is in every run |
 | [A backup with no issuer](bugs/no-issuer-backup-goes-to-other-platform.md) | Its script ends at the refusal | The fix is sound: it refuses before it writes. Its test was weaker than the script, with no lost store, no viewer and no `--issuer none`. `StoreCommands.ABackupWithNoIssuerStaysApart…` has them, and passes. It writes the old backup itself |
 
 | Claim | Verdict |

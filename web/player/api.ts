@@ -149,7 +149,7 @@ export class Api {
   /** Whether the edge is there, and would take the token. */
   async reaches(edge: string, lecture: number): Promise<boolean> {
     try {
-      const response = await this.fetchFrom(edge, `lectures/${lecture}`);
+      const response = await this.fetchFrom(edge, `lectures/${lecture}`, "no-store");
       await response.text();
       return isFromAnEdge(response) && response.status !== 401;
     } catch {
@@ -158,11 +158,12 @@ export class Api {
   }
 
   async json<Answer>(path: string): Promise<Answer> {
-    return (await (await this.get(path)).json()) as Answer;
+    // After Back a browser would answer from its cache, with an old place.
+    return (await (await this.get(path, "no-store")).json()) as Answer;
   }
 
-  async blob(path: string): Promise<Blob> {
-    return (await this.get(path)).blob();
+  async blob(path: string, cache: RequestCache = "default"): Promise<Blob> {
+    return (await this.get(path, cache)).blob();
   }
 
   openSocket(edge: string, first?: string): WebSocket {
@@ -201,11 +202,11 @@ export class Api {
     return this.renewal;
   }
 
-  private async get(path: string): Promise<Response> {
-    let response = await this.askAnyEdge(path);
+  private async get(path: string, cache: RequestCache): Promise<Response> {
+    let response = await this.askAnyEdge(path, cache);
     if (response.status === 401 && this.credentials.refreshToken) {
       await Promise.race([this.renewToken(), delay(TIMEOUT_MS)]);
-      response = await this.askAnyEdge(path);
+      response = await this.askAnyEdge(path, cache);
     }
     if (response.ok) return response;
     const wait = response.status === 403 && Number(response.headers.get("Retry-After"));
@@ -215,7 +216,7 @@ export class Api {
     throw error;
   }
 
-  private async askAnyEdge(path: string): Promise<Response> {
+  private async askAnyEdge(path: string, cache: RequestCache): Promise<Response> {
     const otherEdges = pageEdges().get(this.home) ?? [];
     const from = Math.floor(Math.random() * otherEdges.length);
     const others = [...otherEdges, ...otherEdges].slice(from, from + MOST_OTHER_EDGES);
@@ -223,7 +224,7 @@ export class Api {
     const anyAnswer = (): Promise<Response | undefined> =>
       Promise.any(attempts).catch(() => undefined);
     for (const host of new Set([this.host, this.home, ...others])) {
-      attempts.push(this.ask(host, path));
+      attempts.push(this.ask(host, path, cache));
       if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
     }
     const response = await anyAnswer();
@@ -231,9 +232,9 @@ export class Api {
     return response;
   }
 
-  private async ask(host: string, path: string): Promise<Response> {
+  private async ask(host: string, path: string, cache: RequestCache): Promise<Response> {
     const { token } = this;
-    const response = await this.fetchFrom(host, path);
+    const response = await this.fetchFrom(host, path, cache);
     if (response.ok) this.provenToken = token;
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
     if (!answered) throw new HttpError(503);
@@ -241,12 +242,15 @@ export class Api {
     return response;
   }
 
-  private fetchFrom(host: string, path: string): Promise<Response> {
-    return fetch(`${this.server.protocol}//${host}/v1/${path}`, {
-      headers: { Authorization: `Bearer ${this.token}` },
+  private async fetchFrom(host: string, path: string, cache: RequestCache): Promise<Response> {
+    const { token } = this;
+    const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
+      headers: { Authorization: `Bearer ${token}` },
       signal: AbortSignal.timeout(TIMEOUT_MS),
-      // After Back a browser answers from its cache, with an old place. Files have their own rules.
-      cache: /\/(poster|captions)/.test(path) ? "default" : "no-store",
+      cache,
     });
+    // Its key may have been retired since.
+    if (response.status === 401 && token === this.provenToken) this.provenToken = undefined;
+    return response;
   }
 }

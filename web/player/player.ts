@@ -19,6 +19,7 @@ import { gestureBegan } from "./ui/gesture.js";
 import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { parseTime } from "./ui/time.js";
+import { Visibility } from "./ui/visibility.js";
 
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
@@ -62,6 +63,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this,
   );
   private readonly device = new Device(this.controls);
+  private readonly picture = new Visibility(this.controls.part("picture"), 0);
   private readonly startMoment = new StartMoment();
   private presentation?: Presentation;
   private api?: Api;
@@ -99,7 +101,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   get currentTime(): number {
-    return (this.session?.position ?? this.startFrame() ?? 0) / FRAMES_PER_SECOND;
+    const lecture = this.getAttribute("lecture");
+    const start = lecture === null ? undefined : this.startMoment.frameFor(lecture);
+    return (this.session?.position ?? start ?? 0) / FRAMES_PER_SECOND;
   }
 
   set currentTime(seconds: number) {
@@ -230,7 +234,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.startMoment.set(frame, null);
     if (frame !== undefined && !this.session?.viewing) this.session?.startAt(frame);
     // It belongs to the lecture that is named when the page's script has finished.
-    queueMicrotask(() => this.startFrame());
+    queueMicrotask(() => this.claimStart());
   }
 
   /** A viewing is one student's, so the next student's lecture is loaded anew. */
@@ -329,7 +333,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const seconds = Number(this.getAttribute("buffer") ?? NaN) || DEFAULT_LIMITS.seconds;
     return {
       lecture: Number(this.getAttribute("lecture")),
-      frame: this.startFrame(),
+      frame: this.claimStart(),
       speed: this.controls.preferences.speed,
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
       departures,
@@ -339,9 +343,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     };
   }
 
-  private startFrame(): number | undefined {
+  private claimStart(): number | undefined {
     const lecture = this.getAttribute("lecture");
-    return lecture === null ? undefined : this.startMoment.frameFor(lecture);
+    return lecture === null ? undefined : this.startMoment.claim(lecture);
   }
 
   private present(api: Api, session: Session): void {
@@ -353,6 +357,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       canvas: this.controls.part("picture"),
       captionBox: this.controls.part("captions"),
       speakers,
+      playsAtOnce: this.playWhenReady,
       onPainted: (frame) => this.dispatchEvent(new CustomEvent("frame", { detail: frame })),
       onTick: () => session.tick(),
       onSilenced: () => session.pause(),
@@ -362,7 +367,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
     this.onPreferences(this.controls.preferences);
     // The page may have set these while the lecture was loading.
-    const frame = this.startFrame();
+    const frame = this.claimStart();
     if (frame !== undefined) session.startAt(frame);
     const { speed } = this.controls.preferences;
     if (speed !== session.speed) void session.setSpeed(speed);
@@ -377,6 +382,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.device.follow(this.session);
     const viewing = this.session?.viewing;
     if (!viewing) return;
+    viewing.place.setWatched(this.picture.inWindow);
     this.presentation?.sound?.follow(viewing);
     this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";

@@ -3,7 +3,7 @@ import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
-import { type Offer, OtherPlace, type Sight } from "./core/other-place.js";
+import { type Offer, type OfferPart, OtherPlace, type Sight } from "./core/other-place.js";
 import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage, RefusalReason, Stored } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
@@ -42,6 +42,8 @@ export class Session implements Environment {
   readonly dialsInTurn: boolean;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
+  /** The latest play has ended in a pause, to ask about the offer. */
+  asked = false;
   private readonly dialler: Dialler;
   /** Names this student's place in this lecture. */
   private readonly record: string;
@@ -165,8 +167,8 @@ export class Session implements Environment {
   }
 
   /** Here and below, `began` is when the student began to click or press. */
-  declineOffer(began = this.now()): void {
-    this.otherPlace.decline(began);
+  declineOffer(began = this.now(), pressed?: OfferPart): void {
+    this.otherPlace.decline(began, pressed);
   }
 
   /** For a student who comes back to this page, and may have watched somewhere else meanwhile. */
@@ -184,6 +186,7 @@ export class Session implements Environment {
   /** `askedAt` is earlier than now if the play has waited for the lecture or its sound. */
   play(began = this.now(), askedAt = this.now()): void {
     if (this.offer) this.otherPlace.choose(began);
+    this.asked = false;
     this.options.sockets.onUsed(this);
     if (this.position >= this.lecture.frames) this.seek(0);
     if (!this.viewing || this.viewing.stopped) this.beginViewing(askedAt);
@@ -270,6 +273,7 @@ export class Session implements Environment {
   /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
   tick(): void {
     if (this.mustAsk) this.viewing?.pause();
+    this.asked = (this.asked || this.mustAsk) && this.offer !== undefined;
     this.mustAsk = false;
     const { departures, sockets } = this.options;
     if (this.viewing) this.viewing.mayStayConnected = sockets.mayStayConnected(this);

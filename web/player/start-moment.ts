@@ -8,7 +8,7 @@ let link: { time: string | null; lecture: string } | undefined;
  * one it would overwrite the student's place.
  */
 export class StartMoment {
-  /** With no `lecture` yet, it goes to the next one that is asked about. */
+  /** With no `lecture` yet, it goes to the next one that is opened. */
   private wish?: { frame?: number; lecture: string | null };
 
   set(frame: number | undefined, lecture: string | null): void {
@@ -17,15 +17,23 @@ export class StartMoment {
 
   /** Once the lecture has played, it goes on from the student's place if it is loaded again. */
   spend(lecture: string): void {
-    if (this.frameFor(lecture) !== undefined) this.set(undefined, lecture);
+    if (this.claim(lecture) !== undefined) this.set(undefined, lecture);
   }
 
-  frameFor(lecture: string): number | undefined {
-    const query = new URLSearchParams(location.search);
-    const time = query.get("t");
+  /** For a lecture that is being opened. A moment that named none is now this one's. */
+  claim(lecture: string): number | undefined {
+    const time = new URLSearchParams(location.search).get("t");
     if (link?.time !== time) link = { time, lecture };
     if (this.wish && (this.wish.lecture ??= lecture) !== lecture) this.wish = undefined;
-    if (this.wish) return this.wish.frame;
-    return (query.get("t_lecture") ?? link.lecture) === lecture ? parseTime(time) : undefined;
+    return this.frameFor(lecture);
+  }
+
+  /** What that lecture would get. */
+  frameFor(lecture: string): number | undefined {
+    if (this.wish && (this.wish.lecture ?? lecture) === lecture) return this.wish.frame;
+    const query = new URLSearchParams(location.search);
+    const time = query.get("t");
+    const owner = query.get("t_lecture") ?? (link?.time === time ? link.lecture : lecture);
+    return owner === lecture ? parseTime(time) : undefined;
   }
 }

@@ -223,6 +223,21 @@ test("a viewing never uses another student's token", async (t) => {
   assert.deepEqual(page.dialled.at(-1), { edge: "b", token: tokenOf("ada", 2) });
 });
 
+test("a last save whose own token is no longer taken is made with the page's", async (t) => {
+  const page = new Page(t);
+  const tokenFor = (...lectures: number[]): string =>
+    `a.${btoa(JSON.stringify({ sub: "ada", lectures }))}.c`;
+  page.credentials.token = page.validToken = tokenFor(7);
+  const session = await page.watch(1000);
+  await page.run(1000);
+  const { position } = session;
+  page.credentials.token = page.validToken = tokenFor(7, 8);
+  page.a.state = "dead";
+  session.close();
+  await page.run(30_000);
+  assert.equal(page.stored, position);
+});
+
 test("a renewal that comes late does not sign the last student in again", async (t) => {
   const page = new Page(t);
   await page.watch(1000);

@@ -3,12 +3,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { nominalPeriod } from "../player/core/protocol.js";
 import { LECTURE, STEP_MS } from "./support/network.js";
 import { Rig } from "./support/rig.js";
 
 const STEPS = 80;
 // Longer than any frame lasts.
 const STALL_MS = 100;
+// A seed whose page freezes between a recovered frame's arrival and its time.
+const FREEZES_JUST_IN_TIME = 346;
 
 class Trial {
   readonly rig: Rig;
@@ -21,6 +24,8 @@ class Trial {
   /** As the latest answer to a save said. */
   private noQuorum = false;
   private superseded = false;
+  /** The index of a painted frame that came in time, and that only a frozen page has delayed. */
+  private cameInTime?: { index: number; recoveredAt: number };
 
   constructor(seed: number) {
     const limits = { seconds: 30, bytes: 1e9 };
@@ -69,7 +74,7 @@ class Trial {
       () => serving?.detach(this.pick("slow_reader", "no_slot", "edge_stalled"), this.pick(0, 500)),
       () => serving?.offerHandover(edge.name),
       () => serving && (serving.severed = true),
-      () => rig.freeze(this.pick(2000, 8000, 60_000)),
+      () => this.freeze(this.pick(2000, 8000, 60_000)),
     )();
   }
 
@@ -96,6 +101,16 @@ class Trial {
     assert.equal(this.rig.stored, this.rig.viewing.position, "the place was not saved");
   }
 
+  private freeze(duration: number): void {
+    const { painted, arrivedAt, recoveredAt, viewing } = this.rig;
+    const { frame = NaN, at = NaN } = painted.at(-1) ?? {};
+    const [arrived = NaN, recovered = NaN] = [arrivedAt.get(frame + 1), recoveredAt.get(frame + 1)];
+    const beforeItWasDue = this.rig.now() < at + nominalPeriod(viewing.speed);
+    if (beforeItWasDue && arrived >= recovered)
+      this.cameInTime = { index: painted.length, recoveredAt: recovered };
+    this.rig.freeze(duration);
+  }
+
   private loseToAnotherDevice(): void {
     this.superseded = true;
     for (const edge of [this.rig.a, this.rig.b, this.rig.c]) edge.saveFailure = "superseded";
@@ -118,7 +133,11 @@ class Trial {
     if (last && frame === last.frame + 1) {
       const stalled = at - last.at > STALL_MS && this.actedAt < last.at - STALL_MS;
       const ranDry = (this.rig.recoveredAt.get(frame) ?? 0) > last.at - STALL_MS;
-      if (!stalled || !ranDry || this.superseded) return;
+      // Only the recovery that brought it in time is excused, and not one after the freeze.
+      const inTime =
+        index === this.cameInTime?.index &&
+        this.rig.recoveredAt.get(frame) === this.cameInTime.recoveredAt;
+      if (!stalled || !ranDry || inTime || this.superseded) return;
       return assert(frame <= this.acknowledged.position, `frame ${frame} was not acknowledged`);
     }
     if (this.targets.has(frame)) return;
@@ -149,7 +168,8 @@ function runTrial(seed: number): void {
 
 test("random faults never break the order, or let frames go on from an unacknowledged place", () => {
   const { WEB_SEED, WEB_SEEDS = 300 } = process.env;
-  const seeds = WEB_SEED ? [Number(WEB_SEED)] : Array(Number(WEB_SEEDS)).keys();
+  const usual = new Set([...Array(Number(WEB_SEEDS)).keys(), FREEZES_JUST_IN_TIME]);
+  const seeds = WEB_SEED ? [Number(WEB_SEED)] : usual;
   const failures = [];
   for (const seed of seeds) {
     try {

@@ -285,3 +285,41 @@ test("a decoder that catches up after a glance at another tab does not hold the 
   rig.run(3000);
   assert.deepEqual([rig.starts(), rig.viewing.playhead.stalls], [[1010], 0]);
 });
+
+for (const busy of [0, 100, 300, 1000]) {
+  test(`a listener pauses at its very frame, after the page was busy for ${busy} ms`, () => {
+    const rig = playing(0, 60_000);
+    rig.viewing.seek(0);
+    rig.run(1000);
+    const wanted = rig.painted.at(-1)!.frame + 2;
+    rig.onPainted = (frame) => frame === wanted && rig.viewing.pause();
+    rig.freeze(busy);
+    rig.run(1000);
+    assert.deepEqual([rig.painted.at(-1)!.frame, rig.stored], [wanted, wanted + 1]);
+    rig.viewing.resume();
+    rig.run(1000);
+    assert.deepEqual(rig.starts(), [0, 0]);
+  });
+}
+
+test("a hidden display that is refreshed once a second holds nothing up", () => {
+  const rig = playing();
+  const { position } = rig.viewing;
+  rig.viewing.place.setWatched(false);
+  rig.decodeTime = 1;
+  for (let second = 0; second < 8; second++) {
+    rig.run(995, { visible: false });
+    rig.run(5);
+  }
+  assert(rig.viewing.position > position + 190);
+});
+
+test("a pause just after the tab was hidden keeps what has been heard", () => {
+  const rig = playing();
+  rig.viewing.place.setWatched(false);
+  rig.run(1200, { visible: false });
+  const { position } = rig.viewing;
+  rig.viewing.pause();
+  rig.run(1000, { visible: false });
+  assert.equal(rig.stored, position);
+});

@@ -18,10 +18,20 @@ function isNear(one: number, other: number | undefined): boolean {
 
 /** What the student can see. */
 export interface Sight {
+  /** The offer is known to be in sight. */
   place?: boolean;
+  /** The offer's line and its two buttons are, unless the page around a frame covers them. */
+  line?: boolean;
+  choices?: boolean;
   /** The word that another device is saving, with the button that takes the position back. */
   takeover?: boolean;
 }
+
+/**
+ * Where a choice is made. A press on a part of the offer proves that nothing covers that part. Any
+ * other choice is of the `place`, and proves nothing.
+ */
+export type OfferPart = "place" | "line" | "choices";
 
 /** When some words have been in the student's sight for long enough, without a break. */
 class Reading {
@@ -42,7 +52,7 @@ class Reading {
  * had been on the screen long enough to read. So each choice comes with the time at which it `began`.
  */
 export class OtherPlace {
-  private noted?: Offer & { reading: Reading };
+  private noted?: Offer & { readings: Record<OfferPart, Reading> };
   /** The student has begun from this place or turned it down, and is not asked about it again. */
   private settled?: number;
   /** The place that was on offer when they chose, which alone may be saved over. */
@@ -60,14 +70,16 @@ export class OtherPlace {
   }
 
   note(frame: number, kind: Offer["kind"]): void {
-    const reading = this.noted?.frame === frame ? this.noted.reading : new Reading();
-    this.noted = this.isWorthOffering(frame) ? { frame, kind, reading } : undefined;
+    const unread = { place: new Reading(), line: new Reading(), choices: new Reading() };
+    const readings = this.noted?.frame === frame ? this.noted.readings : unread;
+    this.noted = this.isWorthOffering(frame) ? { frame, kind, readings } : undefined;
   }
 
   /** Call at each refresh of the screen, and when the page is hidden. */
-  onSight(now: number, { place, takeover }: Sight): void {
-    this.noted?.reading.note(now, place);
-    this.takeover.note(now, takeover);
+  onSight(now: number, sight: Sight): void {
+    for (const [part, reading] of Object.entries(this.noted?.readings ?? {}))
+      reading.note(now, sight[part as OfferPart]);
+    this.takeover.note(now, sight.takeover);
   }
 
   /** The student is at this place, so it is theirs to leave. */
@@ -77,9 +89,10 @@ export class OtherPlace {
   }
 
   /** The student plays from where they are. False if they cannot have known of the other place. */
-  choose(began: number): boolean {
-    if (!this.noted?.reading.doneBy(began)) return false;
-    this.consent = this.noted.frame;
+  choose(began: number, part: OfferPart = "place"): boolean {
+    const { noted } = this;
+    if (!noted?.readings.place.doneBy(began) && !noted?.readings[part].doneBy(began)) return false;
+    this.consent = noted.frame;
     return true;
   }
 
@@ -89,8 +102,8 @@ export class OtherPlace {
     this.settle();
   }
 
-  decline(began: number): void {
-    if (this.choose(began)) this.settle();
+  decline(began: number, part?: OfferPart): void {
+    if (this.choose(began, part)) this.settle();
   }
 
   insist(began: number): void {

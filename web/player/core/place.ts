@@ -5,9 +5,7 @@ import type { Saver } from "./saver.js";
 /** What is wrong with the viewer's place, for as long as it is. */
 export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "superseded" };
 
-// In frames. A display that trails by no more is only waiting for its next refresh.
-const REFRESH_LAG = 3;
-// The ground that a decoder may lose before the sound waits for it.
+// The frames that a decoder may lose before the sound waits for it.
 const DECODER_LAG = 10;
 
 /** A display that is in sight, as of its latest refresh. */
@@ -32,6 +30,7 @@ export class Place {
   /** Where the viewer stood before a rewind. 0 once they have gone somewhere themselves. */
   private rewoundFrom = 0;
   private display?: Display;
+  private watched = true;
 
   constructor(
     private readonly saver: Saver,
@@ -69,8 +68,20 @@ export class Place {
     this.display &&= { unpainted: frame };
   }
 
-  /** At each refresh. A decoder that loses ground holds the playhead until it has caught up. */
+  /** A browser may go on refreshing a display that is out of sight, but seldom. */
+  setWatched(watched: boolean): void {
+    this.watched = watched;
+    if (!watched) this.display = undefined;
+  }
+
+  /** Before anybody hears of the frame, as they may pause at it. */
+  onPainted(frame: number): void {
+    if (this.watched) this.display = { unpainted: frame + 1, decoding: this.display?.decoding };
+  }
+
+  /** After each refresh. A decoder that loses ground holds the playhead until it has caught up. */
   onRefreshed(unpainted: number, awaitsDecoder: boolean): void {
+    if (!this.watched) return;
     const lag = this.playhead.position - unpainted;
     const { firstLag = lag, holds = false } = this.display?.decoding ?? {};
     const decoding = { firstLag, holds: holds || lag >= firstLag + DECODER_LAG };
@@ -80,7 +91,7 @@ export class Place {
   /** For a pause or a stop. The frames that the display still owes are left for the next play. */
   stopAtPicture(): void {
     const { unseen, playhead } = this;
-    if (!this.awaitsDecoder && playhead.position - unseen <= REFRESH_LAG) return;
+    if (!this.awaitsDecoder && unseen === playhead.position) return;
     playhead.position = unseen;
     this.onScreen = unseen > this.cut.frame ? unseen - 1 : undefined;
     this.display = { unpainted: unseen };

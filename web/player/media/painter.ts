@@ -42,13 +42,16 @@ export class Painter {
     if (onScreen >= buffer.oldest) this.next = Math.max(this.next, buffer.oldest);
     this.source.prepare(buffer, this.next);
     let ready = true;
-    while (this.next <= onScreen && (ready = this.source.paint(buffer, this.next))) {
+    let due = this.next <= onScreen;
+    while (due && (ready = this.source.paint(buffer, this.next))) {
+      place.onPainted(this.next);
       this.onPainted(this.next++);
-      if (onScreen - this.next < MOST_QUEUED_FRAMES) break;
+      // A listener to that frame may have moved or paused the player.
+      if (place.cut !== cut) return;
+      due = Math.min(onScreen, place.onScreen ?? -1) - this.next >= MOST_QUEUED_FRAMES;
     }
     const comes = !this.source.failed && buffer.renditionAt(this.next) !== undefined;
-    // A listener to a painted frame may have moved the player.
-    if (place.cut === cut) place.onRefreshed(this.next, !ready && comes);
+    place.onRefreshed(this.next, !ready && comes);
   }
 
   /** Call in place of `refresh`, for as long as the screen stands at that frame. */

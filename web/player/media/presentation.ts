@@ -12,6 +12,7 @@ export interface Stage {
   canvas: HTMLCanvasElement;
   captionBox: HTMLElement;
   speakers: Speakers;
+  playsAtOnce: boolean;
   onPainted: (frame: number) => void;
   onTick: () => void;
   onFailure: (part: "picture" | "sound" | "captions") => void;
@@ -24,8 +25,11 @@ export interface Stage {
 const RETRY_MS = 1000;
 // A seek keeps the old picture for as long as a good one takes, so that the screen does not flash.
 const OLD_PICTURE_MS = 600;
-// The painter may trail the playhead by a few frames.
+// A picture that is out of sight may trail the playhead by a few frames.
 const TRAILING_FRAMES = 10;
+
+/** One of the page's posters has come over the link, and not from the browser's cache. */
+let linkTimed = false;
 
 const NO_PICTURE: PictureSource = { prepare() {}, paint: () => true, close() {} };
 
@@ -79,10 +83,14 @@ export class Presentation {
   }
 
   /** Call at each refresh of the display. */
-  refresh({ viewing, still, position, lecture, sought }: Session): void {
+  refresh(session: Session): void {
+    const { viewing, still, lecture, sought } = session;
     if (still) this.painter.showStill(still, viewing?.place);
     else if (viewing) this.painter.refresh(viewing);
     const now = performance.now();
+    // A slow decoder's picture is still the student's place.
+    const stays = viewing?.playhead.position === session.position;
+    const position = stays ? viewing.place.unseen : session.position;
     // The poster stands for the lecture until the student chooses a moment.
     const behind = position - (this.painted ?? (sought ? Infinity : position));
     const current = behind >= 0 && behind <= TRAILING_FRAMES;
@@ -146,7 +154,10 @@ export class Presentation {
   }
 
   private async showPoster(api: Api, id: number, context: CanvasRenderingContext2D): Promise<void> {
-    const poster = await createImageBitmap(await api.blob(`lectures/${id}/poster`));
+    // A download tells a frozen edge from a slow link. With a start under way it comes too late.
+    const cache = linkTimed || this.stage.playsAtOnce ? "default" : "reload";
+    linkTimed ||= cache === "reload";
+    const poster = await createImageBitmap(await api.blob(`lectures/${id}/poster`, cache));
     if (!this.closed && this.painted === undefined)
       context.drawImage(poster, 0, 0, context.canvas.width, context.canvas.height);
     poster.close();

@@ -6,11 +6,12 @@ import { gestureBegan } from "./gesture.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
 import { Notice } from "./notice.js";
-import { PlaceNotice } from "./place-notice.js";
+import { asksWithButtons, PlaceNotice } from "./place-notice.js";
 import styles from "./player.css";
 import markup from "./player.html";
 import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
 import { formatTime, linkToFrame } from "./time.js";
+import { FRAMED } from "./visibility.js";
 
 const IDLE_AFTER_MS = 3000;
 
@@ -95,9 +96,9 @@ export class Controls implements Commands {
       paused,
       outdated,
       // Not at every pause: students pause to read the slide.
-      inviting:
-        session?.viewing?.ended ??
-        (!session || session !== this.browsed || session.offer !== undefined),
+      inviting: session?.viewing
+        ? session.viewing.ended || asksWithButtons(session)
+        : !session || session !== this.browsed || session.offer !== undefined,
       waiting: !paused && !session?.viewing?.playhead.moving,
       idle: !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
       muted: muted || volume === 0,
@@ -122,8 +123,8 @@ export class Controls implements Commands {
   togglePlay(): void {
     const { session } = this.owner;
     if (session?.paused === false) return session.pause();
+    this.placeNotice.onPlayPressed();
     this.owner.play();
-    if (session?.offer) this.placeNotice.reveal();
   }
 
   skip(seconds: number): void {
@@ -181,7 +182,7 @@ export class Controls implements Commands {
       start: () => {
         this.frame.focus();
         // Both places were on offer, and this is the student's choice.
-        this.owner.session?.declineOffer(gestureBegan());
+        this.owner.session?.declineOffer(gestureBegan(), "choices");
         this.togglePlay();
       },
       continue: () => {
@@ -293,7 +294,9 @@ export class Controls implements Commands {
       this.scrub.style.setProperty(`--${name}`, `${((100 * frame) / lecture.frames).toFixed(1)}%`);
     }
     const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
-    setText(this.part("invitation"), position === 0 ? "Play" : invitation);
+    // The other button may be covered, so this one says what a press gives up.
+    const instead = offer && FRAMED ? ` instead of ${formatTime(offer.frame)}` : "";
+    setText(this.part("invitation"), position === 0 && !instead ? "Play" : invitation + instead);
     setText(this.part("continue"), offer ? `Continue from ${formatTime(offer.frame)}` : "");
   }
 }

@@ -5,7 +5,15 @@ import { gestureBegan } from "./gesture.js";
 import { MESSAGES } from "./messages.js";
 import { Notice, type NoticeOptions } from "./notice.js";
 import { formatTime } from "./time.js";
-import { Visibility } from "./visibility.js";
+import { FRAMED, Visibility } from "./visibility.js";
+
+// Less of an offer may be only its margin.
+const READABLE_SHARE = 0.75;
+
+/** In a frame a mere play may be no answer, so the question comes with a button for each place. */
+export function asksWithButtons(session: Session): boolean {
+  return FRAMED && session.asked;
+}
 
 function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
   switch (trouble.kind) {
@@ -28,6 +36,7 @@ export class PlaceNotice {
   private readonly button: Visibility;
   /** What it last said. Once dismissed, that is not said again until something changes. */
   private said = "";
+  private revealsQuestion = false;
 
   /** Before the first play, the offer is `button`, beside the one that starts. */
   constructor(
@@ -36,13 +45,13 @@ export class PlaceNotice {
     private readonly play: () => void,
   ) {
     this.notice = new Notice(box);
-    this.line = new Visibility(box);
-    this.button = new Visibility(button);
+    this.line = new Visibility(box, READABLE_SHARE);
+    this.button = new Visibility(button, READABLE_SHARE);
   }
 
-  /** For a student who has pressed Play, and will be asked about an offer. */
-  reveal(): void {
-    this.line.reveal();
+  /** If that play ends in a question, the student must be able to see why. */
+  onPlayPressed(): void {
+    this.revealsQuestion = true;
   }
 
   render(session: Session | undefined): void {
@@ -50,17 +59,27 @@ export class PlaceNotice {
     // A paused player goes on only once its offer has been read, so nothing may hide that.
     const yields = trouble?.kind === "rewound" && !session?.paused;
     const offer = session?.viewing && !yields ? session.offer : undefined;
+    const { line, button } = this;
     session?.onSight({
-      place: offer ? this.line.inSight : session.offer && this.button.inSight,
-      takeover: !offer && trouble?.kind === "superseded" && this.line.inSight,
+      place: offer ? line.inSight : session.offer && button.inSight,
+      line: offer && line.mayBeInSight,
+      choices: session.offer && button.mayBeInSight,
+      takeover: !offer && trouble?.kind === "superseded" && line.mayBeInSight,
     });
+    this.say(session, offer, trouble);
+    if (!this.revealsQuestion || !session?.asked) return;
+    this.revealsQuestion = false;
+    if (!line.inSight) (asksWithButtons(session) ? button : line).reveal();
+  }
+
+  private say(session?: Session, offer?: Offer, trouble?: PlaceTrouble): void {
     const saying = JSON.stringify(offer ?? trouble ?? "");
     if (saying === this.said) return;
     this.said = saying;
     this.box.classList.toggle("quiet", !offer && trouble?.kind !== "rewound");
     if (offer) return this.showOffer(offer, session!);
     if (!trouble) return this.notice.hide();
-    const action = remedy(trouble, session);
+    const action = remedy(trouble, session!);
     const run = (): void => {
       // If the remedy is refused, it must be on offer again.
       this.said = "";
@@ -80,7 +99,7 @@ export class PlaceNotice {
       onDismissed: () => {
         // An offer that came too late to be read stays.
         this.said = "";
-        session.declineOffer(gestureBegan());
+        session.declineOffer(gestureBegan(), "line");
       },
     });
   }

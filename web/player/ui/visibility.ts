@@ -1,27 +1,45 @@
-// Less of an offer may be only its margin.
-const READABLE_SHARE = 0.75;
+/** The page around a frame may lay anything over it, and need not say so. */
+export const FRAMED = window.parent !== window;
+
+// The least that the standard allows.
+const COVER_CHECK_MS = 100;
 
 /** Whether the student can see one part of the player. */
 export class Visibility {
-  private inWindow = false;
+  private latest?: IntersectionObserverEntry & { isVisible?: boolean };
 
-  constructor(private readonly part: HTMLElement) {
+  /** At least `share` of the part must be in the window. */
+  constructor(
+    private readonly part: HTMLElement,
+    private readonly share: number,
+  ) {
+    const covers = FRAMED && share > 0 ? { trackVisibility: true, delay: COVER_CHECK_MS } : {};
     // Unlike the part's own box, this knows of the page around a frame.
-    new IntersectionObserver(
-      (entries) => (this.inWindow = entries.at(-1)!.intersectionRatio >= READABLE_SHARE),
-      { threshold: READABLE_SHARE },
-    ).observe(part);
+    new IntersectionObserver((entries) => (this.latest = entries.at(-1)), {
+      threshold: share,
+      ...covers,
+    }).observe(part);
   }
 
-  get inSight(): boolean {
-    if (!this.inWindow || document.hidden) return false;
-    // A course page's own bar may lie over it.
+  get inWindow(): boolean {
+    const { isIntersecting = false, intersectionRatio = 0 } = this.latest ?? {};
+    return isIntersecting && intersectionRatio >= this.share && !document.hidden;
+  }
+
+  /** Nothing of this page lies over it, such as a course page's own bar. */
+  get mayBeInSight(): boolean {
+    if (!this.inWindow) return false;
     const { x, y, width, height } = this.part.getBoundingClientRect();
     const root = this.part.getRootNode() as ShadowRoot;
     return this.part.contains(root.elementFromPoint(x + width / 2, y + height / 2));
   }
 
+  /** In a frame, only some browsers vouch for that. */
+  get inSight(): boolean {
+    return this.mayBeInSight && (!FRAMED || this.latest?.isVisible === true);
+  }
+
   reveal(): void {
-    if (!this.inSight) this.part.scrollIntoView({ block: "center" });
+    this.part.scrollIntoView({ block: "center" });
   }
 }

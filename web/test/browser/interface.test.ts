@@ -225,6 +225,38 @@ test("the picture comes back after a decoder has failed several times", async (t
   await viewer.page.getByText("can’t play").waitFor({ state: "detached" });
 });
 
+test("a slow decoder's picture stays on the screen", async (t) => {
+  const script = `window.VideoDecoder = class extends VideoDecoder {
+      constructor({ output, error }) {
+        let readyAt = 0;
+        const late = (picture) => {
+          readyAt = Math.max(readyAt, performance.now()) + 150;
+          setTimeout(output, readyAt - performance.now(), picture);
+        };
+        super({ output: late, error });
+      }
+    };
+    window.blanks = 0;
+    const look = () => (blanks += painted.length > 1 && !!player.shadowRoot.querySelector(".outdated"));
+    setInterval(look, 20);`;
+  const viewer = await embed(t, `lecture="${lecture}" token="${await newToken()}"`, script);
+  await viewer.play();
+  await viewer.watch(40);
+  assert.equal(await viewer.page.evaluate("blanks"), 0);
+});
+
+test("a page that has its files in the cache still times its link", async (t) => {
+  const viewer = await openCatalogue(t, `?lecture=${lecture}#token=${await newToken()}`);
+  const posterCame = (id: number): boolean =>
+    (performance.getEntriesByType("resource") as PerformanceResourceTiming[]).some(
+      ({ name, transferSize, encodedBodySize }) =>
+        name.endsWith(`/${id}/poster`) && encodedBodySize > 0 && transferSize > encodedBodySize,
+    );
+  await viewer.until(posterCame, lecture);
+  await viewer.page.reload();
+  await viewer.until(posterCame, lecture);
+});
+
 test("a link that meets a sign-in that has run out is kept for the next", async (t) => {
   const viewer = await openCatalogue(t, `?lecture=${lecture}&t=30#token=stale`);
   await viewer.until(() => document.cookie.includes("convoy-link"));

@@ -193,6 +193,34 @@ test("a link's moment and the saved place are both offered", async (t) => {
   assert.deepEqual(await viewer.runStarts(false), [Math.round(there * 25)]);
 });
 
+test("Play leaves the page where it is once the offer has been read", async (t) => {
+  const token = await newToken();
+  await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 180);
+  const viewer = await embed(t, `lecture="3" token="${token}" start="83"`);
+  const scrolled = await viewer.page.evaluate(() => {
+    document.body.style.paddingBlock = "1000px";
+    player.scrollIntoView({ block: "center" });
+    return scrollY;
+  });
+  await viewer.page.getByText(/Continue from 3:0/).waitFor();
+  await viewer.read();
+  await viewer.page.locator("#play").click();
+  await viewer.watch(25);
+  assert.equal(await viewer.page.evaluate(() => scrollY), scrolled);
+});
+
+test("a look at `currentTime` gives a link's moment to no lecture", async (t) => {
+  const viewer = await embed(t, `token="${await newToken()}"`, { query: "?t=83" });
+  await viewer.until(() => customElements.get("convoy-player") !== undefined);
+  await viewer.page.evaluate(() => {
+    player.setAttribute("lecture", "3");
+    void player.currentTime;
+    player.setAttribute("lecture", "4");
+  });
+  await viewer.until(() => player.duration > 0);
+  assert.equal(await viewer.page.evaluate(() => player.currentTime), 83);
+});
+
 test("a script that plays from a link's moment leaves the saved place on offer", async (t) => {
   const token = await newToken();
   await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 180);

@@ -125,7 +125,8 @@ export class Connection implements Socket {
     const data = message instanceof ArrayBuffer ? message : JSON.stringify(message);
     this.network.later(() => {
       if (!this.open) return;
-      if (!(message instanceof ArrayBuffer)) this.network.heard.push(message);
+      if (message instanceof ArrayBuffer) this.network.noteArrival(new DataView(message));
+      else this.network.heard.push(message);
       this.events.received(data);
     });
   }
@@ -272,6 +273,8 @@ export class Network implements Environment {
   readonly heard: EdgeMessage[] = [];
   /** The frames with which an edge went on after a failure, and when. */
   readonly recoveredAt = new Map<number, number>();
+  /** When a message that begins with each frame last reached the player. */
+  readonly arrivedAt = new Map<number, number>();
   /** The position in the store. */
   stored?: number;
   protected time = 1000;
@@ -298,6 +301,11 @@ export class Network implements Environment {
 
   get saves(): Sent<Save>[] {
     return this.sent.filter((message) => message.type === "save");
+  }
+
+  noteArrival(frames: DataView): void {
+    if (frames.byteLength >= 8 && frames.getUint8(0) === 1)
+      this.arrivedAt.set(frames.getUint32(4, true), this.time);
   }
 
   now(): number {

@@ -15,6 +15,8 @@ export class Rig extends Network {
   mayReplace = true;
   /** How long a picture takes to decode. */
   decodeTime = 0;
+  /** As a page's listener to the `frame` event. */
+  onPainted?: (frame: number) => void;
   private readonly painter = new Painter(
     {
       prepare() {},
@@ -28,7 +30,10 @@ export class Rig extends Network {
         return true;
       },
     },
-    (frame) => this.painted.push({ frame, at: this.time }),
+    (frame) => {
+      this.painted.push({ frame, at: this.time });
+      this.onPainted?.(frame);
+    },
   );
 
   constructor(

@@ -1,0 +1,139 @@
+// The player in a course page's frame, where it cannot see what lies over it.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Frame } from "playwright-core";
+import { READING_MS } from "../../player/core/other-place.js";
+import { Cluster } from "./cluster.js";
+import { launchBrowser, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
+
+const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
+
+let cluster: Cluster;
+let lecture: number;
+let students = 0;
+
+/** It serves the body that a request names. */
+const site = createServer(({ url }, response) => {
+  response.setHeader("Content-Type", "text/html");
+  response.end(`<!doctype html><body style="margin: 0">${decodeURIComponent(url!.slice(2))}`);
+});
+
+function addressOf(host: string, body: string): string {
+  return `http://${host}:${(site.address() as AddressInfo).port}/?${encodeURIComponent(body)}`;
+}
+
+before(async () => {
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  cluster = await Cluster.start();
+  lecture = await cluster.ingest("Frames", 60, "-an");
+});
+
+after(async () => {
+  site.close();
+  site.closeAllConnections();
+  await cluster?.stop();
+});
+
+async function until(view: Frame, condition: string): Promise<void> {
+  for (const deadline = Date.now() + PATIENCE_MS; !(await view.evaluate(condition));) {
+    assert(Date.now() < deadline, `never true: ${condition}`);
+    await sleep(50);
+  }
+}
+
+/** With the mouse of the outer page, whose frame lies at its corner. */
+async function click(view: Frame, id: string): Promise<void> {
+  const part = `player.shadowRoot.getElementById("${id}")`;
+  await until(view, `${part}.checkVisibility()`);
+  const box = await view.evaluate<DOMRect>(`${part}.getBoundingClientRect().toJSON()`);
+  await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
+}
+
+async function leaveOffAt(view: Frame, seconds: number): Promise<void> {
+  await view.evaluate(`player.currentTime = ${seconds}`);
+  await sleep(2 * READING_MS);
+  await click(view, "start");
+  await until(view, `player.currentTime > ${seconds + 0.5}`);
+  await view.evaluate("player.pause()");
+  await until(view, "player.diagnostics.saved === player.currentTime");
+}
+
+async function storedSeconds(student: string): Promise<number> {
+  const stored = await cluster.convoy("positions", "export", student);
+  return Number(/"frame": *(\d+)/.exec(stored)?.[1]) / 25;
+}
+
+for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: launchFirefox })) {
+  describe(`in ${name}`, () => {
+    let browser: Browser;
+    before(async () => (browser = await launch()));
+    after(() => browser?.close());
+
+    async function open(context: TestContext, student: string, around = ""): Promise<Frame> {
+      const token = await cluster.convoy("token", student);
+      const inner = `<script type="module" src="${cluster.origin}/player.js"></script>
+        <convoy-player lecture="${lecture}" token="${token}"></convoy-player>`;
+      // The tests' mouse does not reach another site's frame in Firefox.
+      const host = name === "Firefox" ? "localhost" : "127.0.0.1";
+      const outer = `<iframe src="${addressOf(host, inner)}" width=900 height=590></iframe>`;
+      const viewer = await Viewer.open(browser, addressOf("localhost", outer + around));
+      context.after(() => viewer.close());
+      await viewer.page.frameLocator("iframe").locator("#frame.ready").waitFor();
+      return viewer.page.frames()[1]!;
+    }
+
+    /** It has paused at 0:10, and had the time to read of 0:40. */
+    async function leftBehind(context: TestContext, student: string, over: string): Promise<Frame> {
+      const view = await open(context, student, over);
+      await leaveOffAt(view, 10);
+      await leaveOffAt(await open(context, student), 40);
+      await view.evaluate(() => dispatchEvent(new Event("focus")));
+      await view.getByText(/You reached 0:4/).waitFor();
+      await sleep(2 * READING_MS);
+      return view;
+    }
+
+    test("no press of Play saves over an offer that a bar hides, and the choice comes into view", async (t) => {
+      const student = `student-${++students}`;
+      const view = await leftBehind(t, student, BAR);
+      for (let press = 0; press < 2; press++) {
+        await click(view, "play");
+        await until(view, "player.session.asked || player.currentTime > 14");
+        assert((await storedSeconds(student)) > 40);
+        await sleep(2 * READING_MS);
+      }
+      await view.getByRole("button", { name: /^Play from 0:1\d instead of 0:4/ }).waitFor();
+      await click(view, "start");
+      await until(view, "player.currentTime > 13 && player.diagnostics.saved < 30");
+    });
+
+    if (name === "Chromium") {
+      test("Play answers an offer that the browser has seen uncovered", async (t) => {
+        const view = await leftBehind(t, `student-${++students}`, "");
+        const before = await view.evaluate<number>("player.diagnostics.saved");
+        await click(view, "play");
+        await until(view, `player.currentTime > 13 && player.diagnostics.saved > ${before}`);
+      });
+    }
+
+    test("a frame that is scrolled away plays on with no stall", async (t) => {
+      const view = await open(t, `student-${++students}`, `<div style="height: 3000px"></div>`);
+      await click(view, "start");
+      await until(view, "player.currentTime > 2");
+      await view.evaluate(`window.holds = 0;
+        const { playhead } = player.session.viewing;
+        const advance = playhead.advance.bind(playhead);
+        playhead.advance = (now, end) => ((holds += scrolled && end === 0), advance(now, end));
+        window.scrolled = false;
+        new IntersectionObserver((all) => (scrolled = !all.at(-1).isIntersecting)).observe(player);`);
+      await view.page().evaluate(() => scrollTo(0, 2000));
+      await until(view, "scrolled && player.currentTime > 8");
+      assert.equal(await view.evaluate("holds"), 0);
+    });
+  });
+}
