@@ -29,21 +29,29 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
     cluster_.config().proxy.url = "https://" + listen_ + "/video";
     cluster_.config().tls.authority = keys.certificate();
     start({.edges = 3, .stream_servers = 2});
+    start_proxy();
+  }
+
+  void TearDown() override {
+    stop_proxy();
+    ClusterTest::TearDown();
+  }
+
+  void start_proxy(const std::string& probe = "/") {
+    const auth::KeyFolder keys{cluster_.config().keys.folder};
     const std::string settings =
         operate({"proxy", GetParam(), "--listen", listen_, "--certificate",
                  write("site.pem", read_file(keys.certificate()) + read_file(keys.private_key())),
                  "--authority", write("authority.crt", operate({"keys", "authority"}))});
     proxy_.emplace(command_for(settings), cluster_.log_of("proxy"));
-    wait_until("the proxy serves", [&] { return get("/").status == 200; });
+    wait_until("the proxy serves", [&] { return get(probe).status == 200; });
   }
 
   // SIGKILL would leave nginx's workers behind.
-  void TearDown() override {
-    if (proxy_) {
-      proxy_->signal(SIGTERM);
-      proxy_->wait();
-    }
-    ClusterTest::TearDown();
+  void stop_proxy() {
+    if (!proxy_) return;
+    proxy_->signal(SIGTERM);
+    proxy_->wait();
   }
 
   net::HttpResponse get(const std::string& path, const std::string& token = "",
@@ -166,6 +174,22 @@ TEST_P(Proxy, ACrowdGetsItsPagesFromTheOneEdgeThatIsLeft) {
   }
   loop.run();
   EXPECT_EQ(std::ranges::count(statuses, 200), kCrowd);
+}
+
+TEST_P(Proxy, EdgesThatAreListedAndNotStartedCostNobodyAPage) {
+  std::string config = read_file(cluster_.config_file());
+  for (int edge = 10; edge < 22; ++edge) {
+    config += fmt::format("\n[nodes.added-{}]\nrole = 'edge'\nlisten = '127.0.0.1:{}'\n", edge,
+                          unused_port());
+  }
+  write_file(cluster_.config_file(), config);
+  stop_proxy();
+  start_proxy("/edges/edge-1/");
+  for (int page = 0; page < 20; ++page) EXPECT_EQ(get("/").status, 200);
+}
+
+TEST_P(Proxy, RedirectsToThePublicAddressWhateverPortItListensOn) {
+  EXPECT_EQ(get("?lecture=7").headers["location"], "/video/?lecture=7");
 }
 
 TEST_P(Proxy, AStallOfEveryEdgeCostsNobodyAPage) {

@@ -47,6 +47,8 @@ http {{
   server {{
     listen {listen} ssl backlog=65535;
     server_name {host};
+    # The port that students use may be another than this one.
+    absolute_redirect off;
     ssl_certificate {certificate};
     ssl_certificate_key {certificate};
     ssl_protocols TLSv1.2 TLSv1.3;
@@ -72,7 +74,7 @@ http {{
       proxy_pass {scheme}://convoy_any_edge/;
       proxy_read_timeout 3s;
       proxy_next_upstream error timeout http_503 non_idempotent;
-      proxy_next_upstream_tries 6;
+      proxy_next_upstream_tries {tries};
     }}
   }}
 }}
@@ -135,6 +137,7 @@ std::string for_nginx(const Plan& plan) {
                      "servers"_a = servers, "listen"_a = plan.listen, "host"_a = plan.host,
                      "certificate"_a = plan.certificate,
                      "tls"_a = plan.edges_name.empty() ? "" : tls, "locations"_a = locations,
+                     "tries"_a = std::max<std::size_t>(plan.edges.size(), 6),
                      "prefix"_a = plan.prefix, "scheme"_a = scheme);
 }
 
