@@ -103,6 +103,7 @@ class EdgeService final : public Service {
 
   // It serves on with its last map while the directors are away, so they are no condition.
   std::optional<std::string> obstacle() override {
+    if (member_.turned_away()) return kTurnedAwayObstacle;
     if (member_.stranded()) return "cut off from the position store";
     if (member_.router().edges().empty()) return "waiting for the map";
     if (edge_.stats().stream_servers == 0) return "waiting for a stream server";

@@ -24,6 +24,7 @@ class StreamService final : public Service {
   }
 
   std::optional<std::string> obstacle() override {
+    if (member_.turned_away()) return kTurnedAwayObstacle;
     // Edges that know it go on using it while the directors are away.
     if (!member_.joined() && server_.stats().edges == 0) return "waiting for a director";
     if (auto trouble = library_.obstacle()) return trouble;

@@ -7,6 +7,7 @@ namespace convoy {
 
 // The obstacle of a node that could serve but for a drain.
 inline constexpr const char* kDrainingObstacle = "draining";
+inline constexpr const char* kTurnedAwayObstacle = "another node has its name";
 
 // What a node says of itself. A director moves no load to one that has an obstacle.
 struct Condition {

@@ -1,5 +1,6 @@
 #include "protocol/routing/control_link.h"
 
+#include <cmath>
 #include <utility>
 
 namespace convoy::control {
@@ -195,6 +196,12 @@ Report encode(const LoadReport& report) {
   message.set_shards_reached(report.load.shards_reached);
   message.set_room(report.load.room);
   message.set_tightest(static_cast<std::uint32_t>(report.load.tightest));
+  for (const auto& [room, each] : report.load.resources) {
+    if (each == 0) break;
+    control::Resource& resource = *message.add_resources();
+    resource.set_room(static_cast<float>(room));
+    resource.set_each(static_cast<float>(each));
+  }
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
   for (const IndicatorField& field : kIndicatorFields) {
@@ -224,6 +231,14 @@ std::optional<LoadReport> decode(const Report& message) {
                              .tightest = static_cast<wire::Shortage>(message.tightest())},
                     .streams = message.streams(),
                     .receiving = message.receiving()};
+  Resources& resources = report.load.resources;
+  for (int index = 0; index < std::min<int>(message.resources_size(), resources.size()); ++index) {
+    const control::Resource& resource = message.resources(index);
+    if (!std::isnormal(resource.each()) || resource.each() < 0 || !std::isfinite(resource.room())) {
+      return std::nullopt;
+    }
+    resources.at(index) = {resource.room(), resource.each()};
+  }
   for (int index = 0; index < std::min<int>(message.indicators_size(), kIndicatorFields.size());
        ++index) {
     report.load.indicators.*kIndicatorFields[index].member = message.indicators(index);

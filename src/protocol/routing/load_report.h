@@ -64,12 +64,20 @@ inline constexpr std::array<IndicatorField, 12> kIndicatorFields{{
     {"recovered", &Indicators::recovered},
 }};
 
+// An edge's processor or link, in units that are the same on every edge.
+struct Resource {
+  double room = 0;  // 0 if it has no known limit.
+  double each = 0;  // What one of this edge's viewers takes. 0 if unknown.
+};
+using Resources = std::array<Resource, 2>;
+
 struct NodeLoad {
   std::uint32_t used = 0;  // Connected viewers, or slots.
   Indicators indicators;
   std::uint64_t shards_reached = 0;  // A bit for each shard of the store that an edge can save to.
   std::uint32_t room = 0;  // How many of those it has measured that it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
+  Resources resources;
 };
 
 // The less of a node's measured room and its setting, where 0 is neither known nor set.

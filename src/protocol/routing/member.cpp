@@ -145,7 +145,8 @@ Time Member::poll(Time now) {
 }
 
 Time Member::recall_map(Time now) {
-  if (!router_.map().nodes.empty() || config_.memory.map.nodes.empty()) return kNever;
+  if (turned_away_ || !router_.map().nodes.empty() || config_.memory.map.nodes.empty())
+    return kNever;
   if (now < first_poll_ + kRecallMapAfter) return first_poll_ + kRecallMapAfter;
   spdlog::warn("{} hears no director; carrying on with the map from before its restart",
                config_.self.name);
@@ -153,6 +154,7 @@ Time Member::recall_map(Time now) {
   (map.nodes[config_.self.name] = config_.self).draining = draining();
   router_.replace(std::move(map));
   choose_stream_servers();
+  keep_even_reserve();
   ++revision_;
   return kNever;
 }
@@ -241,10 +243,14 @@ void Member::lose_director() {
   if (!std::exchange(joined_, false)) return;
   spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
   stranded_ = false;  // Nobody would say when it ends.
-  // The last level may have been a passing low, so the edge keeps an even share of the reserve.
+  // The last level may have been a passing low.
+  keep_even_reserve();
+  ++revision_;
+}
+
+void Member::keep_even_reserve() {
   newcomer_level_ = convoy::newcomer_level(
       std::vector<Holding>(router_.edges().size(), {.room = 1}), config_.reserve_nodes);
-  ++revision_;
 }
 
 void Member::give_up_link(Time now, Duration pause) {
@@ -288,7 +294,7 @@ void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return;
   }
   give_up_link(now, kPauseAfterRejection);
-  config_.memory.map = {};  // It is for when no director is elected.
+  if (!parsed.rejection().empty() && !std::exchange(turned_away_, true)) ++revision_;
   spdlog::error("{} cannot join: {}", config_.self.name,
                 parsed.rejection().empty() ? "malformed message" : parsed.rejection());
 }
@@ -339,6 +345,7 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   if (!joined_ || drain_ordered_ != standing.drain_ordered() || stranded_ != standing.stranded()) {
     ++revision_;
   }
+  turned_away_ = false;
   stranded_ = standing.stranded();
   store_reached_by_any_ = Duration(standing.store_reached_us());
   drain_ordered_ = standing.drain_ordered();

@@ -52,6 +52,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   // Whether an elected director knows this node, and has been heard lately.
   bool joined() const { return joined_; }
+  // Another process has this node's name. It drains until a director accepts it.
+  bool turned_away() const { return turned_away_; }
   // The name of that director, or of the last one.
   const NodeName& director() const { return director_; }
   // Asks for this node to be emptied, until the process ends. The caller watches its own load.
@@ -63,7 +65,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(GroupKey group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
-  bool draining() const override { return leaving_ || stranded_ || drain_ordered(); }
+  bool draining() const override {
+    return leaving_ || stranded_ || turned_away_ || drain_ordered();
+  }
   bool stranded() const override { return stranded_; }
   bool others_can_save(Time now) const override;
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
@@ -104,6 +108,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void hang_up_calls();
   void choose(Time now, LinkId link);
   void lose_director();
+  void keep_even_reserve();
   void give_up_link(Time now, Duration pause = {});
   Duration redial_delay();
   // On the cluster clock. 0 if it never has.
@@ -132,6 +137,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::optional<bool> drain_ordered_;  // Absent until a director has said.
   bool leaving_ = false;
   bool stranded_ = false;
+  bool turned_away_ = false;
   bool joined_ = false;
   std::vector<Call> calls_;  // One for each of config_.directors.
   LinkId link_ = 0;          // To the chosen director,

@@ -82,7 +82,8 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   roster_.hear(now, peer.name, message.leaving());
   roster_.note_order_heard(peer.name, message.order_version());
   peer.store_reached = std::min(Duration(message.store_reached_us()), clock(now));
-  store_reached_ = std::max(store_reached_, peer.store_reached);
+  // Until the takeover, this director's clock may be ahead of the cluster's.
+  if (taken_over_) store_reached_ = std::max(store_reached_, peer.store_reached);
   if (message.lost_store()) ask_witnesses(now);
   if (message.has_map() && !taken_over_ && message.map().version() > router_.map().version) {
     auto map = control::decode(message.map());

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <utility>
 
 #include "base/core/invariant.h"
@@ -28,6 +29,31 @@ constexpr double kFullUntil = 0.92;
 
 bool is_heard(Time now, const Roster::Entry& entry) {
   return entry.link != 0 && now - entry.last_heard <= kSuspectAfter;
+}
+
+// Only `each` is set.
+Resources mean_viewer(const std::map<NodeName, Roster::Entry>& entries) {
+  Resources mean;
+  double viewers = 0;
+  for (const auto& [name, entry] : entries) {
+    if (!entry.alive || entry.resources.front().each == 0) continue;
+    const double weight = entry.used + 1.0;
+    viewers += weight;
+    for (std::size_t kind = 0; kind < mean.size(); ++kind) {
+      mean[kind].each += (entry.resources[kind].each - mean[kind].each) * weight / viewers;
+    }
+  }
+  return mean;
+}
+
+// An edge counts its room in viewers like its own, who may be far lighter than another's.
+double room_for(const Resources& viewer, const Roster::Entry& edge) {
+  double room = HUGE_VAL;
+  for (std::size_t kind = 0; kind < viewer.size(); ++kind) {
+    const double has = edge.resources[kind].room;
+    if (has > 0 && viewer[kind].each > 0) room = std::min(room, has / viewer[kind].each);
+  }
+  return std::isfinite(room) ? room : edge.room;
 }
 
 void update_draining(Time now, Roster::Entry& entry) {
@@ -130,6 +156,7 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.used = load.used;
   entry.room = load.room;
   entry.tightest = load.tightest;
+  entry.resources = load.resources;
   entry.shards_reached = load.shards_reached;
   entry.last_report = now;
 }
@@ -159,14 +186,17 @@ std::uint32_t Roster::count_heard(Time now) const {
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
+  const Resources viewer = mean_viewer(entries_);
   std::vector<Holding> pool;
   for (const auto& [name, entry] : entries_) {
     if (entry.info.role != NodeRole::kEdge || entry.room == 0) continue;
+    const double room = room_for(viewer, entry);
+    const double weight = room / entry.room;
     if (entry.alive) {
       const bool takes_victims = !entry.info.draining && !entry.passed_over;
-      pool.push_back({static_cast<double>(entry.used), takes_victims ? entry.room : 0.0});
+      pool.push_back({entry.used * weight, takes_victims ? room : 0.0});
     } else if (now - entry.last_heard < promise::kRecovery) {
-      pool.push_back({.used = static_cast<double>(entry.victims)});
+      pool.push_back({.used = entry.victims * weight});
     }
   }
   // An edge that has only just started has not stated its room yet, and may be the only one left.

@@ -39,6 +39,7 @@ class Roster {
     std::uint32_t used = 0;
     std::uint32_t room = 0;
     wire::Shortage tightest = wire::Shortage::kNone;
+    Resources resources;
     std::uint32_t victims = 0;  // What it carried when it died.
     Time last_report{};
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.

@@ -199,6 +199,11 @@ void Admission::describe(EdgeStats& stats) const {
   const double room = of_each.share() > 0 ? std::clamp(1 / of_each.share(), 1.0, 1e9) : 0;
   stats.viewers = places_taken_;
   stats.room = std::llround(room);
+  const auto resource = [](double takes, double share) {
+    return Resource{share > 0 ? takes / share : 0, takes};
+  };
+  stats.resources = {resource(each.processor, of_each.processor),
+                     resource(each.bytes + kSpareBytes, of_each.link)};
   // Whatever is booked, a resource that is in trouble is full.
   stats.processor_load = std::max<double>(load.processor, room_.guard() == Shortage::kProcessor);
   stats.link_load = std::max<double>(load.link, room_.guard() == Shortage::kLink);

@@ -33,7 +33,8 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
                          .recovered = now.recovered},
           .shards_reached = shards_reached,
           .room = static_cast<std::uint32_t>(now.room),
-          .tightest = now.tightest};
+          .tightest = now.tightest,
+          .resources = now.resources};
 }
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/core/latency_histogram.h"
+#include "protocol/routing/load_report.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
@@ -29,7 +30,8 @@ struct EdgeStats {
   std::uint64_t stream_servers = 0;  // Those that answer.
   std::uint64_t room = 0;            // How many viewers like these it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
-  double processor_load = 0;                        // These three are shares of the room.
+  Resources resources;
+  double processor_load = 0;  // These three are shares of the room.
   double link_load = 0;
   double newcomer_level = 1;
   double steering_share = 1;  // Of its streams, which may go in small messages.

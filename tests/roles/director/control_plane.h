@@ -18,6 +18,7 @@ class ControlPlane {
     std::uint64_t shards_reached = ~std::uint64_t{0};
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.
+    std::optional<Time> store_reached;
     std::unique_ptr<Member> member;
     std::unique_ptr<SimulatedEtcd::Client> etcd;
     std::unique_ptr<Director> director;
@@ -55,6 +56,7 @@ class ControlPlane {
   World world;
   SimulatedEtcd etcd{world};
   std::map<NodeName, std::string> disks;
+  Duration wall_clock_ahead{};  // For processes that start from now on.
 
  private:
   std::vector<Address> directors_;

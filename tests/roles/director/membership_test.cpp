@@ -677,6 +677,44 @@ TEST(Restarts, AnEdgeThatIsTurnedAwayDoesNotGoByItsOldMap) {
   EXPECT_TRUE(plane.member("elsewhere").stream_servers().empty());
 }
 
+TEST(Restarts, AnEdgeThatIsTurnedAwayLateDrainsUntilItsNameIsFree) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.world.host("e0").freeze();
+  plane.world.run_for(5s);
+  plane.start("e0", "elsewhere");
+  plane.world.run_for(3s);
+  plane.world.host("e0").wake();
+  plane.world.run_for(3s);
+  EXPECT_TRUE(plane.member("e0").draining());
+  EXPECT_FALSE(plane.member("elsewhere").draining());
+  plane.kill("elsewhere");
+  plane.world.run_for(5s);
+  EXPECT_FALSE(plane.member("e0").draining());
+}
+
+TEST(Restarts, WithNoDirectorAnEdgeKeepsItsShareOfTheReserve) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.world.run_for(1s);
+  for (const char* name : {"d0", "e0"}) plane.kill(name);
+  plane.start("e0");
+  plane.world.run_for(5s);
+  EXPECT_NEAR(plane.member("e0").newcomer_level(), 0.5, 0.001);
+}
+
+TEST(Restarts, UnderAClockThatIsAheadLeaveNoBeliefThatOthersReachTheStore) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  for (const char* name : {"d0", "e0"}) plane.kill(name);
+  plane.wall_clock_ahead = 100h;
+  for (const char* name : {"d0", "e0"}) plane.start(name);
+  plane.node("e0").store_reached = plane.world.host("e0").now();
+  plane.settle();
+  plane.world.run_for(5s);
+  EXPECT_FALSE(plane.member("e1").others_can_save(plane.world.host("e1").now()));
+}
+
 TEST(Restarts, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
   ControlPlane plane(1, 1, 2);
   plane.settle();

@@ -21,6 +21,17 @@ TEST(Roster, AnEdgeThatHasNotStatedItsRoomMayTakeOverFromADrainingOne) {
   EXPECT_NEAR(roster.newcomer_level(), 0.84, 0.001);
 }
 
+TEST(Roster, EqualEdgesKeepEqualReservesWhateverTheirViewersWatch) {
+  const Time now = Time{} + 1h;
+  Roster roster;
+  roster.join(now, {.name = "light"}, 1, std::nullopt);
+  roster.join(now, {.name = "heavy"}, 2, std::nullopt);
+  roster.note_load(now, "light", {.used = 90, .room = 300, .resources = {{{1e4, 1}, {3000, 10}}}});
+  roster.note_load(now, "heavy", {.used = 9, .room = 30, .resources = {{{1e4, 2}, {3000, 100}}}});
+  roster.review_room(now, 1);
+  EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
+}
+
 TEST(Roster, AnUnreadyEdgesRoomIsNoReserve) {
   Time now = Time{} + 1h;
   Roster roster;
