@@ -125,7 +125,7 @@ void TcpConnection::on_ready(bool readable, bool writable) {
 // Refusing the newest instead, here and below, would let silent peers keep everyone else out.
 void TcpConnection::adopt(int socket, bool speaks_http) {
   socket_ = socket;
-  gives_way_ = speaks_http;
+  speaks_http_ = speaks_http;
   adopted_ = EventLoop::now();
   if (table_.strangers.size() >= table_.max_strangers) {
     table_.by_id.at(table_.strangers.first_to_go())->abort("too many strangers are connected");
@@ -135,8 +135,13 @@ void TcpConnection::adopt(int socket, bool speaks_http) {
 
 void TcpConnection::trust() {
   table_.strangers.remove(id_);
+  give_way(false);
+}
+
+void TcpConnection::give_way(bool gives_way) {
+  if (gives_way == gives_way_) return;
   poller().watch(*this, socket_, false, false);
-  gives_way_ = false;
+  gives_way_ = gives_way;
   watch();
 }
 
@@ -198,8 +203,10 @@ void TcpConnection::start(const Tls& tls, const std::string& host) {
   phase_ = Phase::kShakingHands;
 }
 
+// A step of a handshake costs the loop next to nothing, and giving way would delay each by a turn.
 void TcpConnection::open() {
   phase_ = Phase::kOpen;
+  give_way(speaks_http_);
   protocol_->on_start(EventLoop::now());
 }
 

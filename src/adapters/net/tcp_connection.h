@@ -44,7 +44,7 @@ struct ConnectionTable {
 
   Executor executor;
   Poller poller{executor};
-  Poller http_poller{executor};  // For accepted connections until they are trusted.
+  Poller http_poller{executor};  // For accepted HTTP connections, once open and until trusted.
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
@@ -127,6 +127,7 @@ class TcpConnection final : public Connection,
   void await_readable();
   void await_writable();
   Poller& poller() const { return gives_way_ ? table_.http_poller : table_.poller; }
+  void give_way(bool gives_way);
   void watch() { poller().watch(*this, socket_, awaiting_readable_, awaiting_writable_); }
   void queue_read();
   void read();
@@ -144,6 +145,7 @@ class TcpConnection final : public Connection,
   bool awaiting_writable_ = false;
   bool shut_down_when_written_ = false;
   bool input_ended_ = false;
+  bool speaks_http_ = false;
   bool gives_way_ = false;  // It is an HTTP client, and not trusted yet.
   ConnectionTable& table_;
   std::unique_ptr<Protocol> protocol_;
