@@ -46,9 +46,9 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   return player;
 }
 
-async function run(token: string): Promise<void> {
+async function run(token: string, launched: boolean): Promise<void> {
   const api = new Api(new URL(location.href), { token });
-  await followKeptLink(api);
+  await followKeptLink(api, launched);
   void keepLinkIfRefused(api);
   const shelf = new Shelf(api);
   const search = part<HTMLInputElement>("#search");
@@ -108,6 +108,7 @@ async function run(token: string): Promise<void> {
 
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
+const launched = new URLSearchParams(location.hash.slice(1)).has("token");
 const token = await findToken();
-if (token) await run(token);
+if (token) await run(token, launched);
 else part("#message").textContent = keepLink();

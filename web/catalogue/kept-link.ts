@@ -43,12 +43,16 @@ function isPermitted(api: Api, lecture: string): Promise<boolean> {
   );
 }
 
-/** Puts a kept link into the address, if this student may follow it and chose no other lecture. */
-export async function followKeptLink(api: Api): Promise<void> {
+/**
+ * Puts a kept link into the address, if this student may follow it and chose no other lecture. With
+ * no launch, an address that names the lecture is itself a newer link.
+ */
+export async function followKeptLink(api: Api, launched: boolean): Promise<void> {
   const [, lecture, t] = new RegExp(`${COOKIE}=(\\d+)(?:@([\\d:]+))?`).exec(document.cookie) ?? [];
   const chosen = new URLSearchParams(location.search).get("lecture");
   if (!lecture || (chosen ?? lecture) !== lecture) return;
   if (!chosen && !(await isPermitted(api, lecture))) return;
   setCookie("", 0);
+  if (chosen && !launched) return;
   history.replaceState(history.state, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
 }

@@ -37,12 +37,18 @@ function keep(arrived: string | null): Partial<SignIn> {
   return arrived ? { token: arrived, tab } : {};
 }
 
-function channelOf(tab: string): BroadcastChannel {
-  return new BroadcastChannel(`${TAB}.${tab}`);
+/** Firefox denies it wherever it denies storage. */
+function channelOf(tab: string): BroadcastChannel | undefined {
+  try {
+    return new BroadcastChannel(`${TAB}.${tab}`);
+  } catch {
+    return undefined;
+  }
 }
 
-function askTab(tab: string): Promise<string | null> {
+async function askTab(tab: string): Promise<string | null> {
   const channel = channelOf(tab);
+  if (!channel) return null;
   return new Promise<string | null>((resolve) => {
     channel.onmessage = ({ data }: MessageEvent<string | null>) => data && resolve(data);
     channel.postMessage(null);
@@ -53,6 +59,7 @@ function askTab(tab: string): Promise<string | null> {
 /** Puts this tab's name into a link that may be about to open in another, and answers that one. */
 function serveNewTabs(tab: string, token: string): void {
   const channel = channelOf(tab);
+  if (!channel) return;
   channel.onmessage = ({ data }: MessageEvent<string | null>) => data ?? channel.postMessage(token);
   const mark = (event: MouseEvent): void => {
     const link = (event.target as Element).closest("a");

@@ -66,8 +66,12 @@ export class PageSockets {
     return this.latestUsed.includes(player);
   }
 
-  onClosed(player: object): void {
+  endWarmUp(player: object): void {
     if (this.warm?.owner === player) this.warm.socket.close();
+  }
+
+  onClosed(player: object): void {
+    this.endWarmUp(player);
     this.latestUsed = this.latestUsed.filter((each) => each !== player);
   }
 }

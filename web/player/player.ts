@@ -19,7 +19,7 @@ import { gestureBegan } from "./ui/gesture.js";
 import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { parseTime } from "./ui/time.js";
-import { Visibility } from "./ui/visibility.js";
+import { FRAMED, Visibility } from "./ui/visibility.js";
 
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
@@ -106,7 +106,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     return (this.session?.position ?? start ?? 0) / FRAMES_PER_SECOND;
   }
 
-  set currentTime(seconds: number) {
+  set currentTime(time: number) {
+    // As a slider's value, it may be a text.
+    const seconds = Number(time);
     if (!Number.isFinite(seconds)) throw new TypeError("currentTime must be a finite number");
     if (this.session) this.session.seek(seconds * FRAMES_PER_SECOND);
     else this.startMoment.set(seconds * FRAMES_PER_SECOND, this.getAttribute("lecture"));
@@ -182,13 +184,23 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   onPreferences({ muted, volume, language }: Preferences): void {
-    this.presentation?.sound?.setVolume(muted ? 0 : volume);
-    if (this.session) this.presentation?.setLanguage(this.session.lecture, language);
+    const { session, presentation } = this;
+    presentation?.sound?.setVolume(muted ? 0 : volume);
+    if (!session) return;
+    presentation?.setLanguage(session.lecture, language);
+    // A lecture that began muted has needed no leave to make sound.
+    if (!session.paused && presentation?.sound?.silenced) {
+      void presentation.sound.starts().then((started) => {
+        if (started || this.session !== session || !presentation.sound?.silenced) return;
+        session.pause();
+        this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
+      });
+    }
   }
 
   connectedCallback(): void {
     this.takeOverEarlyProperties();
-    this.reload();
+    if (!this.lifetime) this.reload();
   }
 
   /** A script that ran before this one has made them the element's own, which hides the setters. */
@@ -220,11 +232,18 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   disconnectedCallback(): void {
-    this.unload();
-    this.lifetime = undefined;
-    this.resizes.disconnect();
     // A page that only moves the element has put it back by then.
-    queueMicrotask(() => this.isConnected || this.cancelPlay());
+    queueMicrotask(() => {
+      if (this.isConnected) return;
+      this.pause();
+      // After the `pause` event, whose listeners may want the place.
+      queueMicrotask(() => {
+        if (this.isConnected) return;
+        this.unload();
+        this.lifetime = undefined;
+        this.resizes.disconnect();
+      });
+    });
   }
 
   attributeChangedCallback(name: string, _old: string | null, value: string | null): void {
@@ -374,12 +393,19 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
     if (this.playWhenReady) this.startPlaying();
     // After any play that the page makes as soon as the lecture is ready.
-    setTimeout(() => session.warmUp());
+    setTimeout(() => {
+      session.tick();
+      session.warmUp();
+    });
   }
 
   private onTick(): void {
     this.animation ||= requestAnimationFrame(() => this.onRefresh());
     this.device.follow(this.session);
+    // A frame that is scrolled away gets no refresh in which to say so.
+    if (!this.picture.inWindow) this.session?.onSight({});
+    // Frames cannot count each other's connections, of which an edge allows a student 16.
+    this.session?.setFrugal(FRAMED && this.picture.scrolledAway);
     const viewing = this.session?.viewing;
     if (!viewing) return;
     viewing.place.setWatched(this.picture.inWindow);

@@ -65,6 +65,7 @@ export class Session implements Environment {
   private mustAsk = false;
   private readonly routeFetches = new RateLimit(3, 4000);
   private closed = false;
+  private frugal = false;
   private fetchingRoute = false;
 
   static async open(api: Api, options: SessionOptions): Promise<Session> {
@@ -152,10 +153,19 @@ export class Session implements Environment {
   /** For a page that is ready, and waits for the student. */
   warmUp(): void {
     const [edge] = this.routes.choose(this.position, this.speed);
-    if (edge && !this.viewing && !this.closed) this.options.sockets.warmUp(this, this.api, edge);
+    const wanted = !this.viewing && !this.closed && !this.frugal;
+    if (edge && wanted) this.options.sockets.warmUp(this, this.api, edge);
   }
 
-  /** Call at each refresh of the screen, and when the page is hidden. */
+  /** A frugal player keeps no connection that it does not need. */
+  setFrugal(frugal: boolean): void {
+    if (frugal === this.frugal) return;
+    this.frugal = frugal;
+    if (frugal) this.options.sockets.endWarmUp(this);
+    else this.warmUp();
+  }
+
+  /** Call at each refresh of the screen, and when the player is out of sight. */
   onSight(sight: Sight): void {
     this.otherPlace.onSight(this.now(), sight);
   }
@@ -276,7 +286,8 @@ export class Session implements Environment {
     this.asked = (this.asked || this.mustAsk) && this.offer !== undefined;
     this.mustAsk = false;
     const { departures, sockets } = this.options;
-    if (this.viewing) this.viewing.mayStayConnected = sockets.mayStayConnected(this);
+    if (this.viewing)
+      this.viewing.mayStayConnected = !this.frugal && sockets.mayStayConnected(this);
     this.viewing?.tick();
     departures.tick(this.viewing);
     if (this.viewing) this.watchPlace(this.viewing);

@@ -75,7 +75,7 @@ export class OtherPlace {
     this.noted = this.isWorthOffering(frame) ? { frame, kind, readings } : undefined;
   }
 
-  /** Call at each refresh of the screen, and when the page is hidden. */
+  /** Call at each refresh of the screen, and when the player is out of sight. */
   onSight(now: number, sight: Sight): void {
     for (const [part, reading] of Object.entries(this.noted?.readings ?? {}))
       reading.note(now, sight[part as OfferPart]);

@@ -43,15 +43,19 @@ export class Sound {
     this.context = speakers.take();
     this.gain = new GainNode(this.context);
     const onChange = (): void => {
-      if (this.sounding && this.volume > 0 && this.context.state !== "running") onSilenced();
+      if (this.sounding && this.silenced) onSilenced();
     };
     this.context.addEventListener("statechange", onChange, { signal: this.lifetime.signal });
   }
 
-  /** No click or key stands behind this call, and the student has not chosen silence. */
+  /** Nothing can be heard, though the student has not chosen silence. */
+  get silenced(): boolean {
+    return this.volume > 0 && this.context.state !== "running";
+  }
+
+  /** No click or key stands behind this call either. */
   get mayBeBlocked(): boolean {
-    const allowed = this.context.state === "running" || navigator.userActivation?.isActive;
-    return this.volume > 0 && !allowed;
+    return this.silenced && !navigator.userActivation?.isActive;
   }
 
   starts(): Promise<boolean | undefined> {

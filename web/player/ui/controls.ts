@@ -253,7 +253,7 @@ export class Controls implements Commands {
 
   private prefer(changes: Partial<Preferences>): void {
     Object.assign(this.preferences, changes);
-    storePreferences(this.preferences);
+    storePreferences(changes);
     this.owner.onPreferences(this.preferences);
   }
 

@@ -24,6 +24,7 @@ export function loadPreferences(): Preferences {
   };
 }
 
-export function storePreferences(preferences: Preferences): void {
-  remember(KEY, preferences);
+/** The others may have been changed in another tab. */
+export function storePreferences(changes: Partial<Preferences>): void {
+  remember(KEY, { ...loadPreferences(), ...changes });
 }

@@ -21,9 +21,12 @@ export class Visibility {
     }).observe(part);
   }
 
+  get scrolledAway(): boolean {
+    return !this.latest?.isIntersecting || this.latest.intersectionRatio < this.share;
+  }
+
   get inWindow(): boolean {
-    const { isIntersecting = false, intersectionRatio = 0 } = this.latest ?? {};
-    return isIntersecting && intersectionRatio >= this.share && !document.hidden;
+    return !this.scrolledAway && !document.hidden;
   }
 
   /** Nothing of this page lies over it, such as a course page's own bar. */

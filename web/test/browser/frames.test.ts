@@ -12,6 +12,13 @@ import { Cluster } from "./cluster.js";
 import { launchBrowser, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
+const LONG = `<div style="height: 3000px"></div>`;
+const NOTES_SOCKETS = `window.sockets = [];
+  window.WebSocket = class extends WebSocket {
+    constructor(...given) {
+      sockets.push(super(...given));
+    }
+  }`;
 
 let cluster: Cluster;
 let lecture: number;
@@ -81,7 +88,9 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       // The tests' mouse does not reach another site's frame in Firefox.
       const host = name === "Firefox" ? "localhost" : "127.0.0.1";
       const outer = `<iframe src="${addressOf(host, inner)}" width=900 height=590></iframe>`;
-      const viewer = await Viewer.open(browser, addressOf("localhost", outer + around));
+      const viewer = await Viewer.open(browser, addressOf("localhost", outer + around), {
+        script: NOTES_SOCKETS,
+      });
       context.after(() => viewer.close());
       await viewer.page.frameLocator("iframe").locator("#frame.ready").waitFor();
       return viewer.page.frames()[1]!;
@@ -121,8 +130,42 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       });
     }
 
+    test("an offer that is scrolled away at once has not been read", async (t) => {
+      const student = `student-${++students}`;
+      const scrolls = `<script>onmessage = () => scrollTo(0, 2000)</script>${LONG}`;
+      const view = await open(t, student, scrolls);
+      await leaveOffAt(view, 10);
+      await leaveOffAt(await open(t, student), 40);
+      await view.evaluate(`const line = player.shadowRoot.querySelector(".notice:last-child");
+        const leave = () => setTimeout(() => parent.postMessage("", "*"), ${READING_MS / 3});
+        new MutationObserver(leave).observe(line.firstElementChild, { childList: true });
+        dispatchEvent(new Event("focus"));`);
+      await until(view.page().mainFrame(), "scrollY > 1000");
+      await sleep(2 * READING_MS);
+      await view.evaluate("void player.play()");
+      await until(view, "player.paused || player.currentTime > 14");
+      assert((await storedSeconds(student)) > 40);
+    });
+
+    test("a frame that is scrolled away keeps no connection, before or after it plays", async (t) => {
+      const view = await open(t, `student-${++students}`, LONG);
+      const scroll = (top: number): Promise<void> => view.page().evaluate(`scrollTo(0, ${top})`);
+      const connected = "sockets.some((each) => each.readyState === each.OPEN)";
+      await until(view, connected);
+      await scroll(2000);
+      await until(view, `!${connected}`);
+      assert(await view.evaluate("performance.now() < 45_000"), "it has only run out");
+      await scroll(0);
+      await until(view, connected);
+      await leaveOffAt(view, 10);
+      await scroll(2000);
+      await until(view, `!${connected}`);
+      await view.evaluate("void player.play()");
+      await until(view, "player.diagnostics.saved > 11");
+    });
+
     test("a frame that is scrolled away plays on with no stall", async (t) => {
-      const view = await open(t, `student-${++students}`, `<div style="height: 3000px"></div>`);
+      const view = await open(t, `student-${++students}`, LONG);
       await click(view, "start");
       await until(view, "player.currentTime > 2");
       await view.evaluate(`window.holds = 0;

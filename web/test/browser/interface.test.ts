@@ -122,6 +122,60 @@ test("a `play()` that cannot come true is rejected, and starts no later lecture"
   assert.deepEqual(seen, ["NotSupportedError", "NotSupportedError", true, "AbortError"]);
 });
 
+test("it takes a time as text, plays on when it is moved, and pauses when it is removed", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  await viewer.until(() => player.duration > 0);
+  await viewer.page.evaluate(`player.currentTime = "5"`);
+  await viewer.play();
+  await viewer.watch(5);
+  const starts = await viewer.runStarts(false);
+  assert.equal(starts.at(-1), 125);
+  await viewer.page.evaluate(() => document.body.prepend(player));
+  await viewer.watch(25);
+  assert.deepEqual(await viewer.runStarts(false), starts);
+  const pausedAt = await viewer.page.evaluate(() => {
+    const element = player;
+    element.remove();
+    return new Promise<number>((resolve) => {
+      element.addEventListener("pause", () => resolve(element.currentTime));
+      setTimeout(() => resolve(NaN));
+    });
+  });
+  assert(pausedAt > 6);
+});
+
+test("a lecture that began muted, with no click, is heard once a key unmutes it", async (t) => {
+  const id = await cluster.ingest("Muted", 20, "-c:a aac");
+  // Anything that the test runs in the page counts as a click, so the page plays by itself.
+  const script = `localStorage.setItem("convoy.player.v1", '{"muted": true}');
+    addEventListener("ready", () => (player.focus(), player.play()), true);
+    addEventListener("frame", () => console.log("playing"), true);`;
+  const viewer = await embed(t, `lecture="${id}" token="${await newToken()}"`, script);
+  await viewer.page.waitForEvent("console", (message) => message.text() === "playing");
+  await viewer.page.keyboard.press("m");
+  await viewer.until(() => ears[0]!.context.state === "running" && !player.paused);
+});
+
+test("a change of volume leaves the speed that another player has remembered", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  await viewer.until(() => player.duration > 0);
+  await viewer.page.evaluate(() => {
+    document.createElement("convoy-player").playbackRate = 1.25;
+    player.focus();
+  });
+  await viewer.page.keyboard.press("ArrowDown");
+  const next = (): number => document.createElement("convoy-player").playbackRate;
+  assert.equal(await viewer.page.evaluate(next), 1.25);
+});
+
+test("the catalogue opens a lecture in a frame that is denied channels to other tabs", async (t) => {
+  const script = `window.BroadcastChannel = function () { throw new DOMException("", "SecurityError") }`;
+  const address = `${cluster.origin}/?lecture=3#token=${await newToken()}`;
+  const viewer = await Viewer.open(browser, address, { script });
+  t.after(() => viewer.close());
+  await viewer.play();
+});
+
 test("the sound's script is asked for again", async (t) => {
   const id = await cluster.ingest("Sound", 5, "-c:a aac");
   const script = `window.attempts = 0;
@@ -210,6 +264,14 @@ test("a link that meets another course's sign-in is kept too", async (t) => {
   const token = await cluster.convoy("token", "other", "--lectures", "4");
   const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
   await viewer.until(() => document.cookie.includes("convoy-link=3@0:30"));
+});
+
+test("a newer link to that lecture takes its place", async (t) => {
+  const token = await cluster.convoy("token", "other", "--lectures", "4");
+  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
+  await viewer.until(() => document.cookie.includes("convoy-link=3@0:30"));
+  await viewer.page.goto(`${cluster.origin}/?lecture=3&t=50`);
+  await viewer.until(() => document.cookie.includes("convoy-link=3@0:50"));
 });
 
 test("the picture comes back after a decoder has failed several times", async (t) => {

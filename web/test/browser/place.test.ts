@@ -179,7 +179,12 @@ test("a new token of another student loads their place, and leaves both as they 
 test("a link's moment is used once", async (t) => {
   const viewer = await embed(t, `lecture="3" token="${await newToken()}"`, { query: "?t=83" });
   await leaveOffAt(viewer, 600);
-  await viewer.page.evaluate(() => document.body.append(player));
+  await viewer.page.evaluate(async () => {
+    const element = player;
+    element.remove();
+    await new Promise((resolve) => setTimeout(resolve));
+    document.body.append(element);
+  });
   await viewer.page.getByText(/Play from 10:0/).waitFor();
 });
 
