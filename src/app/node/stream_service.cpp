@@ -19,6 +19,7 @@ class StreamService final : public Service {
                 {.load = [this](Time) { return server_.report(); }}) {
     context.loop.listen_nodes(context.addresses.listen, relay_);
     context.loop.add(relay_);
+    server_.pass_on([this](Time now) { return member_.known_clock(now); });
     context.loop.add(server_);
     context.loop.add(member_);
   }

@@ -74,6 +74,11 @@ class EdgeDirectory {
   virtual double reserve_nodes() const { return 1; }
   // Time since 1970 as the director counts it.
   virtual Duration cluster_clock(Time now) const { return now.time_since_epoch(); }
+  // Until a director has been heard, this machine's wall clock stands in for that.
+  virtual bool knows_clock() const { return true; }
+  std::optional<Duration> known_clock(Time now) const {
+    return knows_clock() ? std::optional(cluster_clock(now)) : std::nullopt;
+  }
 };
 
 }  // namespace convoy

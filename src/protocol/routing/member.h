@@ -89,6 +89,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
+  bool knows_clock() const override { return !director_.empty(); }
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;

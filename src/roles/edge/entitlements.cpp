@@ -44,7 +44,7 @@ void Entitlements::read_pass(Duration clock, Viewer& viewer) const {
 Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> connections) const {
   const wire::Play& play = viewer.request->play;
   if (play.reason == PlayReason::kStart) return Demand::kNew;
-  const Duration clock = directory_.cluster_clock(now);
+  const Duration clock = servers_.cluster_clock(now);
   read_pass(clock, viewer);
   std::optional<Pass>& pass = viewer.place.pass_;
   // A viewing may take its pass to a new connection. A request that was held up, or came by two
@@ -80,13 +80,13 @@ std::string Entitlements::on_admitted(Time now, Viewer& viewer,
   place.demand_ = request.stream != nullptr || request.promised ? Demand::kOwed : request.demand;
   if (place.demand_ == Demand::kNew) return {};
   const Frame frame = *request.play.frame;
-  if (!place.pass_) place.pass_ = {directory_.cluster_clock(now), frame, frame};
+  if (!place.pass_) place.pass_ = {servers_.cluster_clock(now), frame, frame};
   place.pass_->stretch_to(frame);
   return issue_pass(now, viewer);
 }
 
 Duration Entitlements::age(Time now, const Viewer& viewer) const {
-  const Duration clock = directory_.cluster_clock(now);
+  const Duration clock = servers_.cluster_clock(now);
   return clock - std::min(viewer.place.since(), clock);
 }
 
@@ -97,13 +97,13 @@ void Entitlements::revoke(Time now, Viewer& viewer) {
 }
 
 std::string Entitlements::issue_pass(Time now, Viewer& viewer) const {
-  viewer.place.pass_->issued = directory_.cluster_clock(now);
+  viewer.place.pass_->issued = servers_.cluster_clock(now);
   return passes_.write(*viewer.place.pass_, viewer.grant.student, viewer.group->lecture);
 }
 
 void Entitlements::renew(Time now, Viewer& viewer) {
   Viewer::Place& place = viewer.place;
-  const Duration clock = directory_.cluster_clock(now);
+  const Duration clock = servers_.cluster_clock(now);
   bool newly_owed = false;
   if (viewer.state() == Viewer::State::kMember) {
     const Frame next = viewer.seat.stream()->next();

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "roles/edge/edge.h"
+#include "roles/edge/server_links.h"
 #include "roles/edge/shared_stream.h"
 
 namespace convoy {
@@ -10,8 +10,8 @@ namespace convoy {
 // What the cluster owes each viewer: judges requests by their passes, and keeps the passes fresh.
 class Entitlements {
  public:
-  Entitlements(const EdgeDirectory& directory, const Passes::Sign& sign, Sender& sender)
-      : directory_(directory), sender_(sender), passes_(sign) {}
+  Entitlements(const ServerLinks& servers, const Passes::Sign& sign, Sender& sender)
+      : servers_(servers), sender_(sender), passes_(sign) {}
 
   // The one place where a request is found to be a victim's, or that of a screen that is playing.
   // `connections` are all of that student's.
@@ -33,7 +33,7 @@ class Entitlements {
   void send_pass(Time now, Viewer& viewer);
   std::string issue_pass(Time now, Viewer& viewer) const;
 
-  const EdgeDirectory& directory_;
+  const ServerLinks& servers_;
   Sender& sender_;
   Passes passes_;
 };

@@ -142,6 +142,11 @@ std::vector<LinkId> ServerLinks::guarded() const {
   return links;
 }
 
+Duration ServerLinks::cluster_clock(Time now) const {
+  if (directory_.knows_clock() || !servers_clock_offset_) return directory_.cluster_clock(now);
+  return now.time_since_epoch() + *servers_clock_offset_;
+}
+
 void ServerLinks::hurry(Server& server) { server.urgent = any_urgent_ = true; }
 
 void ServerLinks::drop_all(Time now) {
@@ -231,6 +236,8 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
     server.owes_since += now - std::max(server.heard, server.owes_since);
   }
   server.heard = last_heard_ = now;
+  if (delivery_.has_clock_us())
+    servers_clock_offset_ = Duration(delivery_.clock_us()) - now.time_since_epoch();
   // Any newer echo shows that it hears, however long its deliveries take to come.
   if (std::exchange(server.echo, delivery_.sent_micros()) != delivery_.sent_micros()) {
     server.awaited = server.owes_since = kNever;

@@ -77,6 +77,8 @@ class ServerLinks : public LinkHandler {
   bool short_for_victims(Time now) const { return now < short_until_; }
   void set_congested(bool congested) { congested_ = congested; }
   // The latest delivery from any server.
+  // As a director has told this edge, or failing that a server.
+  Duration cluster_clock(Time now) const;
   Time last_heard() const { return last_heard_; }
   // When the server that has gone longest without orders was last sent some, or kNever.
   Time unheard_since() const { return unheard_since_; }
@@ -108,6 +110,7 @@ class ServerLinks : public LinkHandler {
   Time short_until_ = Time::min();
   bool congested_ = false;
   Time last_heard_;
+  std::optional<Duration> servers_clock_offset_;
   Time unheard_since_ = kNever;
   Time next_round_;
   bool any_urgent_ = false;

@@ -334,6 +334,8 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_tightest(
       static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : unguarded));
   delivery_.set_guarded(guard(edge) != Shortage::kNone);
+  if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
+    delivery_.set_clock_us(clock->count());
   delivery_.set_unready(library_.lost());
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));

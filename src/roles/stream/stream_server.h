@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <unordered_map>
 
@@ -43,6 +44,9 @@ class StreamServer : public LinkHandler, public Actor {
   NodeLoad report() const;
   // Forgets a link that has turned out to be for something else, and leaves it open.
   void disown(LinkId link);
+  // For edges that have heard no director. It gives nothing while this node has heard none either.
+  using Clock = std::function<std::optional<Duration>(Time)>;
+  void pass_on(Clock clock) { cluster_clock_ = std::move(clock); }
 
   void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -97,6 +101,7 @@ class StreamServer : public LinkHandler, public Actor {
 
   Network& network_;
   Library& library_;
+  Clock cluster_clock_;
   Room room_;
   bool suspects_link_ = false;  // That closes the guard, and lets nobody go.
   Work work_;                   // Of all streams.

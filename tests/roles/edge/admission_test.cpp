@@ -507,6 +507,23 @@ TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {
   EXPECT_FALSE(victim.frames.empty());
 }
 
+TEST_F(Admitting, AnEdgeThatHasHeardNoDirectorTimesPassesByTheServersClock) {
+  const Duration ahead = 5min + edge_host.now().time_since_epoch() - world.now().time_since_epoch();
+  const auto clock = [&] { return world.now().time_since_epoch() + ahead; };
+  directory.has_heard_director = false;
+  fill_up_to_the_reserve();
+  servers.at("stream0").pass_on([&](Time) { return clock(); });
+  world.run_for(100ms);
+  const Client& stale = connect(recovery(500, pass_at(500, "bob")), "bob");
+  world.run_for(2s);
+  const std::string pass = Passes(sign).write({clock(), 60'000, 60'000, clock()}, "ann", 7);
+  const Client& victim = connect(recovery(60'000, pass), "ann");
+  world.run_for(2s);
+  EXPECT_TRUE(stale.frames.empty());
+  EXPECT_FALSE(victim.frames.empty());
+  EXPECT_TRUE(Passes(sign).read(clock(), victim.told<wire::Admitted>().at(0).pass, "ann", 7));
+}
+
 TEST_F(Admitting, ARewoundViewerHoldsAPassForTheirNewPlace) {
   start();
   store.quorum = false;

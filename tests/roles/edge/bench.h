@@ -82,9 +82,11 @@ struct FakeDirectory : EdgeDirectory {
   }
   double reserve_nodes() const override { return reserve; }
   double newcomer_level() const override { return level; }
+  bool knows_clock() const override { return has_heard_director; }
   bool others_have_room() const override { return room_elsewhere; }
 
   bool room_elsewhere = true;
+  bool has_heard_director = true;
   double reserve = 1;
   double level = 1;
   std::vector<StreamServerEntry> servers;

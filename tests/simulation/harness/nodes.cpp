@@ -42,6 +42,7 @@ StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& c
   host.listen_for_nodes(relay);
   host.add_actor(relay);
   host.add_actor(member);
+  server.pass_on([this](Time now) { return member.known_clock(now); });
   host.add_actor(server);
 }
 
