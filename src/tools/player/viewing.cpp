@@ -314,6 +314,12 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
     if (lost_ && reason && !feed_.may_revive(now)) save_alone(now);
     return;
   }
+  // A faster speed is dropped from a resume too, as the viewer's place is booked at the old one.
+  if (admitted() && !paused_ && !jump_->optional && is_faster(jump_->speed)) {
+    jump_->speed = granted_speed_;
+    context_.events.on_speed(now, granted_speed_);
+    retry = timing::kRequestGap;
+  }
   const Time retry_at = jump_backoff_.after_failure(now, retry, context_.random);
   // A viewer who has paused since is waiting for nothing, and the resume will ask again.
   if (paused_) return;

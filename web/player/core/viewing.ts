@@ -395,7 +395,11 @@ export class Viewing implements FeedListener {
       ? !jump.optional && !jump.afterFailure && this.interrupted
       : this.patient && this.askAt === -Infinity && this.feed.lacksSoundEdge;
     if (jump && victimSince) jump.afterFailure = true;
-    const retryAt = this.backoff.afterFailure(victimSince ? REQUEST_GAP_MS : retry);
+    // A faster speed is dropped from a resume too, as the viewer's place is booked at the old one.
+    const resumes = jump && !jump.optional && this.awaitsAnswer && !this.paused && this.id !== 0;
+    const slows = resumes && jump.speed > this.grantedSpeed;
+    if (slows) jump.speed = this.grantedSpeed;
+    const retryAt = this.backoff.afterFailure(victimSince || slows ? REQUEST_GAP_MS : retry);
     // The old video is no better off with no edge in reach, so the student's wish stands.
     const stands = reason === "unreachable" && !this.booking;
     const retrying = !this.jump?.optional || this.paused || stands;
