@@ -188,6 +188,19 @@ TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreM
   EXPECT_EQ(resume(no_place), (Positions{{"17", 1111}}));
 }
 
+TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
+  const std::string backup = write_unmarked_backup();
+  const std::vector<std::string> stores = nodes_with_role(cluster_.config(), "store");
+  for (const std::string& edge : nodes_with_role(cluster_.config(), "edge"))
+    cluster_.inject(edge, SIGKILL);
+  for (const std::string& name : stores) destroy(name);
+  cluster_.launch(stores);
+  operate({"positions", "erase", "17"});
+  operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
+  EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
+              ::testing::HasSubstr("frame 1111"));
+}
+
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {
   // Each viewing raises the ticket, so the backup's are above those of the new store.
   for (int viewing = 0; viewing < 3; ++viewing) save({{"ana", 1000}, {"ben", 1000}});

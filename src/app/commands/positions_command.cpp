@@ -123,9 +123,9 @@ Student find_student(const Config& config, const std::string& named, const Stude
                      bool will_write) {
   const std::string& present = config.platform.stored_issuer();
   const std::string issuer = stored_issuer(config, named);
-  // As the edges will have it. A config with no issuer may only lack its [platform].
+  // As the edges will have it. An erasure settles that, or a restore could give its id to another.
   const FirstIssuer likely{id_of_issuer(present)};
-  const auto candidate = will_write && !present.empty() ? std::optional(likely) : std::nullopt;
+  const auto candidate = will_write ? std::optional(likely) : std::nullopt;
   const FirstIssuer first = first_issuer(config, candidate).value_or(likely);
   const IssuerId id = id_of_issuer(issuer);
   if (issuer == present && !present.empty()) {

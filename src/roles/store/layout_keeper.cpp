@@ -91,6 +91,12 @@ void LayoutKeeper::note_served_as(const Member& member) {
   save();
 }
 
+void LayoutKeeper::note_first_day_kept(Day day) {
+  if (day == first_day_kept()) return;
+  state_.set_first_day_kept(day);
+  save();
+}
+
 void LayoutKeeper::vote(const pb::Request& request, std::function<void(bool)> answer) {
   const std::uint64_t ballot = request.has_accept() ? request.accept().ballot() : request.prepare();
   if (ballot < state_.promised_ballot()) return answer(false);

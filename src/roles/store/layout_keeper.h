@@ -46,6 +46,8 @@ class LayoutKeeper {
   // Ignores a layout that is not newer.
   void adopt(const Layout& layout);
   void note_served_as(const Member& member);
+  Day first_day_kept() const { return static_cast<Day>(state_.first_day_kept()); }
+  void note_first_day_kept(Day day);
   // A prepare or an accept for the layout after the current one. Answers once its word is synced.
   void vote(const pb::Request& request, std::function<void(bool consented)> answer);
   // Unknown unless it has accepted a proposal for the next layout.

@@ -235,7 +235,8 @@ void Replica::tidy_disk() {
 void Replica::hear_retention(const pb::Reply& reply) {
   const std::optional<Seat> peer = layout().seat_of(reply.address());
   if (seat_ && peer && peer->shard == seat_->shard && peer->index != seat_->index) {
-    retention_.hear(seat_->index, peer->index, reply);
+    keeper_.note_first_day_kept(
+        retention_.hear(seat_->index, peer->index, reply, keeper_.first_day_kept()));
   }
 }
 

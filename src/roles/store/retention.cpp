@@ -36,7 +36,8 @@ void Retention::note_time(Time now) {
   }
 }
 
-void Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply) {
+Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply,
+                    Day agreed) {
   const Peer heard{static_cast<Day>(reply.first_day_wanted()),
                    static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today())};
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
@@ -50,15 +51,16 @@ void Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Repl
     latest = latest != 0 && peer && peer->today != 0 ? std::max(latest, peer->today) : 0;
     peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
   }
-  const Day hide_before =
-      std::clamp(std::max(expiry_.hide_before, heard.in_force), all_want, any_wants);
+  const bool all_heard = std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+  const Day known = std::max({expiry_.hide_before, heard.in_force, all_heard ? agreed : Day{0}});
+  const Day hide_before = std::clamp(known, all_want, any_wants);
   const Expiry expiry{.hide_before = hide_before,
                       .drop_before = std::min(hide_before, peers_hide),
                       .today = std::max(today(), hide_before),
                       .latest = latest};
-  if (expiry == expiry_) return;
+  if (expiry != expiry_) disk_.set_expiry(expiry);
   expiry_ = expiry;
-  disk_.set_expiry(expiry);
+  return all_heard ? hide_before : agreed;
 }
 
 std::string Retention::stamp(const std::vector<Entry>& entries) const {

@@ -25,8 +25,10 @@ class Retention {
   // Until then its changes are not for a peer, which could merge an expired record over a new one.
   bool knows_what_has_expired() const;
   void tell(pb::Reply& reply) const;
-  // Call it before merging anything that the peer has sent.
-  void hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply);
+  // Call it before merging anything that the peer has sent. It returns the first day kept, which is
+  // `agreed` until both peers are heard. Keep that on disk, or one slow clock could lower it when
+  // all three restart.
+  Day hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply, Day agreed);
   // Call it often: it tells how old the peers' dates are.
   void note_time(Time now);
   // Gives today's date to each of these entries that is a write and has none.

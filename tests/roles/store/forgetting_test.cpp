@@ -317,6 +317,16 @@ TEST_F(RetentionPeriod, ALongerOneTakesEffectOnceAllThreeHaveRestarted) {
   }
 }
 
+TEST_F(RetentionPeriod, OneSlowClockRevivesNothingWhenAllThreeRestart) {
+  keep_30_days(store.seeds());
+  set_day(20'031);
+  store.node("c0").today = 19'000;
+  for (auto& [name, node] : store.nodes) node.stop();
+  for (auto& [name, node] : store.nodes) node.start();
+  ASSERT_TRUE(store.run_until_ready(store.seeds()));
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
 TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {
   keep_30_days(store.seeds());
   Frame position = 0;
