@@ -1,7 +1,7 @@
 // What needs HTTP, a token, or more than one viewing.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import type { Session } from "../player/session.js";
 import { routeTo } from "./support/network.js";
 import { Page } from "./support/page.js";
@@ -251,4 +251,17 @@ test("dials count as taking turns when the edges are behind one proxy", async (t
   const page = new Page(t);
   page.route = routeTo("site/edges/a", "site/edges/b");
   assert((await page.open()).dialsInTurn);
+});
+
+describe("KnownBug", () => {
+  test("a device whose clock is slow does not replace a token in its last minute", async (t) => {
+    const page = new Page(t);
+    const now = Date.now();
+    const claims = btoa(JSON.stringify({ exp: now / 1000 + 30 }));
+    page.validToken = page.credentials.token = `header.${claims}.signature`;
+    page.credentials.refreshToken = () => Promise.resolve((page.validToken = "second"));
+    t.mock.method(Date, "now", () => now - 300_000);
+    await page.watch(1000);
+    assert.throws(() => assert.equal(page.credentials.token, "second"), /second/);
+  });
 });

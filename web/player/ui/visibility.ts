@@ -4,6 +4,13 @@ export const FRAMED = window.parent !== window;
 // The least that the standard allows.
 const COVER_CHECK_MS = 100;
 
+/** In Firefox a shadow root knows only its own elements, so each root around it is asked too. */
+function isOnTop(element: Element, x: number, y: number): boolean {
+  const root = element.getRootNode() as Document | ShadowRoot;
+  if (!element.contains(root.elementFromPoint(x, y))) return false;
+  return !(root instanceof ShadowRoot) || isOnTop(root.host, x, y);
+}
+
 /** Whether the student can see one part of the player. */
 export class Visibility {
   private latest?: IntersectionObserverEntry & { isVisible?: boolean };
@@ -33,8 +40,7 @@ export class Visibility {
   get mayBeInSight(): boolean {
     if (!this.inWindow) return false;
     const { x, y, width, height } = this.part.getBoundingClientRect();
-    const root = this.part.getRootNode() as ShadowRoot;
-    return this.part.contains(root.elementFromPoint(x + width / 2, y + height / 2));
+    return isOnTop(this.part, x + width / 2, y + height / 2);
   }
 
   /** In a frame, only some browsers vouch for that. */

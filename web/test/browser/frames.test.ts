@@ -34,6 +34,11 @@ function addressOf(host: string, body: string): string {
   return `http://${host}:${(site.address() as AddressInfo).port}/?${encodeURIComponent(body)}`;
 }
 
+function elementFor(token: string): string {
+  return `<script type="module" src="${cluster.origin}/player.js"></script>
+    <convoy-player lecture="${lecture}" token="${token}"></convoy-player>`;
+}
+
 before(async () => {
   await once(site.listen(0, "127.0.0.1"), "listening");
   cluster = await Cluster.start();
@@ -83,8 +88,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
 
     async function open(context: TestContext, student: string, around = ""): Promise<Frame> {
       const token = await cluster.convoy("token", student);
-      const inner = `<script type="module" src="${cluster.origin}/player.js"></script>
-        <convoy-player lecture="${lecture}" token="${token}"></convoy-player>`;
+      const inner = elementFor(token);
       // The tests' mouse does not reach another site's frame in Firefox.
       const host = name === "Firefox" ? "localhost" : "127.0.0.1";
       const outer = `<iframe src="${addressOf(host, inner)}" width=900 height=590></iframe>`;
@@ -97,8 +101,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
     }
 
     /** It has paused at 0:10, and had the time to read of 0:40. */
-    async function leftBehind(context: TestContext, student: string, over: string): Promise<Frame> {
-      const view = await open(context, student, over);
+    async function fallBehind(context: TestContext, student: string, view: Frame): Promise<Frame> {
       await leaveOffAt(view, 10);
       await leaveOffAt(await open(context, student), 40);
       await view.evaluate(() => dispatchEvent(new Event("focus")));
@@ -109,7 +112,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
 
     test("no press of Play saves over an offer that a bar hides, and the choice comes into view", async (t) => {
       const student = `student-${++students}`;
-      const view = await leftBehind(t, student, BAR);
+      const view = await fallBehind(t, student, await open(t, student, BAR));
       for (let press = 0; press < 2; press++) {
         await click(view, "play");
         await until(view, "player.session.asked || player.currentTime > 14");
@@ -121,9 +124,23 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       await until(view, "player.currentTime > 13 && player.diagnostics.saved < 30");
     });
 
+    test("nor over one that the player's own page covers", async (t) => {
+      const student = `student-${++students}`;
+      const token = await cluster.convoy("token", student);
+      const viewer = await Viewer.open(browser, addressOf("localhost", elementFor(token) + BAR));
+      t.after(() => viewer.close());
+      const view = viewer.page.mainFrame();
+      await view.locator("#frame.ready").waitFor();
+      await fallBehind(t, student, view);
+      await click(view, "play");
+      await until(view, "player.session.asked || player.currentTime > 14");
+      assert((await storedSeconds(student)) > 40);
+    });
+
     if (name === "Chromium") {
       test("Play answers an offer that the browser has seen uncovered", async (t) => {
-        const view = await leftBehind(t, `student-${++students}`, "");
+        const student = `student-${++students}`;
+        const view = await fallBehind(t, student, await open(t, student));
         const before = await view.evaluate<number>("player.diagnostics.saved");
         await click(view, "play");
         await until(view, `player.currentTime > 13 && player.diagnostics.saved > ${before}`);
