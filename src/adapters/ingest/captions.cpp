@@ -29,14 +29,19 @@ const regex kMeantAsTiming(
     R"(-?\d+[:.]\d+.*-->.*|.*-->\s*\d+:\d+.*|\d+:\d+:\d+[.,]\d+.*\d:\d+:\d+.*|[\d:]+:\d+[.,]\d{3}\D{1,5}[\d:]+:\d+[.,]\d{3})");
 const regex kNumber(R"(\d+)");
 const regex kRemark(R"((NOTE|STYLE|REGION)(\s.*)?)");
-// SubRip's styling that WebVTT lacks. Any other braces are the author's, as in \frac{\pi}{2}.
-const regex kDropped(
-    R"((?i:</?font(?:\s[^<>]*)?>)|\{(?:\\(?:)"
-    R"((?:an?|[biuspqkK]|be|blur|[xy]?bord|[xy]?shad|f[es]|fsc[xy]|fsp|fr[xyz]?|fa[xy]|k[fot]|pbo))"
-    R"([-+]?[\d.]+|[bius]|[1-4]?c|[1-4]a|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?)"
-    R"(|t\([^{}]*\\[^{}]*\))"
-    R"(|(?:[1-4]?c|[1-4]a|alpha)&?H[[:xdigit:]]+&?|(?:pos|move|org|fade?|i?clip)\([-\d., ]+\))"
-    R"(|fn[\w -]*|r(?:[A-Z][\w -]*|default)?))+\})");
+// SubRip's styling that WebVTT lacks: font tags, and groups of orders. Other braces are the
+// author's, as in \frac{\pi}{2} or Garc\'{\i}a.
+const regex kFontOrGroup(R"((?i:</?font(?:\s[^<>]*)?>)|(\\['"^`~=.])?\{\\([^{}]*+)\})");
+// One of these makes its group styling, whatever else is in it.
+const regex kSureOrder(
+    R"((?:(?:an?|[biuspqkK]|be|blur|[xy]?bord|[xy]?shad|f[es]|fsc[xy]|fsp|fr[xyz]?|fa[xy]|k[fot]|pbo))"
+    R"([-+]?[\d.]+|(?:[1-4]?c|[1-4]a|alpha)&?H[[:xdigit:]]+&?)"
+    R"(|(?:pos|move|org|fade?|i?clip)\([-\d., mnlbspc]+\)|fn.*)\)? *)");
+// A group of these alone is styling too. After `r` comes a style's name, unless it is LaTeX.
+const regex kBareOrder(
+    R"((?:[bius]|[1-4]?c|[1-4]a|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?|t\([-\d., ]*)"
+    R"(|r(?!(?:ho|m|angle|ceil|floor|brace|brack|[vV]ert|times|oot|ule|ef|ank|lap)(?![A-Za-z])|ight))"
+    R"((?:[^a-z].*|[\w-]*))\)?)");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");
@@ -56,10 +61,23 @@ std::int64_t milliseconds(const boost::smatch& parts, int first, std::size_t lin
          std::lround(std::stod("0." + parts[first + 3].str()) * 1000);
 }
 
+std::string unless_styling(const boost::smatch& match) {
+  if (!match[2].matched) return "";
+  std::vector<std::string> orders;
+  boost::split(orders, match.str(2), boost::is_any_of("\\"));
+  const auto is = [](const regex& kind) {
+    return [&kind](const std::string& order) { return boost::regex_match(order, kind); };
+  };
+  const bool styling = std::ranges::any_of(orders, is(kSureOrder)) ||
+                       (!match[1].matched && std::ranges::all_of(orders, is(kBareOrder)));
+  return match.str(styling ? 1 : 0);
+}
+
 // Any sign that is not WebVTT's own markup is the author's text, as in "x < 3" or "vector<int>".
 std::string as_cue_text(const std::string& line) {
-  return boost::regex_replace(boost::regex_replace(line, kDropped, ""), kMarkupOrSign,
-                              R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))", boost::format_all);
+  return boost::regex_replace(boost::regex_replace(line, kFontOrGroup, unless_styling),
+                              kMarkupOrSign, R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))",
+                              boost::format_all);
 }
 
 // A file's habits settle what a line alone does not.

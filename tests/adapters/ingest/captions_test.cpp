@@ -82,6 +82,17 @@ TEST_F(CaptionsTest, OrdersThatEndAStyleOrNameOneAreDropped) {
   EXPECT_EQ(text_of(formula), formula);
 }
 
+TEST_F(CaptionsTest, OneSureOrderMakesAGroupStylingAndLatexStays) {
+  EXPECT_EQ(
+      text_of(R"({\fn微软雅黑\fs14}a{\fn@Arial}b{\rsign}c{\clip(m 0 0 l 9 0)}d{\an8\alpha}e)"),
+      "abcde");
+  std::string moving = "{";
+  for (int step = 0; step < 12; ++step) moving += R"(\t(0,9,\fs30\bord1\shad2))";
+  EXPECT_EQ(text_of(moving + R"(\unheard}a)"), "a");
+  const char* const formula = R"(Garc\'{\i}a {\rVert x} {\rightarrow} {\rho_1} {\rangle})";
+  EXPECT_EQ(text_of(formula), formula);
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},
