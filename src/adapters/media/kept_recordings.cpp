@@ -8,7 +8,7 @@ namespace fs = std::filesystem;
 
 void KeptRecordings::keep(const Catalogue& catalogue) {
   try {
-    if (fs::create_directories(folder_) || !names_) {
+    if (fs::create_directories(folder_) || !names_ || lost()) {
       std::set<std::string> found;
       for (const auto& file : fs::directory_iterator(folder_)) found.insert(file.path().filename());
       names_ = std::move(found);

@@ -263,6 +263,8 @@ TEST_F(CachedLibraryTest, WhatARestartNeedsIsKeptAgainAfterTheCacheIsDeleted) {
   ASSERT_TRUE(eventually(is_kept));
   std::this_thread::sleep_for(500ms);  // Its first listings are over.
   fs::remove_all(kept);
+  ASSERT_TRUE(eventually(is_kept));
+  fs::remove(*fs::directory_iterator(kept));
   EXPECT_TRUE(eventually(is_kept));
 }
 
