@@ -370,6 +370,29 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(result.returncode, 2)
         self.assertIn("cannot read lecture 100000", result.stderr)
 
+    def test_a_copy_that_stopped_in_an_upload_takes_the_lectures_replacement(self):
+        old = shutil.copytree(FORMAT_2, self.folder / "old")
+        refusing = self.meddler(first("PUT lectures/100000/", 403))
+        self.assertEqual(self.cluster.run("lectures", "copy", old, via=refusing, check=False).returncode, 2)
+        self.cluster.run("lectures", "replace", 100000, self.recording("a", 1), "--media", old)
+        self.cluster.run("lectures", "copy", old)
+        self.assertEqual(self.cluster.json("lectures"), self.cluster.json("lectures", "--media", old))
+        self.assertIn("not copied: 100000.", self.cluster.run("lectures", "copy", FORMAT_2, check=False).stderr)
+
+    def test_a_copy_that_another_folders_overtakes_says_so(self):
+        overtake = first("PUT .*frames", lambda: self.cluster.run("lectures", "copy", COURSES) and None)
+        result = self.cluster.run("lectures", "copy", FORMAT_2, via=self.meddler(overtake), check=False)
+        self.assertIn("not copied: 100000, 100001.", result.stderr)
+        self.assertEqual(self.cluster.run("lectures", "copy", COURSES).stderr, "")
+        self.cluster.run("lectures", "export", 100000, self.folder / "a.mp4")
+
+    def test_a_copy_names_a_damaged_description_in_the_folder_and_goes_on(self):
+        old = shutil.copytree(FORMAT_2, self.folder / "old")
+        (old / "lectures/100000/lecture.json").write_text("{")
+        result = self.cluster.run("lectures", "copy", old, check=False)
+        self.assertEqual((result.returncode, self.ids()), (2, [100001]))
+        self.assertIn("cannot copy lecture 100000", result.stderr)
+
     def start_behind(self, fault):
         """A cluster with one lecture, whose nodes reach the store through `fault`."""
         self.cluster.run("ingest", self.recording("a", 30), "--title", "First")
@@ -451,7 +474,7 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "edit", 100298, "--title", "After")
         cluster.run("lectures", "remove", 100299)
         wait_until("the edge knows", lambda: self.titles_at_the_edge()[0] == "After")
-        self.assertEqual(set(way.seen), {"GET changed", "GET descriptions/100298", "GET descriptions/100299"})
+        self.assertEqual(set(way.seen), {"GET changed", "GET descriptions/100298", "GET descriptions/100299", "GET ids/100299"})
         self.assertGreater(cluster.play([(0, "ana", 100000, 0)], until=3)["frames_checked"], 29)
 
     def test_a_cached_lecture_stops_when_it_is_removed(self):

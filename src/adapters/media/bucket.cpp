@@ -18,6 +18,7 @@ constexpr auto kCommandsPatience = 30s;
 constexpr std::size_t kEditsKept = 16;
 
 const std::string kLogKey = "changed";
+const std::string kDamagedMark = "damaged ";
 const std::string kSummaryKey = "summary";
 // Apart from the lectures' files, so that a listing has one entry for each lecture.
 const std::string kDescriptions = "descriptions/";
@@ -31,6 +32,11 @@ std::string description_key(LectureId id) { return kDescriptions + std::to_strin
 std::string claim_key(LectureId id) { return kClaims + std::to_string(id); }
 std::string file_key(LectureId id, const std::string& file) {
   return fmt::format("lectures/{}/{}", id, file);
+}
+
+std::string copy_note_key(LectureId id) { return kCopyNotes + std::to_string(id); }
+std::string copy_note(const Lecture& lecture) {
+  return fmt::format("{:08x}", lecture.recording.standard().salt);
 }
 
 std::uint32_t random_number() { return std::random_device()(); }
@@ -47,20 +53,13 @@ std::runtime_error missing(const std::string& key) {
   return std::runtime_error(key + " is missing from the store");
 }
 
-// As a store with checksums reports a bad block.
-class Damaged : public std::runtime_error {
- public:
-  Damaged(const std::string& message, std::string its_tag)
-      : std::runtime_error(message), tag(std::move(its_tag)) {}
-
-  std::string tag;
-};
-
 // The folder may be retired once it is copied.
-void check_frames(const MediaFolder& folder, const Lecture& lecture) {
+void check_files(const MediaFolder& folder, const Lecture& lecture) {
   const Recording& recording = lecture.recording;
   const auto read = [&](const auto&... range) { return folder.read(lecture.id, range...); };
   try {
+    if (!recording.poster_file.empty()) read(recording.poster_file);
+    for (const CaptionTrack& track : lecture.captions) read(track.file);
     for (std::size_t rendition = 0; rendition < recording.renditions.size(); ++rendition) {
       for (Frame first = 0; first < recording.frames; first += kBlockFrames) {
         read_block(read, recording, static_cast<Rendition>(rendition), first);
@@ -116,15 +115,20 @@ std::string Bucket::change_mark() const {
     log_failed_ = false;
     return log ? log->bytes : "";
   } catch (const Damaged& damage) {
-    return "damaged " + damage.tag;  // Listings stand in for the log.
+    return kDamagedMark + damage.stamp;  // Listings stand in for the log.
   }
 }
 
-std::optional<std::set<LectureId>> Bucket::changed_between(const std::string& earlier,
-                                                           const std::string& later) const {
-  auto ids = ChangeLog::parse(later).since(ChangeLog::parse(earlier));
-  if (!ids && earlier == later) ids.emplace();
-  return ids;
+Storage::Changes Bucket::changed_between(const std::optional<std::string>& earlier,
+                                         const std::string& later) const {
+  const ChangeLog log = ChangeLog::parse(later);
+  const auto made = log.since(ChangeLog::parse(earlier.value_or("")));
+  Changes changes{.complete = made || earlier == later,
+                  .made = made.value_or(std::set<LectureId>()),
+                  .under_way = log.under_way(),
+                  .mark_damaged = later.starts_with(kDamagedMark)};
+  if (!changes.complete) changes.earlier.insert(log.latest.begin(), log.latest.end());
+  return changes;
 }
 
 Storage::Stamps Bucket::stamps() const { return by_id(reader_, kDescriptions); }
@@ -177,7 +181,19 @@ Storage::Removed Bucket::removed() const {
 
 std::pair<Lecture, std::optional<std::string>> Bucket::describe_with_stamp(LectureId id) const {
   const s3::Object object = description(reader_, id);
-  return {decode_lecture(id, object.bytes), object.tag};
+  try {
+    return {decode_lecture(id, object.bytes), object.tag};
+  } catch (const std::exception& error) {
+    throw Damaged(error.what(), object.tag);
+  }
+}
+
+bool Bucket::confirms_removal(LectureId id) const {
+  try {
+    return get(reader_, claim_key(id)).value_or(s3::Object{}).bytes == kRemoved;
+  } catch (const Damaged&) {
+    return true;  // Nothing speaks against the read, and a removed lecture must not play on.
+  }
 }
 
 std::string Bucket::read(LectureId id, const std::string& file) const {
@@ -222,7 +238,7 @@ ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) cons
     try {
       old = get(writer_, kLogKey);
     } catch (const Damaged& damage) {
-      old = s3::Object{.tag = damage.tag};  // A new log makes every node list the bucket.
+      old = s3::Object{.tag = damage.stamp};  // A new log makes every node list the bucket.
     }
     ChangeLog log = ChangeLog::parse(old ? old->bytes : "");
     change(log);
@@ -331,16 +347,22 @@ void Bucket::remove(LectureId id) const {
 
 // Every library begins with the same ids, so a note says whose lecture took each.
 bool Bucket::claim_for_copy(const Lecture& lecture) const {
-  const std::string key = kCopyNotes + std::to_string(lecture.id);
-  const std::string salt = fmt::format("{:08x}", lecture.recording.standard().salt);
-  if (const auto note = writer_.get(key)) return note->bytes == salt;
-  if (!writer_.put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
-  // Older releases left no notes.
-  const auto present = writer_.get(description_key(lecture.id));
-  if (present && !decode_lecture(lecture.id, present->bytes).recording.same_as(lecture.recording)) {
-    return false;
+  const std::string key = copy_note_key(lecture.id);
+  const auto note = writer_.get(key);
+  if (!note && !writer_.put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
+  if (const auto present = writer_.get(description_key(lecture.id))) {
+    const Lecture stored = decode_lecture(lecture.id, present->bytes);
+    const bool noted = note && note->bytes == copy_note(lecture);
+    // Only an edit here can have given it another recording.
+    if (!stored.recording.same_as(lecture.recording)) return noted && !stored.edits.empty();
+    if (!noted) writer_.put(key, copy_note(lecture));
+    return true;
   }
-  return writer_.put_if(key, salt, std::nullopt);
+  if (!note) return writer_.put_if(key, copy_note(lecture), std::nullopt);
+  if (note->bytes == copy_note(lecture)) return true;
+  // That copy never came to its description, so the first to write one has the id. But it may still
+  // be uploading, and format 1 has the same names for the frames of every recording.
+  return claim_of(lecture.id) != kRemoved && !lecture.recording.standard().prefix.empty();
 }
 
 void Bucket::copy_from(const MediaFolder& folder,
@@ -360,29 +382,13 @@ void Bucket::copy_from(const MediaFolder& folder,
   std::vector<LectureId> left;
   std::vector<std::string> problems;
   for (const LectureId id : folder.list()) {
-    const Lecture lecture = folder.describe(id);
-    std::optional<Lecture> stored;
     try {
-      if (present.contains(id)) stored = describe(id);
-    } catch (const s3::Unavailable&) {
-      throw;
+      if (!carry_over(folder, id, present.contains(id), copied)) left.push_back(id);
+    } catch (const s3::Unavailable& error) {
+      problems.push_back(fmt::format("stopped at lecture {}: {}", id, error.what()));
+      break;
     } catch (const std::exception& error) {
-      problems.push_back(fmt::format("cannot read lecture {} in {}: {}", id, name(), error.what()));
-      continue;
-    }
-    const bool removed = claim_of(id) == kRemoved;
-    // Before the claim, which binds the id to a recording that may have to be replaced.
-    if (!removed && !stored) check_frames(folder, lecture);
-    if (!claim_for_copy(lecture)) {
-      left.push_back(id);
-    } else if (removed) {
-      continue;
-    } else if (stored) {
-      if (!described_alike(lecture, *stored)) {
-        spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
-      }
-    } else if (copy(folder.path_of(id), lecture)) {
-      copied(lecture);
+      problems.push_back(fmt::format("cannot copy lecture {}: {}", id, error.what()));
     }
   }
   summarise();
@@ -395,9 +401,35 @@ void Bucket::copy_from(const MediaFolder& folder,
   if (!problems.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(problems, "\n")));
 }
 
+bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
+                        const std::function<void(const Lecture&)>& copied) const {
+  const Lecture lecture = folder.describe(id);
+  std::optional<Lecture> stored;
+  try {
+    if (present) stored = describe(id);
+  } catch (const Damaged& error) {
+    throw std::runtime_error(
+        fmt::format("cannot read lecture {} in {}: {}", id, name(), error.what()));
+  }
+  const bool removed = claim_of(id) == kRemoved;
+  if (!removed && !stored) check_files(folder, lecture);
+  if (!claim_for_copy(lecture)) return false;
+  if (removed) return true;
+  if (stored) {
+    if (!described_alike(lecture, *stored)) {
+      spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
+    }
+    return true;
+  }
+  if (!copy(folder.path_of(id), lecture)) return claim_for_copy(lecture);  // Another was first.
+  copied(lecture);
+  return true;
+}
+
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
   const bool created = create(files, lecture);
+  if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {
     // The removal may have come between create's look and its write.
     if (created) announce(id, [&] { writer_.remove(description_key(id)); });

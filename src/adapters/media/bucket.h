@@ -15,12 +15,13 @@ class Bucket : public Storage {
   std::string name() const override { return reader_.url(); }
   bool remote() const override { return true; }
   std::string change_mark() const override;
-  std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
-                                                     const std::string& later) const override;
+  Changes changed_between(const std::optional<std::string>& earlier,
+                          const std::string& later) const override;
   Stamps stamps() const override;
   Summary summary() const override;
   void summarise() const override;
   Removed removed() const override;
+  bool confirms_removal(LectureId id) const override;
   Lecture describe(LectureId id) const override { return describe_with_stamp(id).first; }
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
@@ -32,7 +33,7 @@ class Bucket : public Storage {
   void remove(LectureId id) const override;
 
   // Copies the folder's lectures under their ids, and tells of each. Those that were copied before
-  // are left as they are here, or removed. Throws at the end if an id names another lecture here.
+  // are left as they are here, or removed. Throws at the end, naming each that it could not copy.
   void copy_from(const MediaFolder& folder,
                  const std::function<void(const Lecture&)>& copied) const;
 
@@ -41,6 +42,9 @@ class Bucket : public Storage {
   bool create(const std::filesystem::path& files, const Lecture& lecture) const;
   // The same, where others may be copying that lecture too.
   bool copy(const std::filesystem::path& files, const Lecture& lecture) const;
+  // One lecture's part of copy_from. False if its id is another lecture's.
+  bool carry_over(const MediaFolder& folder, LectureId id, bool present,
+                  const std::function<void(const Lecture&)>& copied) const;
   // Whether the id is, or was, this lecture's. It takes an id that is free.
   bool claim_for_copy(const Lecture& lecture) const;
   // Throws Damaged if the store answers, but cannot give this object.

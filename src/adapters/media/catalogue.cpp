@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <bit>
-
-#include "adapters/s3/client.h"
+#include <utility>
 
 namespace convoy::media {
 namespace {
@@ -12,9 +12,12 @@ namespace {
 // A listing finds what changed without moving the mark. In a folder that is any description that
 // is copied in, so it is every 2 s. In a bucket it is each hour, and costs 200 bytes a lecture.
 constexpr int kScansPerListing = 4;
-constexpr int kScansPerRemoteListing = 1800;
-// A store's reads may lag behind its writes, so a change is read again at doubling intervals.
-constexpr unsigned kScansToLastRereading = 16;
+constexpr int kScansPerRemoteListing = 1750;
+// The longest that a store is taken to keep giving an old answer after it has given a new one.
+constexpr int kScansToSettle = 16;
+constexpr unsigned kScansToLastRereading = 1024;
+// So many descriptions tell a damaged mark from a store that gives no object.
+constexpr std::size_t kProbes = 3;
 constexpr const char* kEmptied = "it has become empty";
 
 std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, LectureId id,
@@ -48,81 +51,95 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
       // What is left when a file system is unmounted.
       if (!mark_.value_or("").empty()) throw std::runtime_error(kEmptied);
       if (mark_ != mark) spdlog::warn("{} is empty: nothing is ingested yet", storage_.name());
-      latest_ = std::make_shared<const Catalogue>();
+      mark_ = mark;
     } else {
-      const bool had_trouble = latest_->trouble.has_value();
       follow(mark);
-      if (had_trouble) spdlog::info("{} can be read again", storage_.name());
+      if (latest_->trouble) spdlog::info("{} can be read again", storage_.name());
     }
-    mark_ = mark;
+    publish(std::nullopt);
   } catch (const std::exception& error) {
-    if (!latest_->trouble) {
-      Catalogue known = *latest_;
-      known.trouble =
-          fmt::format("cannot read the lectures in {}: {}", storage_.name(), error.what());
-      spdlog::error("{}", *known.trouble);
-      latest_ = std::make_shared<const Catalogue>(std::move(known));
-    }
+    const auto trouble =
+        fmt::format("cannot read the lectures in {}: {}", storage_.name(), error.what());
+    if (!latest_->trouble) spdlog::error("{}", trouble);
+    publish(latest_->trouble.value_or(trouble));
   }
   return latest_;
 }
 
 void CatalogueScanner::follow(const std::string& mark) {
-  auto changed = mark_ ? storage_.changed_between(*mark_, mark) : std::nullopt;
-  if (!changed || --scans_until_listing_ <= 0 || !latest_->listed) {
+  const Storage::Changes changes = storage_.changed_between(mark_, mark);
+  suspect_watched();
+  for (const LectureId id : changes.made) {
+    entries_[id].outdated = touched_ = true;
+    watch(id);
+  }
+  for (const LectureId id : changes.earlier) watch(id);
+  suspected_.insert(changes.under_way.begin(), changes.under_way.end());
+  if (!changes.complete || --scans_until_listing_ <= 0 || !listed_) {
     list();
-    // A second change within one tick of a file system's clock leaves the mark as it is.
-    scans_until_listing_ = storage_.remote() ? kScansPerRemoteListing
-                           : changed         ? kScansPerListing
-                                             : 1;
-    return;
+    // The listing may lag, and a second change within one tick of a file system's clock leaves the
+    // mark as it is.
+    const bool remote = storage_.remote();
+    scans_until_listing_ = changes.complete ? (remote ? kScansPerRemoteListing : kScansPerListing)
+                                            : (remote ? kScansToSettle : 1);
   }
-  std::set<LectureId> suspected = due_again();
-  // An unchanged log names only writes that are under way, or were abandoned.
-  if (mark == mark_) {
-    suspected.merge(*changed);
-    changed->clear();
+  mark_ = mark;
+  std::set<LectureId> outdated;
+  std::size_t probes = changes.mark_damaged ? kProbes : 0;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.outdated) {
+      outdated.insert(id);
+    } else if (probes > 0) {
+      --probes;
+      suspected_.insert(id);
+    }
   }
-  for (const LectureId id : *changed) scans_since_change_[id] = 0;
-  changed->insert(latest_->unreadable.begin(), latest_->unreadable.end());
-  if (!changed->empty() || !suspected.empty() || latest_->trouble) {
-    read(*changed, std::move(suspected), *latest_);
+  // Apart, so that no failure among the suspected holds up a known change.
+  std::set<LectureId> suspected;
+  std::ranges::set_difference(suspected_, outdated, std::inserter(suspected, suspected.end()));
+  bool answered = read(outdated);
+  answered |= read(suspected);
+  if (changes.mark_damaged && !answered && !entries_.empty()) {
+    throw std::runtime_error("it lists its objects, but gives none");
   }
 }
 
-std::set<LectureId> CatalogueScanner::due_again() {
-  std::set<LectureId> ids;
+void CatalogueScanner::watch(LectureId id) {
+  if (storage_.remote()) scans_since_change_[id] = 0;
+}
+
+void CatalogueScanner::suspect_watched() {
   for (auto& [id, scans] : scans_since_change_) {
-    if (std::has_single_bit(++scans)) ids.insert(id);
+    if (std::has_single_bit(++scans)) suspected_.insert(id);
   }
   std::erase_if(scans_since_change_,
                 [](const auto& entry) { return entry.second == kScansToLastRereading; });
-  return ids;
 }
 
 void CatalogueScanner::list() {
-  const Storage::Summary summary = latest_->listed ? Storage::Summary() : storage_.summary();
-  Storage::Stamps stamps = storage_.stamps();
-  Catalogue catalogue{.listed = true};
+  const Storage::Summary summary = listed_ ? Storage::Summary() : storage_.summary();
+  const Storage::Stamps stamps = storage_.stamps();
   // The lectures may be on a disk of their own, which is not mounted.
   if (stamps.empty()) {
-    std::set<LectureId> known = latest_->unreadable;
-    for (const auto& [id, lecture] : latest_->lectures) known.insert(id);
+    std::set<LectureId> known;
+    for (const auto& [id, entry] : entries_) {
+      if (entry.lecture || !entry.listed_stamp.empty()) known.insert(id);
+    }
     if (!all_removed(known)) throw std::runtime_error(kEmptied);
     const std::vector<LectureId> claimed = storage_.claimed();
-    catalogue.listed = latest_->listed || all_removed({claimed.begin(), claimed.end()});
+    if (!listed_ && !all_removed({claimed.begin(), claimed.end()})) return;
   }
-  std::set<LectureId> changed;
+  for (auto& [id, entry] : entries_) {
+    if (!stamps.contains(id)) entry.outdated = touched_ = true;
+  }
   for (const auto& [id, stamp] : stamps) {
-    auto known = from_summary(summary, id, stamp);
-    if (!known) {
-      known = latest_->find(id);
-      if (!known || stamps_[id] != stamp || latest_->unreadable.contains(id)) changed.insert(id);
-    }
-    if (known) catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, std::move(known));
+    const auto [place, is_new] = entries_.try_emplace(id);
+    Entry& entry = place->second;
+    if (is_new) entry = {from_summary(summary, id, stamp), stamp};
+    entry.listed_stamp = stamp;
+    if (!entry.lecture || entry.stamp != stamp) entry.outdated = touched_ = true;
   }
-  stamps_ = std::move(stamps);
-  read(changed, {}, std::move(catalogue));
+  listed_ = true;
 }
 
 bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
@@ -130,38 +147,83 @@ bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
   return ids.empty();
 }
 
-void CatalogueScanner::read(const std::set<LectureId>& changed, std::set<LectureId> suspected,
-                            Catalogue catalogue) {
-  std::vector<DescriptionReader::Reading> readings;
-  try {
-    suspected.insert(changed.begin(), changed.end());
-    readings = reader_.read(suspected, stamps_);
-  } catch (const s3::Unavailable&) {
-    // These are known to have changed, but not how.
-    Catalogue known = *latest_;
-    for (const LectureId id : changed) {
-      if (known.lectures.erase(id) != 0) known.unreadable.insert(id);
-    }
-    latest_ = std::make_shared<const Catalogue>(std::move(known));
-    throw;
+bool CatalogueScanner::read(const std::set<LectureId>& ids) {
+  Storage::Stamps wanted;
+  for (const LectureId id : ids) {
+    wanted[id] = entries_.contains(id) ? entries_.at(id).listed_stamp : "";
   }
-  reads_ += readings.size();
-  for (DescriptionReader::Reading& reading : readings) {
-    if (reading.problem && !changed.contains(reading.id)) continue;
-    if (reading.stamp) stamps_[reading.id] = *reading.stamp;
-    catalogue.unreadable.erase(reading.id);
-    if (reading.lecture) {
-      catalogue.lectures[reading.id] = std::move(reading.lecture);
-    } else if (!reading.problem) {
-      catalogue.lectures.erase(reading.id);
-    } else {
-      catalogue.lectures.erase(reading.id);
-      catalogue.unreadable.insert(reading.id);
-      if (latest_->unreadable.contains(reading.id)) continue;
-      spdlog::error("cannot read the description of lecture {}: {}", reading.id, *reading.problem);
+  bool answered = false;
+  for (Reading& reading : reader_.read(std::move(wanted))) {
+    ++reads_;
+    answered |= !reading.problem;
+    take(std::move(reading));
+  }
+  return answered;
+}
+
+void CatalogueScanner::take(Reading reading) {
+  const LectureId id = reading.id;
+  if (goes_back(reading) && ++older_answers_[id] <= kScansToSettle) {
+    suspected_.insert(id);
+    return;
+  }
+  suspected_.erase(id);
+  older_answers_.erase(id);
+  if (!reading.lecture && !reading.problem) {
+    if (reading.removed && storage_.remote()) removed_.insert(id);
+    if (entries_.erase(id) == 0) return;
+    touched_ = true;
+    if (!reading.removed) watch(id);
+    return;
+  }
+  if (reading.problem && removed_.contains(id) && !entries_.contains(id)) return;
+  Entry& entry = entries_[id];
+  const std::string stamp = reading.stamp.value_or(entry.listed_stamp);
+  if (reading.problem) {
+    if (!entry.outdated && entry.lecture && stamp == entry.stamp) return;
+    entry.outdated = true;
+    if (latest_->unreadable.contains(id)) return;
+    spdlog::error("cannot read the description of lecture {}: {}", id, *reading.problem);
+  } else {
+    const bool same = entry.lecture && stamp == entry.stamp;
+    if (same && !entry.outdated) return;
+    // The read or the listing lags, or more changes may follow the one that it shows.
+    if ((!same && entry.lecture) ||
+        (stamp != entry.listed_stamp && !scans_since_change_.contains(id))) {
+      watch(id);
+    }
+    removed_.erase(id);
+    entry = {std::move(reading.lecture), stamp, entry.listed_stamp};
+  }
+  touched_ = true;
+}
+
+bool CatalogueScanner::goes_back(const Reading& reading) const {
+  if (!storage_.remote() || reading.problem) return false;
+  const auto entry = entries_.find(reading.id);
+  if (entry != entries_.end() && entry->second.lecture) {
+    return reading.lecture ? reading.lecture->precedes(*entry->second.lecture) : !reading.removed;
+  }
+  if (!reading.lecture) return false;
+  // Without an entry, neither the log nor a listing has said that it is there.
+  return removed_.contains(reading.id) ||
+         (entry == entries_.end() && storage_.confirms_removal(reading.id));
+}
+
+void CatalogueScanner::publish(std::optional<std::string> trouble) {
+  // A start is over only once a scan has gone well.
+  const bool listed = latest_->listed || (listed_ && !trouble);
+  if (!std::exchange(touched_, false) && listed == latest_->listed && trouble == latest_->trouble) {
+    return;
+  }
+  Catalogue catalogue{.trouble = std::move(trouble), .listed = listed};
+  for (const auto& [id, entry] : entries_) {
+    if (entry.outdated) {
+      if (!removed_.contains(id)) catalogue.unreadable.insert(id);
+    } else if (listed) {
+      catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, entry.lecture);
     }
   }
-  catalogue.trouble.reset();
   latest_ = std::make_shared<const Catalogue>(std::move(catalogue));
 }
 

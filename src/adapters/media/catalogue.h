@@ -23,6 +23,10 @@ struct Catalogue {
 };
 
 // Keeps a catalogue up to date, reading only the descriptions that changed. For one thread.
+//
+// The mark and listings only note which lectures must be read, and a note stays until a read has
+// answered it. A remote storage's reads may lag, so a change is read again at doubling intervals,
+// and an answer that is older than one before it counts only if it persists, as after a restore.
 class CatalogueScanner {
  public:
   explicit CatalogueScanner(const Storage& storage) : storage_(storage) {}
@@ -37,18 +41,36 @@ class CatalogueScanner {
   std::size_t reads() const { return reads_; }
 
  private:
+  using Reading = DescriptionReader::Reading;
+
+  struct Entry {
+    std::shared_ptr<const Lecture> lecture;  // The newest that was read, if any.
+    std::string stamp;                       // That one's.
+    std::string listed_stamp;
+    bool outdated = false;  // It is known to have changed, and has not been read since.
+  };
+
   void follow(const std::string& mark);
   void list();
   bool all_removed(std::set<LectureId> ids) const;
-  std::set<LectureId> due_again();
-  // One that is only `suspected` of a change stays as it is, if it cannot be read.
-  void read(const std::set<LectureId>& changed, std::set<LectureId> suspected, Catalogue catalogue);
+  void watch(LectureId id);
+  void suspect_watched();
+  // Whether the storage gave any answer but damage.
+  bool read(const std::set<LectureId>& ids);
+  void take(Reading reading);
+  bool goes_back(const Reading& reading) const;
+  void publish(std::optional<std::string> trouble);
 
   const Storage& storage_;
   DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
-  Storage::Stamps stamps_;  // Of the descriptions in hand.
+  std::map<LectureId, Entry> entries_;
+  bool listed_ = false;
+  bool touched_ = false;           // The entries may differ from `latest_`.
+  std::set<LectureId> suspected_;  // To be read, and to stay as they are until then.
+  std::set<LectureId> removed_;
   std::map<LectureId, unsigned> scans_since_change_;
+  std::map<LectureId, unsigned> older_answers_;  // In a row.
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
   std::size_t reads_ = 0;

@@ -41,8 +41,12 @@ std::optional<std::set<LectureId>> ChangeLog::since(const ChangeLog& earlier) co
       count - earlier.count > latest.size()) {
     return std::nullopt;
   }
-  std::set<LectureId> ids(latest.end() - static_cast<std::ptrdiff_t>(count - earlier.count),
-                          latest.end());
+  return std::set<LectureId>(latest.end() - static_cast<std::ptrdiff_t>(count - earlier.count),
+                             latest.end());
+}
+
+std::set<LectureId> ChangeLog::under_way() const {
+  std::set<LectureId> ids;
   for (const Write& write : unfinished) ids.insert(write.id);
   return ids;
 }

@@ -30,8 +30,9 @@ struct ChangeLog {
   void begin(std::uint32_t token, LectureId id);
   void finish(std::uint32_t token, LectureId id);
 
-  // Nothing if this log does not reach back so far.
+  // Whose writes were finished. Nothing if this log does not reach back so far.
   std::optional<std::set<LectureId>> since(const ChangeLog& earlier) const;
+  std::set<LectureId> under_way() const;
 
   std::uint32_t epoch = 0;  // Tells logs apart, if one is lost and another begun.
   std::uint64_t count = 0;

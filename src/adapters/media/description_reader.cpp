@@ -13,6 +13,7 @@ namespace {
 using Reading = DescriptionReader::Reading;
 
 constexpr Duration kHungAfter = 2s;
+constexpr std::size_t kMostHung = 1024;  // Each keeps a thread.
 
 Reading read_one(const Storage& storage, LectureId id) {
   try {
@@ -20,7 +21,9 @@ Reading read_one(const Storage& storage, LectureId id) {
     return {
         .id = id, .lecture = std::make_shared<const Lecture>(std::move(lecture)), .stamp = stamp};
   } catch (const NoSuchLecture&) {
-    return {id};
+    return {.id = id, .removed = storage.confirms_removal(id)};
+  } catch (const Damaged& damage) {
+    return {.id = id, .problem = damage.what(), .stamp = damage.stamp};
   } catch (const s3::Unavailable&) {
     throw;
   } catch (const std::exception& error) {
@@ -36,9 +39,11 @@ class DescriptionReader::Batch {
     for (const auto& [id, stamp] : stamps_) ids_.push_back(id);
     finished_ = std::async(std::launch::async, [this, &storage] {
       in_parallel(ids_.size(), [&](std::size_t at) {
+        if (!begin(ids_[at])) return;
         Reading reading = read_one(storage, ids_[at]);
         const std::scoped_lock lock(mutex_);
-        done_[reading.id] = std::move(reading);
+        reading_.erase(reading.id);
+        done_.push_back(std::move(reading));
       });
     });
   }
@@ -57,22 +62,31 @@ class DescriptionReader::Batch {
     return finished_.wait_for(time) == std::future_status::ready;
   }
 
-  std::optional<Reading> reading_of(LectureId id) const {
+  // It begins no more reads afterwards.
+  std::vector<Reading> close() {
     const std::scoped_lock lock(mutex_);
-    const auto found = done_.find(id);
-    return found == done_.end() ? std::nullopt : std::optional(found->second);
+    closed_ = true;
+    return std::exchange(done_, {});
   }
 
-  bool hangs_on(LectureId id, const std::string& stamp) const {
-    const auto wanted = stamps_.find(id);
-    return wanted != stamps_.end() && wanted->second == stamp && !reading_of(id);
+  Storage::Stamps hung() const {
+    const std::scoped_lock lock(mutex_);
+    return reading_;
   }
 
  private:
+  bool begin(LectureId id) {
+    const std::scoped_lock lock(mutex_);
+    if (!closed_) reading_[id] = stamps_.at(id);
+    return !closed_;
+  }
+
   const Storage::Stamps stamps_;
   std::vector<LectureId> ids_;
   mutable std::mutex mutex_;
-  std::map<LectureId, Reading> done_;
+  bool closed_ = false;
+  Storage::Stamps reading_;
+  std::vector<Reading> done_;
   std::shared_future<void> finished_;  // Last, as its destructor waits for the threads.
 };
 
@@ -80,25 +94,30 @@ DescriptionReader::DescriptionReader(const Storage& storage) : storage_(storage)
 
 DescriptionReader::~DescriptionReader() = default;
 
-std::vector<Reading> DescriptionReader::read(const std::set<LectureId>& ids,
-                                             const Storage::Stamps& stamps) {
-  batches_.remove_if([](const Batch& batch) { return batch.ends_within(0s); });
-  Storage::Stamps wanted;
-  for (const LectureId id : ids) {
-    const std::string stamp = stamps.contains(id) ? stamps.at(id) : "";
-    const auto hangs = [&](const Batch& batch) { return batch.hangs_on(id, stamp); };
-    if (std::ranges::none_of(batches_, hangs)) wanted[id] = stamp;
-  }
-  const Batch& batch = batches_.emplace_back(storage_, std::move(wanted));
-  // Requests to a store have time limits of their own.
-  storage_.remote() ? batch.wait() : batch.wait_while_reads_return();
+std::vector<Reading> DescriptionReader::read(Storage::Stamps wanted) {
   std::vector<Reading> readings;
-  readings.reserve(ids.size());
-  for (const LectureId id : ids) {
-    readings.push_back(
-        batch.reading_of(id).value_or(Reading{.id = id, .problem = "its file does not answer"}));
+  // Reads that hang may take all of a batch's threads, so the next takes what that has not begun.
+  for (;;) {
+    batches_.remove_if([](const Batch& batch) { return batch.ends_within(0s); });
+    std::size_t hung = 0;
+    for (const Batch& batch : batches_) {
+      for (const auto& [id, stamp] : batch.hung()) {
+        ++hung;
+        if (!wanted.contains(id) || wanted.at(id) != stamp) continue;
+        readings.push_back({.id = id, .problem = "its file does not answer"});
+        wanted.erase(id);
+      }
+    }
+    if (hung >= kMostHung) throw std::runtime_error("it does not answer");
+    if (wanted.empty()) return readings;
+    Batch& batch = batches_.emplace_back(storage_, wanted);
+    // Requests to a store have time limits of their own.
+    storage_.remote() ? batch.wait() : batch.wait_while_reads_return();
+    for (Reading& reading : batch.close()) {
+      wanted.erase(reading.id);
+      readings.push_back(std::move(reading));
+    }
   }
-  return readings;
 }
 
 }  // namespace convoy::media

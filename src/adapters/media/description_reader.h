@@ -17,14 +17,16 @@ class DescriptionReader {
     std::shared_ptr<const Lecture> lecture;
     std::optional<std::string> problem;  // With neither, there is no such lecture.
     std::optional<std::string> stamp;
+    bool removed = false;  // The storage confirms that it is gone.
   };
 
   explicit DescriptionReader(const Storage& storage);
   // Waits for reads that hang.
   ~DescriptionReader();
 
-  // Blocks. Throws s3::Unavailable if the store is away.
-  std::vector<Reading> read(const std::set<LectureId>& ids, const Storage::Stamps& stamps);
+  // Those with these ids, and as far as is known these stamps. Blocks. Throws if the storage is
+  // away, or too many hang.
+  std::vector<Reading> read(Storage::Stamps wanted);
 
  private:
   class Batch;

@@ -71,6 +71,11 @@ bool Lecture::in_course(const std::string& course) const {
   return std::ranges::find(courses, course) != courses.end();
 }
 
+bool Lecture::precedes(const Lecture& later) const {
+  return edits != later.edits &&
+         (edits.empty() || std::ranges::count(later.edits, edits.back()) != 0);
+}
+
 LectureInfo Lecture::info(Rendition rendition) const {
   const double share = std::ceil(recording.renditions.at(rendition).peak_bits_per_second * 1000.0 /
                                  kSlotBitsPerSecond);

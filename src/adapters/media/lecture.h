@@ -65,6 +65,8 @@ struct Lecture {
   // Reads the wall clock.
   bool released() const;
   bool in_course(const std::string& course) const;
+  // Whether `later` was made by editing this, as far as its `edits` tell.
+  bool precedes(const Lecture& later) const;
   LectureInfo info(Rendition rendition = kStandardRendition) const;
   std::set<std::string> files() const;
 };

@@ -63,10 +63,9 @@ std::string MediaFolder::change_mark() const {
   return fs::exists(lectures) ? stamp_of(lectures) : "";
 }
 
-std::optional<std::set<LectureId>> MediaFolder::changed_between(const std::string& earlier,
-                                                                const std::string& later) const {
-  if (earlier != later) return std::nullopt;
-  return std::set<LectureId>();
+Storage::Changes MediaFolder::changed_between(const std::optional<std::string>& earlier,
+                                              const std::string& later) const {
+  return {.complete = earlier == later};
 }
 
 Storage::Stamps MediaFolder::stamps() const {

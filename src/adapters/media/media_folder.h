@@ -22,8 +22,8 @@ class MediaFolder : public Storage {
   std::string name() const override { return local_folder(); }
   // Throws if the folder is missing.
   std::string change_mark() const override;
-  std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
-                                                     const std::string& later) const override;
+  Changes changed_between(const std::optional<std::string>& earlier,
+                          const std::string& later) const override;
   Stamps stamps() const override;
   std::vector<LectureId> claimed() const override;
   Removed removed() const override;

@@ -14,6 +14,15 @@ class NoSuchLecture : public std::runtime_error {
   NoSuchLecture(LectureId id, const std::string& storage);
 };
 
+// The storage answers, but what it has under one name cannot be had or understood.
+class Damaged : public std::runtime_error {
+ public:
+  Damaged(const std::string& message, std::string its_stamp)
+      : std::runtime_error(message), stamp(std::move(its_stamp)) {}
+
+  std::string stamp;
+};
+
 // A failure after which the change may stand all the same.
 class UnknownOutcome : public std::runtime_error {
  public:
@@ -50,6 +59,14 @@ class Storage {
   using Summary = std::map<LectureId, Copy>;
   // By the digests of their sources.
   using Removed = std::multimap<std::string, LectureId>;
+  // What two marks tell.
+  struct Changes {
+    bool complete = false;          // Otherwise only stamps() can tell what has changed.
+    std::set<LectureId> made;       // Between the two.
+    std::set<LectureId> earlier;    // The latest that are known, if it is not complete.
+    std::set<LectureId> under_way;  // Or abandoned, before or after their write.
+    bool mark_damaged = false;      // It may be that no description can be had either.
+  };
 
   virtual ~Storage() = default;
 
@@ -59,10 +76,8 @@ class Storage {
   virtual bool remote() const { return false; }
   // Changes when stamps() does, and is much cheaper. Empty if nothing was ever stored.
   virtual std::string change_mark() const = 0;
-  // The lectures that may have changed from one mark to a later one, or be changing. Nothing if
-  // only stamps() can tell.
-  virtual std::optional<std::set<LectureId>> changed_between(const std::string& earlier,
-                                                             const std::string& later) const = 0;
+  virtual Changes changed_between(const std::optional<std::string>& earlier,
+                                  const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
   // The ids that were given out, where that shows lectures to be missing from an empty listing.
   virtual std::vector<LectureId> claimed() const { return {}; }
@@ -71,6 +86,8 @@ class Storage {
   // Brings the summary up to date, if it is far behind and may be written. Never throws.
   virtual void summarise() const {}
   virtual Removed removed() const = 0;
+  // Whether a lecture that a read did not find is known to be gone. A remote one's reads may lag.
+  virtual bool confirms_removal(LectureId /*id*/) const { return true; }
   // Throws NoSuchLecture if there is none.
   virtual Lecture describe(LectureId id) const = 0;
   // The same, with the stamp of what was read, where a read tells it.

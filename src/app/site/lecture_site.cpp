@@ -152,6 +152,10 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
     if (found.size() > kPageLectures + 1) found.erase(std::prev(found.end()));
     if (words.empty() && found.size() > kPageLectures) break;
   }
+  // A description that cannot be read costs one lecture, but "there are none" takes knowing them
+  // all.
+  const auto may_be_open = [&](LectureId id) { return grant.allows(id, grant.courses); };
+  if (found.empty() && std::ranges::any_of(catalogue->unreadable, may_be_open)) return unreadable();
   json page{{"lectures", json::array()}, {"more", found.size() > kPageLectures}};
   if (found.size() > kPageLectures) found.erase(std::prev(found.end()));
   for (const auto& [place, lecture] : found)

@@ -17,11 +17,13 @@ TEST(ChangeLog, NamesAWriteFromItsBeginningUntilAReaderHasSeenItsEnd) {
   log.begin(2, 8);
   log.begin(2, 8);
   const ChangeLog during = ChangeLog::parse(log.text());
-  EXPECT_THAT(during.since(during), Optional(ElementsAre(8)));
+  EXPECT_THAT(during.since(before), Optional(ElementsAre()));
+  EXPECT_THAT(during.under_way(), ElementsAre(8));
   log.finish(2, 8);
   EXPECT_THAT(log.since(before), Optional(ElementsAre(8)));
   EXPECT_THAT(log.since(during), Optional(ElementsAre(8)));
   EXPECT_THAT(log.since(log), Optional(ElementsAre()));
+  EXPECT_THAT(log.under_way(), ElementsAre());
 }
 
 TEST(ChangeLog, SaysWhenItCannotTellAndStaysSmall) {
@@ -29,10 +31,12 @@ TEST(ChangeLog, SaysWhenItCannotTellAndStaysSmall) {
   log.begin(1000, 1000);
   const ChangeLog first = log;
   for (LectureId id = 0; id < ChangeLog::kKept; ++id) log.finish(id, id);
-  EXPECT_THAT(log.since(first), Optional(SizeIs(ChangeLog::kKept + 1)));
+  EXPECT_THAT(log.since(first), Optional(SizeIs(ChangeLog::kKept)));
+  EXPECT_THAT(log.under_way(), ElementsAre(1000));
   log.finish(1, 1);
   EXPECT_FALSE(log.since(first));
   EXPECT_THAT(log.since(log), Optional(ElementsAre()));
+  EXPECT_THAT(log.under_way(), ElementsAre());
   EXPECT_FALSE(first.since(log)) << "a bucket that was restored";
   ChangeLog other = ChangeLog::parse("00c0ffee00c0ffee");
   EXPECT_FALSE(first.since(other));

@@ -284,6 +284,21 @@ TEST_F(CatalogueScannerTest, TellsAnEmptyMountPointFromALibraryWhoseLecturesWere
   EXPECT_FALSE(CatalogueScanner(folder).scan()->unsure_of(id));
 }
 
+TEST_F(CatalogueScannerTest, MoreHungDescriptionsThanThreadsHideNoSoundOne) {
+  const fs::path pipe = scratch / "pipe";
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  for (LectureId id = kFirstIngestedLecture; id < kFirstIngestedLecture + 64; ++id) {
+    fs::create_directories(folder.path_of(id));
+    fs::create_hard_link(pipe, folder.path_of(id) / "lecture.json");
+  }
+  const LectureId sound = publish(1);
+  CatalogueScanner scanner(folder);
+  const auto catalogue = scanner.scan();
+  EXPECT_TRUE(catalogue->find(sound));
+  EXPECT_EQ(catalogue->unreadable.size(), 64);
+  const File release(pipe, O_RDWR);
+}
+
 TEST_F(DiskLibraryTest, AHungDescriptionKeepsNoRemovedLectureOpenAndCanBeRestored) {
   const LectureId hung = publish_and_wait(10);
   const LectureId removed = publish_and_wait(10);

@@ -257,6 +257,15 @@ TEST_F(LectureSiteTest, WithoutItsFolderAnEdgeDoesNotSayThatALectureIsAbsent) {
   EXPECT_EQ(get("/v1/lectures/7").status, 200);
 }
 
+TEST_F(LectureSiteTest, AListIsEmptyOnlyIfNoUnreadableLectureCouldBeInIt) {
+  write_file(folder.path_of(publish(1, {.courses = {"A"}})) / "lecture.json", "{");
+  start();
+  sign_in({"ana", std::vector<LectureId>(), {"A"}});
+  EXPECT_EQ(get("/v1/lectures").status, 503);
+  sign_in({"ana", {{100'001}}});
+  EXPECT_THAT(listed(), ElementsAre());
+}
+
 TEST_F(LectureSiteTest, AnEmptyMountPointIsNoListWithoutLectures) {
   std::filesystem::create_directory(scratch / "media");
   start();

@@ -1,0 +1,153 @@
+// The scanner against a store whose every answer the test chooses.
+
+#include "adapters/media/bucket.h"
+#include "adapters/media/catalogue.h"
+#include "adapters/media/change_log.h"
+#include "adapters/media/scratch.h"
+
+namespace convoy::media {
+namespace {
+
+constexpr LectureId kId = kFirstIngestedLecture;
+constexpr int kAMinute = 30;  // In scans.
+
+// A description is the number of its edits, which is its title and stamp too.
+using Versions = std::map<LectureId, std::uint32_t>;
+
+class ScriptedStore : public Bucket {
+ public:
+  explicit ScriptedStore(const std::filesystem::path& folder)
+      : Bucket(settings(folder), folder, User::kNode) {}
+
+  std::string change_mark() const override { return damaged ? "damaged 1" : log.text(); }
+  Summary summary() const override { return {}; }
+  Removed removed() const override { return {}; }
+  bool confirms_removal(LectureId id) const override { return gone.contains(id); }
+
+  Stamps stamps() const override {
+    Stamps stamps;
+    for (const auto& [id, version] : listed) stamps[id] = std::to_string(version);
+    return stamps;
+  }
+
+  std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override {
+    if (away) throw s3::Unavailable("no answer");
+    if (!given.contains(id)) throw NoSuchLecture(id, name());
+    Lecture lecture{.id = id, .title = std::to_string(given.at(id))};
+    if (damaged) throw Damaged("a bad block", lecture.title);
+    while (lecture.edits.size() < given.at(id)) lecture.edits.push_back(lecture.edits.size());
+    return {lecture, lecture.title};
+  }
+
+  void write(LectureId id, std::uint32_t version) {
+    listed[id] = given[id] = version;
+    log.finish(1, id);
+  }
+
+  ChangeLog log;
+  Versions listed;
+  Versions given;
+  std::set<LectureId> gone;
+  bool away = false;
+  bool damaged = false;
+
+ private:
+  static s3::Settings settings(const std::filesystem::path& folder) {
+    write_file(folder / "key", "id secret\n");
+    return {"http://store.invalid/lectures", "region", folder / "key"};
+  }
+};
+
+class LaggingStoreTest : public ScratchTest {
+ protected:
+  LaggingStoreTest() {
+    store.write(kId, 0);
+    store.write(kId + 1, 0);
+  }
+
+  std::string title_after(int scans) {
+    while (--scans > 0) scanner.scan();
+    const auto lecture = scanner.scan()->find(kId);
+    return lecture ? lecture->title : "none";
+  }
+
+  ScriptedStore store{scratch};
+  CatalogueScanner scanner{store};
+};
+
+TEST_F(LaggingStoreTest, AnOlderAnswerUndoesNoChangeUnlessItLasts) {
+  scanner.scan();
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(1), "1");
+  store.given[kId] = 0;
+  for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "1");
+  store.given.erase(kId);
+  for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "1");
+  store.given[kId] = 0;
+  EXPECT_EQ(title_after(kAMinute), "0") << "it was restored by hand";
+}
+
+TEST_F(LaggingStoreTest, AnOlderAnswerBringsNoRemovedLectureBack) {
+  scanner.scan();
+  store.log.finish(1, kId);
+  store.given.erase(kId);
+  store.listed.erase(kId);
+  store.gone.insert(kId);
+  ASSERT_EQ(title_after(1), "none");
+  CatalogueScanner started(store);
+  started.scan();
+  store.given[kId] = 0;
+  for (int scan = 0; scan < 5; ++scan) EXPECT_FALSE(started.scan()->find(kId));
+  store.gone.clear();
+  for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "none");
+}
+
+TEST_F(LaggingStoreTest, AStartDuringALongLagOfReadsAndListingsHidesNoEdit) {
+  store.log.finish(1, kId);
+  ASSERT_EQ(title_after(kAMinute), "0");
+  store.given[kId] = 1;
+  EXPECT_EQ(title_after(kAMinute), "1");
+}
+
+TEST_F(LaggingStoreTest, AReadThatLagsBehindAListingIsRepeatedWithoutALog) {
+  store.log = {};
+  store.listed[kId] = 1;
+  scanner.scan();
+  store.given[kId] = 1;
+  EXPECT_EQ(title_after(2), "1");
+}
+
+TEST_F(LaggingStoreTest, AFailureAfterAListingHidesNoEdit) {
+  store.log = {};
+  title_after(kAMinute);
+  store.listed[kId] = store.given[kId] = 1;
+  store.away = true;
+  scanner.distrust_mark();
+  EXPECT_EQ(title_after(1), "none");
+  store.away = false;
+  EXPECT_EQ(title_after(1), "1");
+}
+
+TEST_F(LaggingStoreTest, AnAbandonedWriteIsNoChangeWhenAnotherLectureHasOne) {
+  store.log.begin(2, kId);
+  scanner.scan();
+  store.write(kId + 1, 1);
+  store.away = true;
+  EXPECT_EQ(title_after(2), "0");
+  EXPECT_TRUE(scanner.scan()->unreadable.contains(kId + 1));
+}
+
+TEST_F(LaggingStoreTest, AStoreThatGivesNoObjectIsAwayAndAStartWaitsForIt) {
+  title_after(kAMinute);
+  store.damaged = true;
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_TRUE(scanner.scan()->trouble);
+  EXPECT_EQ(title_after(1), "0");
+  CatalogueScanner started(store);
+  EXPECT_FALSE(started.scan()->listed);
+  store.damaged = false;
+  EXPECT_FALSE(scanner.scan()->trouble);
+  EXPECT_TRUE(started.scan()->find(kId));
+}
+
+}  // namespace
+}  // namespace convoy::media
