@@ -386,6 +386,15 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.cluster.run("lectures", "copy", COURSES).stderr, "")
         self.cluster.run("lectures", "export", 100000, self.folder / "a.mp4")
 
+    def test_a_copy_that_is_overtaken_overwrites_no_captions_of_format_1(self):
+        other = shutil.copytree(FORMAT_1, self.folder / "other")
+        captions = other / "lectures/100000/captions.vtt"
+        captions.write_text("WEBVTT\n\n00:00.100 --> 00:00.900\nOther\n")
+        self.cluster.run("lectures", "replace", 100000, self.recording("a", 3), "--media", other)
+        overtake = first("PUT .*captions", lambda: self.cluster.run("lectures", "copy", other) and None)
+        self.assertEqual(self.cluster.run("lectures", "copy", FORMAT_1, via=self.meddler(overtake), check=False).returncode, 2)
+        self.assertEqual(self.store.request("GET", "lectures/lectures/100000/captions.vtt").stdout, captions.read_text())
+
     def test_a_copy_names_a_damaged_description_in_the_folder_and_goes_on(self):
         old = shutil.copytree(FORMAT_2, self.folder / "old")
         (old / "lectures/100000/lecture.json").write_text("{")

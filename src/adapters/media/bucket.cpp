@@ -277,7 +277,14 @@ void Bucket::discard(LectureId id, const std::set<std::string>& files,
 
 bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
-  for (const std::string& file : lecture.files()) writer_.upload(file_key(id, file), files / file);
+  for (const std::string& file : lecture.files()) {
+    // That name outlives a replacement, so the copies of two folders may both have it.
+    const std::string key = file_key(id, file);
+    if (file == kFormat1Captions && !writer_.put_if(key, read_file(files / file), std::nullopt)) {
+      throw std::runtime_error(fmt::format("{} is another lecture's in {}", key, name()));
+    }
+    writer_.upload(key, files / file);
+  }
   // Another copy may have stored it during the upload, and an operator edited or removed it.
   bool created = false;
   announce(id, [&] {

@@ -54,7 +54,7 @@ Lecture from_format_1(json fields) {
                                 .renditions = {only},
                                 .poster_file = only.picture_codec.empty() ? "" : "poster.jpg"}};
   const std::string language = fields.at("captions_language");
-  if (!language.empty()) lecture.captions.push_back({language, "captions.vtt"});
+  if (!language.empty()) lecture.captions.push_back({language, kFormat1Captions});
   return lecture;
 }
 

@@ -12,6 +12,7 @@ namespace convoy::media {
 
 inline constexpr LectureId kFirstIngestedLecture = 100'000;
 inline constexpr int kFormatVersion = 2;
+inline constexpr const char* kFormat1Captions = "captions.vtt";
 inline constexpr double kSlotBitsPerSecond = 1'500'000;
 inline constexpr std::size_t kMaxRenditions = 8;
 
