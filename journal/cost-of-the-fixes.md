@@ -25,7 +25,28 @@ The same again with cbd30a1, which adds bookings, relayed saves and the new book
 
 These players are on loopback, so they do not show that distant viewers now merge more slowly, nor that a full link admits fewer.
 
-Not timed, though each may be slower: `restore`, a replica's start, salvage and `add-shard`; ingest and lists, which read whole files; scans of a media folder; cold starts from a bucket; bursts of connections.
+## A frozen edge
+
+`convoy bench --tls --from 90 --until 128 --fault 112:freeze:edge` on `release-night` at a scale of 1.7, seed 7: 42,700 playing viewers on 18 edges, of whom 2,700 are victims.
+Each pair took turns on a fresh machine of 32 cores, four runs each. 65d9a07 has the first [fix for handshakes](bugs/handshakes-wait-behind-requests.md).
+
+| | 3915fcf | fc587a9 | 3915fcf | 65d9a07 |
+|---|---|---|---|---|
+| Late starts | 0, 0, 0, 0 | 0, 4, 1, 10 | 1, 5, 0, 3 | 1, 0, 0, 1 |
+| Rate violations | 0, 0, 0, 0 | **572**, 0, 0, 0 | 15, 0, 0, 0 | 0, **884**, 0, 0 |
+| Opening a connection, p99.9, ms | 122, 113, 133, 154 | 166, 180, 143, 189 | 155, 171, 119, 141 | 175, 110, 182, 114 |
+| Slowest recovery, s | 1.86, 1.86, 1.77, 1.93 | 2.20, 1.81, 1.97, 2.02 | 2.21, 2.34, 2.01, 1.66 | 2.19, 1.83, 2.03, 1.85 |
+| Longest stall of a node over 100 ms | Not kept | 122, 101, none, none | 105, none, none, none | 144, 170, 138, none |
+
+This size is at the machine's limit, and 3915fcf fails it too. Starts are now no worse. **Stalls may be**: the rate broke for hundreds in two runs of eight, and for 15 in one of 3915fcf's eight. We did not find what stalls.
+The host took 68 s of processor from 65d9a07's first run.
+
+The whole night at a scale of 0.6, seed 8201, **failed at b7853c8**: 673 rate violations and two late starts, and no refusal. Every violation came within seconds of the edge's freeze, when three edges stalled for 112 to 164 ms.
+Others were reading files on that machine meanwhile.
+
+## Not timed
+
+Each of these may be slower: `restore`, a replica's start, salvage and `add-shard`; ingest and lists, which read whole files; scans of a media folder; cold starts from a bucket; bursts of connections.
 
 The store's random storms now catch two planted bugs later: `kIgnoreCrashVectors` at seed 184, where 3915fcf needed 10, and `kIgnoreGaps` at seed 252, where it needed 16. We did not find out why. Under the
 sanitizers the second takes about seven minutes, and is CI's slowest test.

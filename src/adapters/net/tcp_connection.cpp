@@ -25,6 +25,7 @@ constexpr std::size_t kMostBytesCarriedOver = 128 << 10;
 // For a stranger to prove itself, before its file may go to another.
 constexpr Duration kLeastStay = 1s;
 constexpr int kClosedForRoom = 64;
+constexpr int kUsualHandshakeSteps = 2;
 constexpr char kTlsHandshakeRecord = 22;
 
 }  // namespace
@@ -203,7 +204,6 @@ void TcpConnection::start(const Tls& tls, const std::string& host) {
   phase_ = Phase::kShakingHands;
 }
 
-// A step of a handshake costs the loop next to nothing, and giving way would delay each by a turn.
 void TcpConnection::open() {
   phase_ = Phase::kOpen;
   give_way(speaks_http_);
@@ -221,6 +221,9 @@ void TcpConnection::start_tls(const Tls& tls) {
 void TcpConnection::submit_handshake_step() {
   // A node has few links, and none should wait behind viewers or on a thread of low priority.
   if (began_plain_) return on_handshake_step(handshake_->shake_hands());
+  // Giving way delays a step by a turn, so it begins after those that every handshake has.
+  if (handshake_steps_ < kUsualHandshakeSteps && ++handshake_steps_ == kUsualHandshakeSteps)
+    give_way(speaks_http_);
   // Only greetings from strangers wait. Otherwise nobody in a burst would finish before the last
   // had begun.
   lent_to_pool_ = {.urgent = !dialled_.empty() || handshake_->has_written(), .id = id_};

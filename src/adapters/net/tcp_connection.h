@@ -44,7 +44,7 @@ struct ConnectionTable {
 
   Executor executor;
   Poller poller{executor};
-  Poller http_poller{executor};  // For accepted HTTP connections, once open and until trusted.
+  Poller http_poller{executor};  // For accepted HTTP connections until they are trusted.
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
   std::vector<std::shared_ptr<TcpConnection>> unflushed;
@@ -145,6 +145,7 @@ class TcpConnection final : public Connection,
   bool awaiting_writable_ = false;
   bool shut_down_when_written_ = false;
   bool input_ended_ = false;
+  std::uint8_t handshake_steps_ = 0;  // Counted up to the usual number.
   bool speaks_http_ = false;
   bool gives_way_ = false;  // It is an HTTP client, and not trusted yet.
   ConnectionTable& table_;

@@ -159,6 +159,55 @@ TEST_F(TlsHandshakes, WorkWithOlderClientsAndAfterARetryForAnotherCurve) {
   EXPECT_FALSE(joins(TLS1_3_VERSION, "P-521"));
 }
 
+// Requests that each take 2 ms keep the loop's time for HTTP taken.
+struct TlsBehindRequests : testing::Test {
+  static constexpr std::size_t kRequests = 300;
+
+  void flood() {
+    while (strangers.size() < kRequests) strangers.emplace_back(plain);
+    run_until(loop, [&] { return loop.counters().http.connections > kRequests; });
+    for (const RawSocket& stranger : strangers) stranger.send("GET / HTTP/1.1\r\n\r\n");
+    run_until(loop, [&] { return answered > 0; });
+  }
+
+  // Bytes that are no handshake's end the connection, in the step that reads them.
+  std::size_t answered_before_the_end_of(const RawSocket& greeter) {
+    greeter.send(std::string(100, '\xff'));
+    run_until(loop, [&] { return loop.counters().http.connections == kRequests; });
+    return answered;
+  }
+
+  TemporaryKeys keys;
+  Recorder edge;
+  std::size_t answered = 0;
+  EventLoop loop{{.handshake_timeout = 60s, .handshake_threads = 0}};
+  Address secure = loop.listen_viewers({kFreePort, admit, {}, keys.server()}, edge);
+  HttpHandler slowly = [this](const HttpRequest&, const HttpReply& reply) {
+    std::this_thread::sleep_for(2ms);
+    ++answered;
+    reply({});
+  };
+  Address plain = loop.listen_viewers({kFreePort, admit, slowly}, edge);
+  std::deque<RawSocket> strangers;
+};
+
+TEST_F(TlsBehindRequests, TheUsualStepsOfAHandshakeGoAhead) {
+  const RawSocket greeter(secure);
+  flood();
+  EXPECT_LT(answered_before_the_end_of(greeter), kRequests / 3);
+}
+
+TEST_F(TlsBehindRequests, AGreetingThatComesAByteAtATimeWaitsItsTurn) {
+  const RawSocket greeter(secure);
+  for (const char* byte : {"\x16", "\x03", "\x01"}) {
+    greeter.send(byte);
+    const Time end = EventLoop::now() + 100ms;
+    run_until(loop, [&] { return EventLoop::now() > end; });
+  }
+  flood();
+  EXPECT_GT(answered_before_the_end_of(greeter), kRequests / 3);
+}
+
 TEST(TlsHandshakesWithoutThreads, DoNotDelayAMessageThatArrivesBehindThem) {
   constexpr std::size_t kNewcomers = 100;
   const TemporaryKeys keys;
