@@ -9,4 +9,6 @@ An independent tester (a model) found it. The director and an edge restarted wit
 
 **Fix.** It notes that only after the takeover.
 
-**Test.** `Restarts.UnderAClockThatIsAheadLeaveNoBeliefThatOthersReachTheStore`, which failed without the fix.
+**Test.** `Restarts.UnderAClockThatIsAheadLeaveNoBeliefThatOthersReachTheStore`, which failed without the fix once it tried 20 seeds. With one seed it had passed, as the order of two messages decides.
+
+The script and its control exit 0.

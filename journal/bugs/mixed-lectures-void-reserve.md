@@ -11,3 +11,5 @@ An independent tester (a model) found it. One edge had a class on a light lectur
 Where all audiences are alike, that changes nothing. A fixed standard viewer was dropped on paper: on unequal machines it may be short of another resource than the real ones are.
 
 **Test.** `Roster.EqualEdgesKeepEqualReservesWhateverTheirViewersWatch`, which failed without the fix.
+
+The script and its control exit 0.

@@ -10,3 +10,5 @@ An independent tester (a model) found it. Six more edges were listed and not yet
 **Fix.** It tries as many as there are.
 
 **Test.** `Proxy.EdgesThatAreListedAndNotStartedCostNobodyAPage`, which failed with nginx without the fix.
+
+The script and its control exit 0.

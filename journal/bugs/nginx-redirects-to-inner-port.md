@@ -10,3 +10,5 @@ An independent tester (a model) found it. It took `--listen` with another port t
 **Fix.** The settings make it relative.
 
 **Test.** `Proxy.RedirectsToThePublicAddressWhateverPortItListensOn`, which failed with nginx without the fix.
+
+The script and its control exit 0.

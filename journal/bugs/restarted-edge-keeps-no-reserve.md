@@ -10,3 +10,5 @@ An independent tester (a model) found it. It came with [the remembered map](K10-
 **Fix.** Recalling the map sets it too.
 
 **Test.** `Restarts.WithNoDirectorAnEdgeKeepsItsShareOfTheReserve`, which failed without the fix.
+
+The script and its control exit 0.

@@ -10,3 +10,5 @@ An independent tester (a model) found it. [The first fix](turned-away-edge-serve
 **Fix.** A node that is turned away is unready and drains, until a director accepts it.
 
 **Test.** `Restarts.AnEdgeThatIsTurnedAwayLateDrainsUntilItsNameIsFree`, which failed without the fix.
+
+The script and its control exit 0.

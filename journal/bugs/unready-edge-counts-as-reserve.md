@@ -10,3 +10,5 @@ An independent tester (a model) found it. It was also a lead from reading, and w
 **Fix.** It leaves out those that the map passes over.
 
 **Test.** `Roster.AnUnreadyEdgesRoomIsNoReserve`, which failed without the fix.
+
+The script and its control exit 0.

@@ -116,7 +116,8 @@ class EdgeService final : public Service {
     condition.trouble = lti_.clocks_differ()
                             ? "refuses launches, as its clock differs from the platform's"
                             : platform_keys_.trouble();
-    if (condition.trouble.empty()) condition.trouble = library_.trouble().value_or("");
+    condition.locks_out = !condition.trouble.empty();
+    if (!condition.locks_out) condition.trouble = library_.trouble().value_or("");
   }
 
   std::uint64_t load() override { return edge_.viewers(); }

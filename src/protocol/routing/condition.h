@@ -15,7 +15,8 @@ struct Condition {
   // For a replica: its shard, from 1, and how many its layout has. 0 for none.
   std::uint32_t shard = 0;
   std::uint32_t shards = 0;
-  std::string trouble;  // A fault in spite of which it serves. Empty if there is none.
+  std::string trouble;     // A fault in spite of which it serves. Empty if there is none.
+  bool locks_out = false;  // That fault keeps students out, whatever they would watch.
 };
 
 }  // namespace convoy

@@ -23,8 +23,8 @@ static_assert(kStoreLostAfter + 3 * control::kStoreQuestionInterval < promise::k
 
 // Longer than an election takes.
 constexpr Duration kRecallMapAfter = 4s;
-// Longer than a cluster's stream servers take to stop, one after another.
-constexpr Duration kForgetServerAfter = 10min;
+// Longer than a cluster's nodes take to stop, one after another.
+constexpr Duration kForgetNodeAfter = 10min;
 constexpr Duration kPauseAfterRejection = 2s;
 constexpr Duration kShortestRedial = 20ms;
 constexpr Duration kLongestRedial = 200ms;
@@ -159,19 +159,18 @@ Time Member::recall_map(Time now) {
   return kNever;
 }
 
-// Stream servers that have left are kept, as all may be stopping, and one that stays away costs an
-// edge only its dials. A dead edge would cost viewers time.
+// Nodes that have just left are kept, as the whole cluster may be stopping.
 void Member::remember(Time now) {
   if (!config_.remember) return;
   MemberMemory memory = MemberMemory::of(router_.map(), drain_ordered(), order_version_);
   const bool has_servers = std::ranges::any_of(
       memory.map.nodes, [](const auto& named) { return named.second.role == NodeRole::kStream; });
-  const std::map<NodeName, Time> before = std::exchange(servers_missed_since_, {});
+  const std::map<NodeName, Time> before = std::exchange(missed_since_, {});
   for (const auto& [name, node] : config_.memory.map.nodes) {
-    if (node.role != NodeRole::kStream || memory.map.nodes.contains(name)) continue;
+    if (memory.map.nodes.contains(name)) continue;
     const Time since = has_servers && before.contains(name) ? before.at(name) : now;
-    if (now - since >= kForgetServerAfter) continue;
-    servers_missed_since_[name] = since;
+    if (now - since >= kForgetNodeAfter) continue;
+    missed_since_[name] = since;
     memory.map.nodes[name] = node;
   }
   if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
@@ -234,6 +233,7 @@ void Member::choose(Time now, LinkId link) {
   if (drain_ordered_) hello.set_drain_ordered(*drain_ordered_);
   hello.set_order_version(order_version_);
   hello.set_process(config_.seed);
+  hello.set_turned_away(turned_away_);
   send(message);
 }
 
@@ -269,6 +269,7 @@ void Member::send(control::ToDirector& message) {
     control::Condition& condition = *message.mutable_condition();
     condition.set_obstacle(config_.condition->obstacle);
     condition.set_trouble(config_.condition->trouble);
+    condition.set_locks_out(config_.condition->locks_out);
     condition.set_shard(config_.condition->shard);
     condition.set_shards(config_.condition->shards);
   }

@@ -127,7 +127,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Random random_;
   Router router_;
   std::vector<StreamServerEntry> stream_servers_;
-  std::map<NodeName, Time> servers_missed_since_;  // Those of the memory that the map lacks.
+  std::map<NodeName, Time> missed_since_;  // Nodes of the memory that the map lacks.
   std::vector<LectureId> watched_;
   NodeName director_;
   Duration clock_offset_;

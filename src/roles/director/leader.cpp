@@ -93,11 +93,10 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   }
   if (!message.has_report()) return true;
   const control::Condition& condition = message.condition();
-  roster_.note_readiness(now, peer.name,
-                         condition.obstacle().empty() || condition.obstacle() == kDrainingObstacle,
-                         !condition.trouble().empty());
-  health_.hear(now, peer.name,
-               {condition.obstacle(), condition.shard(), condition.shards(), condition.trouble()});
+  const Condition heard{condition.obstacle(), condition.shard(), condition.shards(),
+                        condition.trouble(), condition.locks_out()};
+  roster_.note_condition(now, peer.name, heard);
+  health_.hear(now, peer.name, heard);
   return take_report(now, peer, message.report());
 }
 
@@ -121,7 +120,9 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
   const auto node = control::decode(hello.node());
   if (!node) return false;
   control::ToMember reply;
-  if (roster_.is_name_taken(now, *node, hello.process())) {
+  // One that was turned away must not get ahead of the name's holder, who may be dialling again.
+  const bool must_wait = hello.turned_away() && (!taken_over_ || roster_.expects(node->name));
+  if (must_wait || roster_.is_name_taken(now, *node, hello.process())) {
     reply.set_rejection("another node is already called " + node->name);
     network_.send(link, Encoding::kBinary, serialise(reply));
     return false;

@@ -109,6 +109,11 @@ std::map<NodeName, NodeInfo> Roster::record() const {
   return nodes;
 }
 
+bool Roster::expects(const NodeName& name) const {
+  const auto found = entries_.find(name);
+  return found != entries_.end() && found->second.alive && found->second.link == 0;
+}
+
 bool Roster::is_name_taken(Time now, const NodeInfo& node, std::uint64_t process) const {
   const auto found = entries_.find(node.name);
   if (found == entries_.end() || found->second.link == 0) return false;
@@ -161,10 +166,13 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.last_report = now;
 }
 
-void Roster::note_readiness(Time now, const NodeName& name, bool ready, bool impaired) {
+void Roster::note_condition(Time now, const NodeName& name, const Condition& condition) {
   Entry& entry = entries_.at(name);
+  const bool ready = condition.obstacle.empty() || condition.obstacle == kDrainingObstacle;
   entry.unready_since = ready ? kNever : std::min(entry.unready_since, now);
-  entry.impaired = impaired;
+  entry.impairment = condition.locks_out         ? Impairment::kLocksOut
+                     : condition.trouble.empty() ? Impairment::kNone
+                                                 : Impairment::kSome;
 }
 
 void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
@@ -172,11 +180,12 @@ void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
 }
 
 bool Roster::has_ready_peer(Time now, const Entry& entry) const {
-  const bool sound = entry.alive && entry.unready_since == kNever && !entry.impaired;
+  const bool serves = entry.alive && entry.unready_since == kNever;
   return std::ranges::any_of(entries_, [&](const auto& other) {
     const Entry& peer = other.second;
     return &peer != &entry && peer.info.role == entry.info.role && is_heard(now, peer) &&
-           !peer.info.draining && peer.unready_since == kNever && !(sound && peer.impaired);
+           !peer.info.draining && peer.unready_since == kNever &&
+           (!serves || peer.impairment <= entry.impairment);
   });
 }
 
@@ -318,19 +327,26 @@ std::vector<LinkId> Roster::expire(Time now) {
   }
   if (now < hold_until_) return {};
 
+  const bool was_alone =
+      cut_off_since_ != kNever && std::ranges::none_of(entries_, [now](const auto& named) {
+        return named.second.info.role == NodeRole::kEdge && is_heard(now, named.second);
+      });
   std::vector<LinkId> links;
   for (auto& [name, entry] : entries_) {
     if (!entry.alive || now < entry.deadline) continue;
     spdlog::log(entry.leaving ? spdlog::level::info : spdlog::level::warn, "{} {} is down: {}",
                 role_name(entry.info.role), name, entry.link == 0 ? "no link" : "silent");
     entry.alive = false;
-    entry.lost_with_most = cut_off_since_ != kNever && !entry.leaving;
+    entry.lost_with_most = was_alone && !entry.leaving;
     entry.victims = std::exchange(entry.used, 0);
     if (entry.link != 0) links.push_back(std::exchange(entry.link, 0));
   }
   std::erase_if(entries_, [now](const auto& named) {
     const Entry& entry = named.second;
-    return !entry.alive && !entry.drain_ordered && now - entry.last_heard > kForgetAfter;
+    // A node that has missed an undrain would bring the drain back from its disk.
+    return !entry.alive && !entry.drain_ordered &&
+           entry.order_version_heard == entry.order_version &&
+           now - entry.last_heard > kForgetAfter;
   });
   return links;
 }

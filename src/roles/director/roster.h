@@ -7,6 +7,7 @@
 
 #include "base/core/network.h"
 #include "protocol/routing/cluster_map.h"
+#include "protocol/routing/condition.h"
 #include "protocol/routing/load_report.h"
 
 namespace convoy {
@@ -14,6 +15,9 @@ namespace convoy {
 // Which nodes exist, which of them are alive, and which are to be emptied.
 class Roster {
  public:
+  // Of a node that serves in spite of a fault. The gravest is last.
+  enum class Impairment : std::uint8_t { kNone, kSome, kLocksOut };
+
   struct Entry {
     NodeInfo info;  // As the map should show it.
     LinkId link = 0;
@@ -28,9 +32,9 @@ class Roster {
     bool drain_settled = false;  // By the node itself, which outranks a record of the same version.
     std::uint64_t process = 0;
     Time unready_since = kNever;
-    bool impaired = false;        // It serves in spite of a fault.
+    Impairment impairment = Impairment::kNone;
     bool passed_over = false;     // It has been unready for a while, and another edge is ready.
-    bool lost_with_most = false;  // It was given up while this director seemed cut off.
+    bool lost_with_most = false;  // It was given up while this director heard no edge at all.
     Time others_due{};            // See awaits_others.
     std::uint64_t shards_reached = 0;
     bool leaving = false;
@@ -57,6 +61,8 @@ class Roster {
   void recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left);
   std::map<NodeName, NodeInfo> record() const;
 
+  // Whether a node of that name counts as alive, and has no link yet.
+  bool expects(const NodeName& name) const;
   // Whether another live process has this one's name.
   bool is_name_taken(Time now, const NodeInfo& node, std::uint64_t process) const;
   // Returns the link that this one replaces, or 0.
@@ -68,7 +74,7 @@ class Roster {
   // These require a node that has joined.
   void hear(Time now, const NodeName& name, bool leaving);
   void note_load(Time now, const NodeName& name, const NodeLoad& load);
-  void note_readiness(Time now, const NodeName& name, bool ready, bool impaired);
+  void note_condition(Time now, const NodeName& name, const Condition& condition);
   void note_order_heard(const NodeName& name, std::uint64_t version);
   void lose_link(Time now, const NodeName& name);
 

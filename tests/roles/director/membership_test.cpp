@@ -457,11 +457,17 @@ TEST_F(Membership, AnUnreadyEdgeIsNoRefugeAndCannotTakeOverFromTheLastReadyOne) 
 
 TEST(Drains, LeaveNoLoadToANodeThatIsWorseOff) {
   ControlPlane plane(1, 2, 1);
-  plane.node("e1").condition.trouble = "cannot fetch the course platform's keys";
+  plane.node("e1").condition = {.trouble = "cannot fetch the course platform's keys",
+                                .locks_out = true};
   plane.settle();
   plane.world.run_for(2s);
   EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409);
-  plane.node("e0").condition.trouble = plane.node("e1").condition.trouble;
+  plane.node("e0").condition.trouble = "cannot read the description of lecture 100000";
+  plane.world.run_for(2s);
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409);
+  EXPECT_EQ(plane.admin("PUT", "drains/e1").status, 200);
+  plane.admin("DELETE", "drains/e1");
+  plane.node("e0").condition = plane.node("e1").condition;
   plane.world.run_for(2s);
   EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 200);
 }
@@ -531,6 +537,8 @@ TEST(Directors, ThatWereCutOffGiveNoEdgeAMapOfTheFirstFewToReturn) {
   plane.world.host("s0").wake();
   plane.world.run_for(2s);
   EXPECT_EQ(plane.map("e0").nodes.size(), 1 + nodes.size());
+  plane.world.run_for(4s);
+  EXPECT_EQ(plane.map("e0").nodes.size(), 3U);
 }
 
 TEST(Directors, PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns) {
@@ -547,7 +555,8 @@ TEST(Directors, PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns) {
   EXPECT_EQ(plane.member("e0").stream_servers().size(), 2U);
 
   plane.world.host("e1").wake();
-  EXPECT_LT(plane.run_until([&] { return edges_of("e1") == 2; }), 6s);
+  EXPECT_LT(plane.run_until([&] { return edges_of("e1") == 2; }), 1s);
+  plane.world.run_for(200ms);
   EXPECT_EQ(edges_of("e0"), 2U);
 }
 
@@ -562,9 +571,13 @@ TEST(Restarts, AfterAnOrderlyStopOfEverythingAnEdgeStillKnowsEveryNode) {
     plane.world.run_for(2s);
   }
   plane.world.run_for(1h);
-  for (const char* name : {"e0", "e1"}) plane.member(name).drain_self();
-  plane.world.run_for(2s);
-  for (const char* name : {"e0", "e1", "d0"}) plane.kill(name);
+  for (const char* name : {"e1", "e0"}) {
+    plane.member(name).drain_self();
+    plane.world.run_for(2s);
+    plane.kill(name);
+    plane.world.run_for(2s);
+  }
+  plane.kill("d0");
   for (const char* name : {"s0", "s1", "s2", "e0", "e1"}) plane.start(name);
   plane.world.run_for(5s);
   std::map<NodeName, bool> draining;
@@ -636,6 +649,37 @@ TEST(Restarts, AnUndrainThatWasOrderedMeanwhileOutranksADrainOnTheDisk) {
   EXPECT_FALSE(plane.member("e0").draining());
 }
 
+TEST(Restarts, AnUndrainIsRememberedHoweverLongItsNodeIsAway) {
+  ControlPlane plane(1, 2, 1);
+  plane.settle();
+  plane.admin("PUT", "drains/e0");
+  plane.world.run_for(3s);
+  plane.kill("e0");
+  plane.admin("DELETE", "drains/e0");
+  plane.world.run_for(25h);
+  plane.start("e0");
+  plane.world.run_for(3s);
+  EXPECT_FALSE(plane.member("e0").draining());
+}
+
+TEST(Restarts, OfTheDirectorGiveNoNameToAProcessThatWasTurnedAway) {
+  for (std::uint32_t seed = 1; seed <= 5; ++seed) {
+    ControlPlane plane(1, 1, 1, seed);
+    plane.settle();
+    plane.start("e0", "elsewhere");
+    plane.world.run_for(3s);
+    plane.kill("d0");
+    plane.world.run_for(3s);
+    plane.world.cut("e0", "d0");
+    plane.start("d0");
+    plane.run_until([&] { return !plane.leaders().empty(); });
+    plane.world.heal_all();
+    plane.world.run_for(10s);
+    EXPECT_FALSE(plane.member("e0").draining()) << seed;
+    EXPECT_TRUE(plane.member("elsewhere").draining()) << seed;
+  }
+}
+
 TEST(Restarts, ADrainThatOnlyItsNodeHeardOutlivesTheNodeAndTheDirector) {
   ControlPlane plane(1, 2, 1);
   plane.settle();
@@ -704,15 +748,18 @@ TEST(Restarts, WithNoDirectorAnEdgeKeepsItsShareOfTheReserve) {
 }
 
 TEST(Restarts, UnderAClockThatIsAheadLeaveNoBeliefThatOthersReachTheStore) {
-  ControlPlane plane(1, 2, 1);
-  plane.settle();
-  for (const char* name : {"d0", "e0"}) plane.kill(name);
-  plane.wall_clock_ahead = 100h;
-  for (const char* name : {"d0", "e0"}) plane.start(name);
-  plane.node("e0").store_reached = plane.world.host("e0").now();
-  plane.settle();
-  plane.world.run_for(5s);
-  EXPECT_FALSE(plane.member("e1").others_can_save(plane.world.host("e1").now()));
+  // Whether the edge's word comes before the cluster's clock is a race.
+  for (std::uint32_t seed = 1; seed <= 20; ++seed) {
+    ControlPlane plane(1, 2, 1, seed);
+    plane.settle();
+    for (const char* name : {"d0", "e0"}) plane.kill(name);
+    plane.wall_clock_ahead = 100h;
+    for (const char* name : {"d0", "e0"}) plane.start(name);
+    plane.node("e0").store_reached = plane.world.host("e0").now();
+    plane.settle();
+    plane.world.run_for(5s);
+    EXPECT_FALSE(plane.member("e1").others_can_save(plane.world.host("e1").now())) << seed;
+  }
 }
 
 TEST(Restarts, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {

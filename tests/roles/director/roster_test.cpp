@@ -39,7 +39,7 @@ TEST(Roster, AnUnreadyEdgesRoomIsNoReserve) {
     roster.join(now, {.name = std::to_string(link)}, link, std::nullopt);
     roster.note_load(now, std::to_string(link), {.room = 1000});
   }
-  roster.note_readiness(now, "3", false, false);
+  roster.note_condition(now, "3", {.obstacle = "waiting for a stream server"});
   for (int beat = 0; beat < 10; ++beat) {
     now += 500ms;
     for (const char* name : {"1", "2", "3"}) roster.hear(now, name, false);
