@@ -99,3 +99,20 @@ No browser test, audit or `spin` search was run. The tests that this check added
 | K30's four wrong tests | The reasons for `renditions`, `ADeafServer` and the refused seek hold. Those for `ABadLink` and `HoldsReleaseNight…` show that the old limits were no promise, but the new ones are fitted to today's results, and are not as strict |
 | [K13](bugs/K13.md) | The mended cause is real. That it was the audit's is unproven |
 | `Trunks.ABottleneckShowsOnTheLargestFlowAlone` | Still not back. `KnownBug.ARushOnAnUnstatedLink…` now shows the harm on a stream server |
+
+## From bfe5eee to 65d9a07
+
+Checked by three independent testers (models), who wrote none of these changes. Verdicts come from reading, unless they say that something was run.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OrderlyStop.*`, and the storm with orderly stops | Removed | Rightly, with the handover that they guarded |
+| `faults.test.ts` | It waits for one more painted frame | As strict on what is painted. It gives up only a race |
+| The scripts `load-excuses-unsaved` and `status-silent-without-store` | Copies also cut the stream servers off | As strict. Both were run: they pass here and fail on 3915fcf. Under the originals' cut, saves now go on |
+| `Shortage.ASteepRushOnAnEdgesUnstatedLink…` | It became the `KnownBug`, and the server's case passes | **Looser, and the old test was not wrong.** It is the price of [not closing a healthy node](bugs/delay-in-rush-closes-edge.md) |
+| `RoomWithALongerRoute.RefusesForAMoment…` | Reversed | Rightly, and stricter |
+| The `KnownBug` tests of slides, passes and a reserve of one slot | Narrower cases | Rightly. The mended cases must now pass, and the ten-slot seeds have their two-device students back. No test pins the stall by a full buffer |
+| `Admitting.APassIsRenewedWhileItsViewerPlays` | The first connection closes | As strict |
+| `Restarts.ADrainOnTheDiskOutlivesNoUndrain…` | Replaced | **Looser, and only partly rightly.** It hid [a bug](bugs/undrain-forgotten-after-a-day.md), which now has a test |
+| `Directors.ThatWereCutOff…` | Renamed | It proved less than before. It now also demands that the edge gets the new map |
+| The fixtures of `Proxy` and `ControlPlane` | New parameters | The same defaults and draws |

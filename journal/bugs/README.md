@@ -5,17 +5,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
-| [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return puts long-dead edges back in the map | open | none |
-| [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` empties the last edge that can check tokens | open | none |
-| [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node has heard is lost when both it and the director restart | open | none |
-| [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stands still for 1.6 s when its tab is hidden | open | none |
-| [haproxy-blip-drops-all-edges](haproxy-blip-drops-all-edges.md) | After a short outage HAProxy marks every edge down | open | none |
-| [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, a longer route or one edge's narrow way refuses newcomers for a few seconds |
+| [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
-| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | open | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. |
+| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
 | [K21](K21.md) | Recovery takes just over 3 s when faults coincide | not reproduced | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
@@ -23,27 +18,20 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: three tests each failed once | open | none |
-| [K30](K30.md) | K30: tests that were loosened after a failing run | partly fixed | none |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
-| [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open | none |
+| [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open for lectures that an earlier release ingested, and fixed for the rest | Where the link's rate is known, a herd for one frame is admitted in turns, and classes with large key frames stay small, which takes more streams |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
-| [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undoes an erasure whose shard has lost all three disks | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
-| [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covers counts as read | open | none |
-| [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrites a later save that an edge of 3915fcf made | open | none |
-| [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map has no stream server | open | none |
+| [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
+| [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
-| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | open | none |
-| [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page leaves a black picture | open | none |
-| [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolls to an offer that was already read | open | none |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
-| [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge can ask the same useless relay for ever | open | none |
-| [relays-pile-up](relays-pile-up.md) | Two relayed links come to share a stream server, whose crash then breaks the rate | open | none |
-| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks are lost, the only device that plays is told `superseded` | open | none |
+| [slow-clock-skips-refresh](slow-clock-skips-refresh.md) | On a device whose clock is slow, `refreshToken` is not called before the token expires | open | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
+| [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
@@ -51,6 +39,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
 | [blackout-silences-edge](blackout-silences-edge.md) | A blackout of 250 ms now and then made a stream server give up a healthy edge | fixed | none |
+| [booked-speed-eats-reserve](booked-speed-eats-reserve.md) | Speeding up from the buffer used up the edges' reserve | fixed | An edge that is full for newcomers refuses more actions that play from the buffer, as it does those that do not. A player with a pass may ask up to four edges of a full cluster |
+| [booking-mints-pass](booking-mints-pass.md) | A booking gave a newcomer to a full cluster a pass | fixed | A booking with no good pass needs a free slot, even if a stream will pass |
+| [brief-silence-says-no-slot](brief-silence-says-no-slot.md) | A stream server's brief silence was answered with `no_slot` | fixed | none |
 | [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
@@ -61,6 +52,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
 | [click-consents-unseen](click-consents-unseen.md) | One click consented to an offer that it had raised itself | fixed | a student who answers an offer within 0.8 s is asked again. A player that is out of sight cannot play on over another place |
 | [clock-jump-starves-bucket-streams](clock-jump-starves-bucket-streams.md) | With a bucket, a jump of the wall clock stopped playback | fixed | Convoy signs its requests itself, which was tried only against SeaweedFS |
+| [clock-jump-stops-rewind](clock-jump-stops-rewind.md) | After a clock jump and a reboot, victims bounced between edges | fixed | none |
+| [clock-jump-voids-passes](clock-jump-voids-passes.md) | An edge that restarted with no director judged passes by its wall clock | fixed | Each delivery from a stream server is 10 bytes longer |
 | [commands-follow-old-store](commands-follow-old-store.md) | The commands took one stale replica for the whole store | fixed | none |
 | [companion-blocks-handover](companion-blocks-handover.md) | One student's `due_in_ms` kept every companion from being handed over | fixed | Companions whose times differ by over 40 ms get separate streams, which merge later |
 | [companion-stalls-failover](companion-stalls-failover.md) | One viewer who ignored a `ticket` stalled all companions at a failover | fixed | A victim who gets a ticket has only what is left of their 300 ms to save again, and is otherwise detached and recovers alone |
@@ -68,19 +61,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copy-keeps-withdrawn-lecture](copy-keeps-withdrawn-lecture.md) | A second `lectures copy` said nothing of what was removed or postponed meanwhile | fixed | a second copy reads each description |
 | [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
 | [copy-skips-lecture](copy-skips-lecture.md) | `lectures copy` silently left lectures behind | fixed | format: a bucket gains `copied/ID`. A second copy fails for a lecture that an older release copied, if it has since been removed or replaced in the bucket |
+| [copy-stops-at-unnamed-description](copy-stops-at-unnamed-description.md) | Copy stopped at a damaged description in the folder, and did not say which | fixed | none |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
 | [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
+| [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
 | [damage-after-salvage](damage-after-salvage.md) | After a salvage, a lost table went unnoticed | fixed | none |
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
+| [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return put long-dead edges back in the map | fixed | an edge that was lost with most others gets the map, and any order, up to 4 s after it returns |
 | [dead-first-address](dead-first-address.md) | A host whose first address was silent was never reached | fixed | Speed, not measured: three more system calls for each dial. |
 | [decoder-errors-stop-picture](decoder-errors-stop-picture.md) | Three errors of the decoder stopped the picture for good | fixed | none |
+| [delay-in-rush-closes-edge](delay-in-rush-closes-edge.md) | While viewers were arriving, a longer route closed an idle node for 3 s | fixed | In the steepest rushes on an edge's unstated link, earlier viewers lose the rate again: see [K16](K16.md) |
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [deposed-director-leads-on](deposed-director-leads-on.md) | A deposed director led on while etcd was away | fixed | a director's first message is no longer empty |
 | [drain-hides-fault](drain-hides-fault.md) | A drained node that was broken counted as ready just after its undrain | fixed | none |
 | [drain-last-ready-edge](drain-last-ready-edge.md) | `convoy drain` emptied the last edge that could serve | fixed | a drain that is refused takes 3 s to say so |
+| [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
+| [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
+| [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
 | [drain-unbooks-paused-viewer](drain-unbooks-paused-viewer.md) | A drain took a paused viewer's booking away | fixed | A paused viewer's move can now be refused for want of room |
@@ -88,36 +88,50 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [earlier-save-passes-gate](earlier-save-passes-gate.md) | A stalled screen went on while a save of an earlier frame was on its way | fixed | One more save after a failure that follows a seek closely. |
 | [early-current-time-sticks](early-current-time-sticks.md) | A `currentTime` that was set early was ignored, and never changed | fixed | none |
 | [early-link-not-followed](early-link-not-followed.md) | A copied link was not followed before the release | fixed | none |
+| [edge-starts-with-empty-catalogue](edge-starts-with-empty-catalogue.md) | An edge that started while the store gave no object said that every course was empty | fixed | while a description is unreadable, a list or search that would be empty gets status 503 |
 | [edge-with-one-server-stays-in-use](edge-with-one-server-stays-in-use.md) | An edge that reached only some stream servers told players to wait | fixed | While a dead server is still in the map, players of a full cluster ask several edges |
 | [edges-defect-to-empty-store](edges-defect-to-empty-store.md) | A short outage moved running edges to an empty store for good | fixed | availability: after a disaster, edges need a restart if some shard's old addresses stay silent |
 | [edges-split-over-first-issuer](edges-split-over-first-issuer.md) | After a disaster, two edges disagreed on whose the plain ids were | fixed | saves that are under way when an edge changes to a new store fail, and are sent again |
 | [edited-lecture-stops-in-outage](edited-lecture-stops-in-outage.md) | A cached lecture that had been edited stopped when the store could only list | fixed | none |
 | [edited-title-stays](edited-title-stays.md) | An open lecture kept its old title | fixed | none |
+| [emptied-cache-cannot-restart](emptied-cache-cannot-restart.md) | Kept recordings came back only if their folder was deleted too | fixed | none |
+| [ended-before-last-datagram](ended-before-last-datagram.md) | With multicast, `ended` could come before the last frames | fixed | none |
+| [erase-before-edges-misses-restore](erase-before-edges-misses-restore.md) | An erasure in a new store, before any edge had started, fell on another platform's student | fixed | `erase` with a config that lacks the edges' `[platform]` makes `none` the first issuer of a store that has none yet |
 | [erase-present-issuer](erase-present-issuer.md) | `erase --issuer` with the platform's present address erased nothing | fixed | none |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
+| [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
 | [export-mangles-captions](export-mangles-captions.md) | `export` lost overlapping cues, and changed braces and backslashes | fixed | an export's cue times are rounded to 10 ms |
 | [export-moves-captions-after-gap](export-moves-captions-after-gap.md) | An export moved every caption that followed 36 minutes without one | fixed | none |
 | [export-on-full-disk](export-on-full-disk.md) | On a nearly full disk, `export` confirmed an unplayable file | fixed | an export is read back once |
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
+| [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
+| [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stood still for 1.6 s when its tab was hidden | fixed | none |
 | [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
+| [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
+| [firefox-without-cookies-blank](firefox-without-cookies-blank.md) | In a Firefox that blocks other sites' cookies, a launch ended in a blank frame | fixed | none |
 | [first-issuer-inherits-places](first-issuer-inherits-places.md) | A cluster's first `issuer` got the places of a platform that had none | fixed | a platform that gains an issuer must set `former_issuer = "none"` to keep its places. An edge with no issuer also asks the store which was first |
 | [folder-error-after-commit](folder-error-after-commit.md) | A disk error after the deciding rename was reported as "cannot add" | fixed | none |
+| [font-names-shown-as-text](font-names-shown-as-text.md) | Styling orders with a font name that is not ASCII showed as text | fixed | none |
 | [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
 | [halts-grow-edge](halts-grow-edge.md) | `halt` messages grew the edge without bound | fixed | none |
 | [handover-steals-lead-in](handover-steals-lead-in.md) | Another student's `handover` took away a start's lead-in | fixed | none |
+| [handshakes-wait-behind-requests](handshakes-wait-behind-requests.md) | Starts were later than at 3915fcf while edges greeted a failure's victims | fixed | none |
+| [haproxy-blip-drops-all-edges](haproxy-blip-drops-all-edges.md) | After a short outage HAProxy marked every edge down | fixed | while no edge is ready, HAProxy asks the unready ones, as nginx does |
 | [haproxy-gives-up-with-a-good-edge](haproxy-gives-up-with-a-good-edge.md) | HAProxy answered 503 while an edge was well | fixed | An edge that fails one connection gets no pages until its next health check, within a second or so. |
 | [haproxy-launch-not-retried](haproxy-launch-not-retried.md) | HAProxy did not take a launch to a second edge | fixed | Write the settings again, and reload HAProxy. |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
+| [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-tab-stays-stalled](hidden-tab-stays-stalled.md) | A hidden tab stayed silent long after an outage | fixed | none |
 | [high-control-in-sub](high-control-in-sub.md) | U+0085 was accepted in a name | fixed | A student or course whose id has a character from U+0080 to U+009F is now refused. |
 | [high-epoch-locks-student](high-epoch-locks-student.md) | One save with a huge epoch ended a student's saving for good | fixed | none |
 | [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
+| [hung-descriptions-hide-sound-ones](hung-descriptions-hide-sound-ones.md) | 64 descriptions that hung cost every lecture after them | fixed | a scan takes 2 to 4 s more for each 64 that hang |
 | [hung-disk-counts-as-serving](hung-disk-counts-as-serving.md) | A replica whose disk hung said that it served | fixed | none |
 | [idle-closed-at-20s](idle-closed-at-20s.md) | A connection that was never admitted was closed after 20 s, not 60 s | fixed | none |
 | [ingest-drops-braced-caption-text](ingest-drops-braced-caption-text.md) | Ingest deleted braced text from captions | fixed | styling orders that are not on its list show as text |
@@ -136,23 +150,29 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
+| [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
+| [kept-link-beats-newer-link](kept-link-beats-newer-link.md) | A kept link overrode a newer link to the same lecture | fixed | none |
 | [keyless-edge-is-ready](keyless-edge-is-ready.md) | An edge with no platform keys called good tokens bad | fixed | Protocol: status 503, the reason `no_keys`, and a WebSocket that closes with 1013 and no `error`. |
 | [keys-behind-103](keys-behind-103.md) | An interim answer was taken for the platform's keys | fixed | One thread for each fetch. A key set may have 1 MiB. |
 | [killed-backup-blocks-next](killed-backup-blocks-next.md) | In a container, one killed backup made every later one fail | fixed | none |
 | [killed-edit-then-busy-store](killed-edit-then-busy-store.md) | After an interrupted edit, a busy store stopped that lecture | fixed | if a writer dies between its write and its count, and the store then fails, nodes go by the old description until it is back |
 | [known-K4](known-K4.md) | `replace` trusted an old disk, and a salvage dropped the rest of a slot | fixed | availability: reviving a stopped shard with `replace` needs `--accept-loss` |
 | [lagging-read-hides-edit](lagging-read-hides-edit.md) | One lagging read hid an edit from a node for an hour | fixed | each node reads a changed description five more times |
+| [lagging-reread-undoes-change](lagging-reread-undoes-change.md) | A re-read that lagged took a node back to an older description | fixed | a description that is restored or deleted by hand counts half a minute later; a removal costs each node one more request |
 | [last-chunk-in-pieces](last-chunk-in-pieces.md) | A last chunk that came in pieces ended any node | fixed | none |
+| [last-save-with-retired-key](last-save-with-retired-key.md) | A last save kept trying a token whose key was retired | fixed | none |
+| [last-stopped-edge-knows-no-peer](last-stopped-edge-knows-no-peer.md) | The last edge to stop remembered no other | fixed | an edge that starts with no director may name edges that left in the 10 minutes before it stopped |
 | [late-start-ignored](late-start-ignored.md) | A `start` that was set after the load did nothing | fixed | none |
 | [late-write-reported-as-failure](late-write-reported-as-failure.md) | A write with an unknown outcome was reported as a plain failure | fixed | more failures say that the outcome is unknown |
 | [later-backup-holds-erased-student](later-backup-holds-erased-student.md) | A backup made after `erase` held the student | fixed | a backup or a move holds one slot in memory |
 | [launch-needs-no-login](launch-needs-no-login.md) | Any site could post a launch's secret, at any age | fixed | none |
 | [lead-ins-overfill-link](lead-ins-overfill-link.md) | A few students' seeks broke the rate of those who only watched | fixed | On a link that is nearly full, or in a herd on a narrow one, starts and seeks between key frames are refused |
+| [lead-ins-overfill-server-link](lead-ins-overfill-server-link.md) | A few students' seeks overfilled a stream server's link | fixed | On a server's link that is nearly full, or in a herd on a narrow one, starts and seeks are refused |
 | [link-goes-to-first-player](link-goes-to-first-player.md) | A link from a page's second player moved the first | fixed | none |
 | [link-lost-in-used-tab](link-lost-in-used-tab.md) | A copied link was lost in a tab with an old sign-in | fixed | one more request when the catalogue opens at a lecture |
 | [link-time-overwrites-place](link-time-overwrites-place.md) | A link's time was saved over the place before it was offered | fixed | none |
@@ -166,9 +186,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
+| [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed with two or more shards | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
+| [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
 | [missing-mark-empties-bucket](missing-mark-empties-bucket.md) | A bucket without `changed` read as empty | fixed | none |
+| [mixed-lectures-void-reserve](mixed-lectures-void-reserve.md) | Equal edges with light and heavy lectures kept almost no reserve | fixed | a new field in an edge's report |
+| [more-unlike-a-video](more-unlike-a-video.md) | Three more ways in which the element differed from a `<video>` | fixed | A page that wants the lecture loaded anew must set `lecture`. Moving the element no longer does it. |
 | [multicast-keeps-victims-slots](multicast-keeps-victims-slots.md) | With multicast, an edge that was cut off from its viewers kept their slots | fixed | Each multicast listener gets about three beats a second by TCP |
 | [multicast-overbooks-link](multicast-overbooks-link.md) | With multicast, an edge admitted more viewers than could fall back to copies | fixed | Multicast saves bytes, but no longer lets an edge admit more viewers |
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
@@ -178,6 +202,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [next-lectures-token-drops-save](next-lectures-token-drops-save.md) | The next lecture's token lost the last save | fixed | none |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
+| [nginx-gives-up-with-good-edges](nginx-gives-up-with-good-edges.md) | nginx answered 502 while three edges were ready | fixed | a request that every edge fails is tried on all of them |
+| [nginx-redirects-to-inner-port](nginx-redirects-to-inner-port.md) | nginx redirected the public address to its inner port | fixed | none |
 | [no-descriptors-empties-room](no-descriptors-empties-room.md) | A reading that failed emptied an edge's room | fixed | none |
 | [no-descriptors-kills-stream-server](no-descriptors-kills-stream-server.md) | Silent connections took a node's last files | fixed | Availability: a 32nd of the limit on open files, up to 4,096, is not given to accepted connections. |
 | [no-issuer-backup-goes-to-other-platform](no-issuer-backup-goes-to-other-platform.md) | An old backup of a platform with no issuer went to another platform's students | fixed | where there is an issuer, restoring such a backup, or one of 0.3.0, needs `--issuer` |
@@ -185,8 +211,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [not-like-a-video](not-like-a-video.md) | Six more ways in which the element was unlike a video | fixed | `paused` is false from `play()` on, also while the lecture loads. A refused `play()` is not taken up by a later token or lecture. |
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
+| [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covered counted as read | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, Play alone never passes over another place. The student presses one of the offer's buttons. |
 | [old-disk-revives-expired-place](old-disk-revives-expired-place.md) | After a power cut, an old disk put an expired position over the acknowledged one | fixed | with a retention period, catching up after all three restart begins only when all three answer. They could not serve before that anyway |
+| [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
+| [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
@@ -195,16 +224,25 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-student-blocks-catalogue](one-student-blocks-catalogue.md) | One student's searches stopped the catalogue for all | fixed | A search may have 1,024 bytes. A student with 16 lists, or 96 posters and captions, unanswered gets 429. |
 | [opened-lecture-defeats-restore](opened-lecture-defeats-restore.md) | Opening a lecture made `restore` keep the older place | fixed | none |
 | [orderly-stop-is-trouble](orderly-stop-is-trouble.md) | Orderly stops showed as trouble | fixed | a replica or director takes 1.5 s longer to stop |
+| [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map had no stream server | fixed | a new field in the map. An edge that starts with no director may dial stream servers that are gone |
+| [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
+| [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
+| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
+| [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed, where the player had heard of the stored place | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
+| [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolled to an offer that was already read | fixed | none |
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
 | [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
 | [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
+| [refused-starts-book-lead-ins](refused-starts-book-lead-ins.md) | Refused newcomers booked lead-ins that were never sent | fixed | A request may be refused for its lead-in after a stream has been opened for it |
+| [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge could ask the same useless relay for ever | fixed | none |
+| [relays-pile-up](relays-pile-up.md) | Two relayed links came to share a stream server, whose crash then broke the rate | fixed | a link that shares a relay asks a free one once a second, until it has moved |
 | [release-put-off-under-open-page](release-put-off-under-open-page.md) | A release that was put off showed as "isn't available" for good | fixed | none |
 | [release-wait-stuck-on-dead-edge](release-wait-stuck-on-dead-edge.md) | A page that waited for a release never opened once its edge had died | fixed | such a page fetches the map once |
 | [removal-drops-buffer](removal-drops-buffer.md) | A removed lecture stopped with video still in its buffer | fixed | none |
@@ -220,13 +258,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [report-missing-part](report-missing-part.md) | `convoy report` passed a run that lacked a part | fixed | a script that judges some parts alone must pass `--partial` |
 | [request-flood-stops-viewers](request-flood-stops-viewers.md) | A flood of HTTP requests stopped the viewers of an edge or a stream server | fixed | Speed, not measured: a second epoll set for each loop, a turn of the loop before an HTTP client's first read, and a few system calls for each accepted connection. An edge answers 503 beyond 8 MiB of waiting requests. |
 | [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
+| [restarted-edge-keeps-no-reserve](restarted-edge-keeps-no-reserve.md) | An edge that restarted with no director kept no reserve | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
 | [restore-drops-erased-student](restore-drops-erased-student.md) | A restore dropped what a once-erased student saved later | fixed | `restore` reads each key before it writes. Not timed. Restored records get other epochs, in the same format |
+| [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
+| [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
 | [retention-outlives-its-setting](retention-outlives-its-setting.md) | A corrected retention period stayed in force, and defeated `restore` | fixed | none |
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
-| [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | if most nodes really died and one returns, the dead are in the map again for up to 19 s |
+| [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed for a retired node | a restore into the backup's own store writes twice for each missing position |
+| [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
+| [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | see [the second fix](dead-edges-return-to-map.md) |
 | [rewind-hides-offer](rewind-hides-offer.md) | The word about going back hid the offer of another place | fixed | none |
 | [rewound-after-network-blip](rewound-after-network-blip.md) | After an edge's own outage, viewers went back although the store was healthy | fixed | none |
 | [rotation-refuses-launches](rotation-refuses-launches.md) | Launches failed while a new key was on its way to the edges | fixed | A launch's token grows by about 80 bytes for each earlier key in the file, up to four. |
@@ -249,34 +292,47 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
 | [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
+| [slow-clock-revives-expired](slow-clock-revives-expired.md) | After a power cut, one slow clock brought expired places back | fixed | one more field in a replica's state, written once a day |
+| [slow-decoder-blanks-picture](slow-decoder-blanks-picture.md) | A slow decoder's picture was hidden as out of date | fixed | none |
 | [slow-edge-sheds-other-edges](slow-edge-sheds-other-edges.md) | One edge's narrow way in made stream servers drop other edges' viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [slow-name-blocks-dials](slow-name-blocks-dials.md) | One slow look-up kept an edge from its own cluster | fixed | A name whose look-up takes over 50 ms is dialled at its last address until the answer comes. |
 | [slow-seek-never-ends](slow-seek-never-ends.md) | On a slow link, a seek with a long lead-in never played | fixed | After a lead-in, an edge that has gone deaf is noticed later, by up to four times as long as the lead-in took. |
 | [slow-share-makes-nodes-unready](slow-share-makes-nodes-unready.md) | A large library on a file server made every node unready | fixed | up to 64 short-lived threads for each look at a folder |
 | [source-overwritten-during-ingest](source-overwritten-during-ingest.md) | A file that was replaced during its conversion was never ingested | fixed | ingest reads each file twice more |
+| [spare-twin-takes-name](spare-twin-takes-name.md) | After a change of director, a spare twin took the name of a working edge | fixed | a new field in a node's hello |
 | [speed-change-starts-late](speed-change-starts-late.md) | A change of speed showed its first frame after 500 ms | fixed | that run starts with up to 200 ms less cushion |
 | [stale-heir-loses-saves](stale-heir-loses-saves.md) | The handover at an orderly stop could lose acknowledged saves | fixed | [K9](K9.md) is open again for orderly stops |
 | [stale-read-deletes-lecture](stale-read-deletes-lecture.md) | One stale read made ingest delete what it had just published | fixed | after some rare failures unused files stay in the bucket |
 | [start-before-release](start-before-release.md) | `/start` answered before the release | fixed | Protocol: it now gives 403 with `Retry-After`. |
+| [start-in-lag-keeps-lecture-open](start-in-lag-keeps-lecture-open.md) | A read that lagged during a listing was never repeated | fixed | after a start a node lists the bucket twice, and reads up to 200 descriptions 11 times in half an hour |
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
+| [status-blind-to-volume-outage](status-blind-to-volume-outage.md) | `convoy status` showed no trouble while the bucket gave no object | fixed | three more reads for each scan while `changed` is damaged |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
+| [stopped-copy-refuses-replaced-lecture](stopped-copy-refuses-replaced-lecture.md) | A copy that stopped in an upload refused that lecture once it was replaced | fixed | two more requests for each copied lecture |
 | [styling-orders-shown-as-text](styling-orders-shown-as-text.md) | Common SubRip styling showed as text | fixed | none |
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
+| [turned-away-late-still-serves](turned-away-late-still-serves.md) | An edge that was turned away after it had a map served on | fixed | none |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
+| [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
+| [unmuted-by-key-stays-silent](unmuted-by-key-stays-silent.md) | Unmuted with a key, a lecture played on in silence | fixed | none |
 | [unplayed-page-hides-removal](unplayed-page-hides-removal.md) | An unplayed page hid that its lecture was removed or replaced | fixed | none |
 | [unread-files-copied](unread-files-copied.md) | Each unread answer held its own copy of a file | fixed | none |
 | [unread-lead-ins](unread-lead-ins.md) | A client that sought and did not read grew the edge by 150 MiB | fixed | A `play` is refused while 512 KiB are unread |
+| [unreadable-description-unreported](unreadable-description-unreported.md) | `status` showed no trouble on a node that could read no description | fixed | none |
+| [unready-edge-counts-as-reserve](unready-edge-counts-as-reserve.md) | An edge that could serve nobody counted as the reserve | fixed | while an edge is unready, the others take fewer newcomers |
+| [unready-server-counts-as-reserve](unready-server-counts-as-reserve.md) | A stream server that had lost its library still counted as the reserve | fixed | none |
 | [unsignable-launch-ends-edge](unsignable-launch-ends-edge.md) | A launch that could not be signed ended the edge | fixed | none |
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
+| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed | see [K2](K2.md#the-third-fix) |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
