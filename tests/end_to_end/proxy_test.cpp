@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <future>
+#include <list>
 #include <regex>
 #include <thread>
 
@@ -34,6 +35,7 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
 
   void TearDown() override {
     stop_proxy();
+    keyless_.clear();
     ClusterTest::TearDown();
   }
 
@@ -84,6 +86,33 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
 
   int unused_port() { return ports_.take_pair(); }
 
+  // Returns a launch that the edge answers with 503. Those that were not restarted know of no
+  // platform, and show themselves by a 404.
+  std::string restart_without_keys(const std::string& edge) {
+    cluster_.stop(edge);
+    const std::string away = fmt::format("http://127.0.0.1:{}/", unused_port());
+    keyless_.emplace_back(
+        std::vector<std::string>{
+            "env", "CONVOY_PLATFORM_ISSUER=courses", "CONVOY_PLATFORM_CLIENT_ID=tool",
+            "CONVOY_PLATFORM_KEYS_URL=" + away, "CONVOY_PLATFORM_LOGIN_URL=" + away, CONVOY_PROGRAM,
+            "edge", "--config", cluster_.config_file(), "--name", edge},
+        cluster_.log_of(edge));
+    const std::string path = "/lti/login?iss=courses&login_hint=1&target_link_uri=a";
+    wait_until("it answers",
+               [&] { return !get("/edges/" + edge + path).headers["set-cookie"].empty(); });
+    net::HttpFields login;
+    wait_until("the proxy uses it", [&] {
+      login = get(path).headers;
+      return !login["set-cookie"].empty();
+    });
+    const std::string cookie = login["set-cookie"].substr(0, login["set-cookie"].find(';'));
+    return fmt::format(
+        "id_token={}&state={}&secret={}",
+        auth::Signer::curve("main").sign({{"iss", "courses"}}, nlohmann::json::object()),
+        net::percent_encode(net::parse_form(login["location"])["state"]),
+        cookie.substr(cookie.find('=') + 1));
+  }
+
   // A proxy that chose edges itself would spread the class over all of them.
   std::string wait_for_sharing() {
     std::string edge;
@@ -127,6 +156,7 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
   local::PortPool ports_{0};
   Address listen_;
   std::optional<local::Process> proxy_;
+  std::list<local::Process> keyless_;
 };
 
 TEST_P(Proxy, ShowsOneAddressAndCarriesTheLongestToken) {
@@ -251,28 +281,27 @@ TEST_P(Proxy, AnEdgeThatHasNoLecturesYetIsPassedOver) {
   for (int request = 0; request < 9; ++request) EXPECT_EQ(get("/v1/lectures", token).status, 200);
 }
 
-// Only edge-1 knows of a platform, so the others show themselves by a 404.
 TEST_P(Proxy, ALaunchThatComesInPiecesPassesOverAnEdgeWithoutThePlatformsKeys) {
-  cluster_.stop("edge-1");
-  const std::string away = fmt::format("http://127.0.0.1:{}/", unused_port());
-  const local::Process keyless(
-      {"env", "CONVOY_PLATFORM_ISSUER=courses", "CONVOY_PLATFORM_CLIENT_ID=tool",
-       "CONVOY_PLATFORM_KEYS_URL=" + away, "CONVOY_PLATFORM_LOGIN_URL=" + away, CONVOY_PROGRAM,
-       "edge", "--config", cluster_.config_file(), "--name", "edge-1"},
-      cluster_.log_of("edge-1"));
-  net::HttpFields login;
-  wait_until("the proxy uses it", [&] {
-    login = get("/lti/login?iss=courses&login_hint=1&target_link_uri=a").headers;
-    return !login["set-cookie"].empty();
-  });
-  const std::string cookie = login["set-cookie"].substr(0, login["set-cookie"].find(';'));
-  const std::string launch =
-      fmt::format("id_token={}&state={}&secret={}",
-                  auth::Signer::curve("main").sign({{"iss", "courses"}}, nlohmann::json::object()),
-                  net::percent_encode(net::parse_form(login["location"])["state"]),
-                  cookie.substr(cookie.find('=') + 1));
+  const std::string launch = restart_without_keys("edge-1");
   ASSERT_EQ(post("/edges/edge-1/lti/launch", launch), "503");
   for (int student = 0; student < 3; ++student) EXPECT_EQ(post("/lti/launch", launch), "404");
+}
+
+TEST_P(Proxy, LaunchesAtOncePassOverTwoEdgesWithoutThePlatformsKeys) {
+  restart_without_keys("edge-1");
+  const std::string launch = restart_without_keys("edge-2");
+  // A new proxy counts every edge as well.
+  stop_proxy();
+  start_proxy();
+  for (const std::string edge : {"edge-1", "edge-2"}) {
+    ASSERT_EQ(post("/edges/" + edge + "/lti/launch", launch), "503");
+  }
+  std::vector<std::future<void>> students(40);
+  for (auto& student : students) {
+    student = std::async(std::launch::async, [&] {
+      for (int again = 0; again < 3; ++again) ASSERT_EQ(post("/lti/launch", launch), "404");
+    });
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),

@@ -103,13 +103,17 @@ frontend convoy
 
 # Any edge serves the rest, and none of it changes anything, so it is safe to ask another.
 backend convoy_any_edge
-  balance roundrobin
+  # Each request goes round the edges by itself, or its retries could alternate between two that
+  # fail. The count rises at each try, and this hash of a small number is the number.
+  http-request set-var(txn.turn) rand({edges})
+  balance hash var(txn.turn),add(1),set-var(txn.turn)
+  hash-type map-based sdbm
   option httpchk GET /readyz
   option redispatch 1
   # Only a request that has come whole can be sent again.
   option http-buffer-request
-  # A retry avoids only the edge that failed last, so one that refuses is left out at once. Each is
-  # its own backup, or a short outage of the network would leave none.
+  # An edge that refuses is left out at once. Each is its own backup, or a short outage of the
+  # network would leave none.
   option allbackups
   retries {retries}
   retry-on conn-failure empty-response response-timeout 503
@@ -165,6 +169,7 @@ std::string for_haproxy(const Plan& plan) {
       "  http-request redirect location {0}/?%[query] code 301 if {{ path {0} }}\n", plan.prefix);
   return fmt::format(kHaproxy, "listen"_a = plan.listen, "certificate"_a = plan.certificate,
                      "redirect"_a = plan.prefix.empty() ? "" : redirect, "rules"_a = rules,
+                     "edges"_a = plan.edges.size(),
                      "retries"_a = std::max<std::size_t>(plan.edges.size(), 3),
                      "prefix"_a = plan.prefix, "servers"_a = servers, "backends"_a = backends);
 }
