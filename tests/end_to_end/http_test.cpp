@@ -83,6 +83,7 @@ TEST_F(Http, ALecturesStartGivesItsRouteAndTheStudentsOwnPosition) {
   const json start = json::parse(get(edge(), "/v1/lectures/7/start", token_for({"ada"})).body);
   EXPECT_EQ(start.at("position"), 1234);
   EXPECT_GT(start.at("version"), 0);
+  EXPECT_NEAR(start.at("time").get<double>(), static_cast<double>(std::time(nullptr)), 60);
   EXPECT_EQ(start.at("route").at("bands").at(0).at("edges").at(0), edge());
 
   const std::string other = token_for({"bob", std::vector<LectureId>{7, 99'999}});

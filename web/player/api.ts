@@ -28,6 +28,8 @@ export interface Start {
   route: Route;
   position: number | null;
   version?: number;
+  /** The edge's Unix time. */
+  time?: number;
 }
 
 export interface Credentials {
@@ -85,6 +87,8 @@ export class Api {
   private named?: string;
   private renewal = Promise.resolve();
   private renewedAt = -Infinity;
+  /** How far the device's clock is behind the edges'. Never negative, as an edge's may be slow. */
+  private clockLag = 0;
 
   constructor(
     readonly server: URL,
@@ -97,7 +101,7 @@ export class Api {
   get token(): string {
     this.keepToken();
     const { left, provenToken } = this;
-    return left && provenToken && expiryOf(provenToken) > Date.now() ? provenToken : this.ownToken;
+    return left && provenToken && this.lifeLeft(provenToken) > 0 ? provenToken : this.ownToken;
   }
 
   /** Whom the first token with a name was for. */
@@ -162,6 +166,12 @@ export class Api {
     return (await (await this.get(path, "no-store")).json()) as Answer;
   }
 
+  async start(lecture: number, speed: number): Promise<Start> {
+    const start = await this.json<Start>(`lectures/${lecture}/start?speed=${speed}`);
+    if (start.time) this.clockLag = Math.max(0, 1000 * start.time - Date.now());
+    return start;
+  }
+
   async blob(path: string, cache: RequestCache = "default"): Promise<Blob> {
     return (await this.get(path, cache)).blob();
   }
@@ -175,11 +185,15 @@ export class Api {
 
   /** So that a failover never has to wait for a new token. */
   renewTokenIfExpiring(): void {
-    if (expiryOf(this.token) - Date.now() < RENEW_BEFORE_MS) void this.renewToken();
+    if (this.lifeLeft(this.token) < RENEW_BEFORE_MS) void this.renewToken();
   }
 
   protected connect(url: string, protocols: string[]): WebSocket {
     return new WebSocket(url, protocols);
+  }
+
+  private lifeLeft(token: string): number {
+    return expiryOf(token) - Date.now() - this.clockLag;
   }
 
   private renewToken(): Promise<void> {

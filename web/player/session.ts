@@ -72,7 +72,7 @@ export class Session implements Environment {
     const began = performance.now();
     const [lecture, start] = await Promise.all([
       api.json<Lecture>(`lectures/${options.lecture}`),
-      api.json<Start>(`lectures/${options.lecture}/start?speed=${options.speed}`),
+      api.start(options.lecture, options.speed),
     ]);
     return new Session(api, lecture, start, performance.now() - began, options);
   }
@@ -387,11 +387,13 @@ export class Session implements Environment {
   private async fetchRoute(): Promise<void> {
     this.fetchingRoute = true;
     try {
-      const path = `lectures/${this.lecture.id}/start?speed=${this.options.speed}`;
       this.api.learnEdges(this.routes.all());
       const own = this.paused ? this.ownPlace() : undefined;
       const { saved } = this.seen;
-      const { route, position, version } = await this.api.json<Start>(path);
+      const { route, position, version } = await this.api.start(
+        this.lecture.id,
+        this.options.speed,
+      );
       this.routes.learn(route);
       if (version) this.stored = { position: position ?? undefined, version };
       const outdated = (this.seen.saved ?? 0) !== (saved ?? 0);

@@ -1,7 +1,7 @@
 // What needs HTTP, a token, or more than one viewing.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { test } from "node:test";
 import type { Session } from "../player/session.js";
 import { routeTo } from "./support/network.js";
 import { Page } from "./support/page.js";
@@ -253,15 +253,19 @@ test("dials count as taking turns when the edges are behind one proxy", async (t
   assert((await page.open()).dialsInTurn);
 });
 
-describe("KnownBug", () => {
-  test("a device whose clock is slow does not replace a token in its last minute", async (t) => {
+for (const [whose, edgeClockLead, life, token] of [
+  ["the device's", 300_000, 330, "second"],
+  ["an edge's", -300_000, 30, "second"],
+  ["the device's", 300_000, 400, undefined],
+] as const) {
+  const outcome = token ? "replaced in its last minute" : "kept before its last minute";
+  test(`a token is ${outcome} though ${whose} clock is slow`, async (t) => {
     const page = new Page(t);
-    const now = Date.now();
-    const claims = btoa(JSON.stringify({ exp: now / 1000 + 30 }));
-    page.validToken = page.credentials.token = `header.${claims}.signature`;
+    page.edgeClockLead = edgeClockLead;
+    const first = `header.${btoa(JSON.stringify({ exp: Date.now() / 1000 + life }))}.signature`;
+    page.validToken = page.credentials.token = first;
     page.credentials.refreshToken = () => Promise.resolve((page.validToken = "second"));
-    t.mock.method(Date, "now", () => now - 300_000);
     await page.watch(1000);
-    assert.throws(() => assert.equal(page.credentials.token, "second"), /second/);
+    assert.equal(page.credentials.token, token ?? first);
   });
-});
+}

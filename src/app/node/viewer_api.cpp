@@ -1,5 +1,6 @@
 #include "app/node/viewer_api.h"
 
+#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "app/node/numbers.h"
@@ -67,7 +68,8 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                 const wire::EdgeMessage route =
                     whole ? shorten_around(*whole, frame) : member_.route(answered, group, frames);
                 nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
-                                     {"position", nullptr}};
+                                     {"position", nullptr},
+                                     {"time", std::time(nullptr)}};
                 if (const auto place = result.place()) start["position"] = *place;
                 if (const auto version = store::version_for_players(result.record))
                   start["version"] = version;

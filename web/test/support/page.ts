@@ -42,6 +42,8 @@ export class Page extends Network {
   validToken = "first";
   /** The student can see the players. */
   inSight = true;
+  /** How far the edges' clocks are ahead of the device's. */
+  edgeClockLead = 0;
   httpDelay = ONE_WAY_MS;
   lecture: Partial<Lecture> = LECTURE;
   /** Hosts for which a proxy says 404. */
@@ -149,7 +151,9 @@ export class Page extends Network {
     const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
     const position = saveFailure === "no_quorum" ? null : (this.stored ?? null);
     const version = position === null ? undefined : this.version;
-    const body = path.includes("/start") ? { route: this.route, position, version } : this.lecture;
+    const time = Math.floor((Date.now() + this.edgeClockLead) / 1000);
+    const start = { route: this.route, position, version, time };
+    const body = path.includes("/start") ? start : this.lecture;
     const status = retired ? 404 : valid ? 200 : 401;
     const response = {
       ok: status === 200,
