@@ -98,6 +98,34 @@ TEST(KnownBug, AReserveOfOneSlotLetsAScreenStall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, IsEmpty()), "no frame on the screen");
 }
 
+// Every edge keeps a small part of the reserve, and a class's route names a few of them.
+TEST(KnownBug, AClassCannotReachTheReserveOfALargeFullCluster) {
+  constexpr int kEdges = 40;
+  constexpr int kEdgeHolds = 40;
+  constexpr std::size_t kFrameBytes = 1000;
+  constexpr double kLinkRate = kEdgeHolds * 25.7 * kFrameBytes;
+  constexpr Duration kEnd = 26s;
+  Simulation simulation(
+      kSeed, {.edges = kEdges, .slots = 1000, .frame_bytes = kFrameBytes, .gauges = true});
+  Cluster& cluster = simulation.cluster();
+  for (EdgeNode& edge : cluster.edges) edge.host().machine().set_link(kLinkRate, kLinkRate);
+  TraceBuilder together(kSeed, "c");
+  together.add_cohort(28, 1s, 0, 600);
+  const std::size_t students = simulation.add({together.build(), kEnd});
+  TraceBuilder builder(kSeed);
+  builder.add_loners(kEdges * kEdgeHolds, 4s, 12s, 1);
+  simulation.add({builder.build(), kEnd});
+  simulation.run_until(3s);
+  EdgeNode& shared = cluster.busiest_edge();
+  simulation.run_until(16s);
+  for (DirectorNode& director : cluster.directors) cluster.kill(director);
+  simulation.run_until(20s);
+  cluster.kill(shared);
+  simulation.finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(students), IsEmpty()),
+                          "no frame for");
+}
+
 TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {
   Simulation simulation(kSeed, {.stream_servers = 2, .slots = 10});
   TraceBuilder builder(kSeed);
