@@ -10,6 +10,7 @@ Found by an independent tester (a model). Three students scrubbed on a server wh
 
 **Fix.** The room keeps count of such bursts, and takes them off at the rate that the streams leave. While over 40 ms of the link are outstanding, a server refuses to open a stream for a viewer's own action.
 The edge marks those, as a seek that swaps a stream is owed demand just as a victim is. It asks other servers, and for owed demand again until the answer is due. An edge of 3915fcf marks none.
+The fixed 40 ms [refused viewers on an idle link](idle-server-link-refuses.md), and now grow with the room to spare.
 The lead counts too, or more scrubbers would do the same with key frames.
 
 **Test.** `Shortage.ScrubbersDoNotOverfillAServersStatedLink` fails without the fix. The script and its control exit 0.

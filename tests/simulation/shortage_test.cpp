@@ -185,6 +185,18 @@ TEST(Shortage, ScrubbersDoNotOverfillAServersStatedLink) {
   EXPECT_EQ(total(simulation.cluster(), &EdgeStats::detached), 0);
 }
 
+TEST(Shortage, AFewStartsAtOnceFitAServersIdleLink) {
+  Simulation simulation(
+      kSeed, {.stream_servers = 1, .slots = 10'000, .frame_bytes = kFrameBytes, .gauges = true});
+  simulation.cluster().stream_servers[0].host().machine().set_link(kLinkRate, kLinkRate);
+  TraceBuilder builder(kSeed);
+  for (LectureId lecture = 0; lecture < 20; ++lecture)
+    builder.add(4s + lecture * 1ms, builder.add_student(), Action::kPlay, lecture, 0);
+  const std::size_t students = simulation.add({builder.build(), 20s});
+  finish_with_no_harm_to(simulation, {students});
+  EXPECT_THAT(simulation.findings(students).refusals, IsEmpty());
+}
+
 class Unstated : public ::testing::TestWithParam<Limit> {};
 
 TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {

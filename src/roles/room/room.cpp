@@ -14,8 +14,6 @@ namespace {
 constexpr double kUsableProcessor = 0.8;
 // The rest absorbs bursts and handshakes.
 constexpr double kUsableLink = 0.85;
-// This much fits any link's queue.
-constexpr Duration kLongestBursts = 40ms;
 // What a link has left when owed demand has taken all that it may.
 constexpr double kLeastSpareLink = 0.05;
 
@@ -67,12 +65,20 @@ double Room::link_rate() const {
   return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
-bool Room::full_of_bursts() const { return bursts_ > link_rate() * to_seconds(kLongestBursts); }
+double Room::spare_rate(double least_share) const {
+  return std::max(link_rate() - flowing_bytes_, least_share * link_rate());
+}
+
+// The steady flows are held up until the bursts are gone. Owed demand that has taken the margin
+// must not end everybody's seeks.
+bool Room::full_of_bursts() const {
+  return bursts_ > spare_rate(1 - kUsableLink) * to_seconds(promise::kCoveredDelay);
+}
 
 void Room::carry_bursts(Duration elapsed, const Work& flowing) {
-  const double rate = link_rate();
-  const double spare = std::max(rate - flowing.bytes, kLeastSpareLink * rate);
-  bursts_ = std::isfinite(rate) ? std::max(bursts_ - spare * to_seconds(elapsed), 0.0) : 0;
+  flowing_bytes_ = flowing.bytes;
+  const double spare = spare_rate(kLeastSpareLink);
+  bursts_ = std::isfinite(spare) ? std::max(bursts_ - spare * to_seconds(elapsed), 0.0) : 0;
 }
 
 bool Room::troubled() const { return trouble_ >= kBrief; }
