@@ -18,28 +18,31 @@ constexpr int kTelling = 10;
 constexpr int kReviewsToStopSteering = 8;
 constexpr int kReviewsToResumeSteering = 64;
 
-// A viewer's own start or seek, which can be refused while what they have plays on.
-bool jumps(const Viewer::Request& request) {
+bool grows(const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
+  return work_of_sending(request.lecture, request.play.speed).bytes > viewer.place.work().bytes;
+}
+
+// A viewer's own start, seek or switch to a larger rendition, which can be refused while what they
+// have plays on.
+bool jumps(const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
   return request.can_wait() && request.play.patience == 0s && request.play.feed &&
-         request.play.lead_in && !request.play.switching;
+         request.play.lead_in && (!request.play.switching || grows(viewer));
 }
 
 // A lead-in goes out at once, ahead of other viewers' frames.
-double lead_in_bytes(const Viewer::Request& request) {
+double lead_in_bytes(const Viewer& viewer) {
+  const Viewer::Request& request = *viewer.request;
   const Frame interval = request.lecture.key_interval;
   const Frame frames = request.play.frame ? *request.play.frame % interval : interval / 2;
-  if (!jumps(request) || frames == 0) return 0;
+  if (!jumps(viewer) || frames == 0) return 0;
   const Work second = work_of_sending(request.lecture, kNormalSpeed);
   return second.bytes / second.frames * frames + key_frame_excess(request.lecture);
 }
 
 KeyFrames::Audience audience_of(const Viewer::Request& request) {
   return {request.lecture, request.play.speed, static_cast<double>(request.play.frame.value_or(0))};
-}
-
-bool grows(const Viewer& viewer) {
-  const Viewer::Request& request = *viewer.request;
-  return work_of_sending(request.lecture, request.play.speed).bytes > viewer.place.work().bytes;
 }
 
 }  // namespace
@@ -66,22 +69,23 @@ Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // A connection for saving alone costs next to nothing.
   if (!request.needs_place()) return Shortage::kNone;
-  return bursts_fit(request) ? book(viewer) : Shortage::kLink;
+  return bursts_fit(viewer) ? book(viewer) : Shortage::kLink;
 }
 
 Shortage Admission::confirm(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
-  if (!bursts_fit(request)) return Shortage::kLink;
+  if (!bursts_fit(viewer)) return Shortage::kLink;
   const Shortage short_of = grows(viewer) ? book(viewer) : Shortage::kNone;
   if (short_of != Shortage::kNone) return short_of;
-  room_.book_burst(lead_in_bytes(request));
-  if (jumps(request)) key_frames_.book(looked_, audience_of(request));
+  room_.book_burst(lead_in_bytes(viewer));
+  if (jumps(viewer)) key_frames_.book(looked_, audience_of(request));
   return Shortage::kNone;
 }
 
-bool Admission::bursts_fit(const Viewer::Request& request) const {
-  if (lead_in_bytes(request) > 0 && room_.full_of_bursts()) return false;
-  return !jumps(request) || !request.play.frame ||
+bool Admission::bursts_fit(const Viewer& viewer) const {
+  const Viewer::Request& request = *viewer.request;
+  if (lead_in_bytes(viewer) > 0 && room_.full_of_bursts()) return false;
+  return !jumps(viewer) || !request.play.frame ||
          key_frames_.fit(looked_, audience_of(request), room_.link_rate());
 }
 

@@ -38,7 +38,7 @@ class Admission {
   Room::Load load_of(const Work& work, Demand demand) const;
   Shortage book(Viewer& viewer);
   // Its lead-in and its key frames.
-  bool bursts_fit(const Viewer::Request& request) const;
+  bool bursts_fit(const Viewer& viewer) const;
   void review_streams(Time now);
 
   const EdgeDirectory& directory_;

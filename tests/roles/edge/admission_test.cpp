@@ -195,6 +195,25 @@ TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyInto
   EXPECT_LT(worst_drift(), 0.05);
 }
 
+TEST_F(AdmittingToASlide, AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit) {
+  for (int i = 0; i < 90; ++i)
+    connect({.lecture = BenchLibrary::kSlide, .frame = 0, .rendition = 1});
+  world.run_for(2500ms);
+  ASSERT_EQ(edge->stats().fed_viewers, 90U);
+  int asked = 0;
+  for (Client& client : clients) {
+    wire::Play larger = seek(client, client.next());
+    larger.lecture = BenchLibrary::kSlide;
+    larger.switching = true;
+    client.send(larger);
+    if (++asked % 10 == 0) world.run_for(2s);
+  }
+  world.run_for(15s);
+  EXPECT_EQ(clients.front().frames.back().rendition, 0);
+  EXPECT_EQ(edge->stats().fed_viewers, 90U);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
 TEST_F(AdmittingToASlide, AClassThatIsKeptApartStillLeavesAnEdgeThatDrains) {
   for (int i = 0; i < 10; ++i) connect({.lecture = BenchLibrary::kSlide, .frame = 0});
   world.run_for(7s);
@@ -253,6 +272,33 @@ TEST_F(KnownBug, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
   for (const Client& client : clients) longest = std::max(longest, client.longest_gap());
   ASSERT_FALSE(clients.front().frames.empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 1s), "longest");
+}
+
+TEST_F(KnownBug, AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame) {
+  constexpr double kRate = 50e6 / 8;
+  edge_host.machine().set_link(kRate, kRate);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  for (Frame i = 0; i < 100; ++i)
+    connect({.lecture = BenchLibrary::kSlide, .frame = 500 + i / 2, .patience = 8s, .book = true});
+  world.run_for(30s);
+  double worst = 0;
+  for (const Client& client : clients) worst = std::max(worst, client.worst_drift());
+  ASSERT_FALSE(clients.front().frames.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 0.05), "worst");
+}
+
+// On a real network such a class loses the pace, which the simulated link does not show.
+TEST_F(KnownBug, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame) {
+  constexpr double kRate = 50e6 / 8;
+  edge_host.machine().set_link(kRate, kRate);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  for (int i = 0; i < 60; ++i) connect({.lecture = BenchLibrary::kTalk, .frame = 0});
+  world.run_for(15s);
+  const double copy = bytes_on_link(library.find(BenchLibrary::kTalk, 0)->largest_frame_bytes);
+  const double needed = static_cast<double>(edge->stats().fed_viewers) * copy / kRate;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(needed, to_seconds(promise::kCoveredDelay)), "needed");
 }
 
 class ShowingAPassAgain : public Admitting {
@@ -490,6 +536,15 @@ TEST_F(AdmittingOnAStatedLink, SeeksAreRefusedWhileLeadInsFillIt) {
   EXPECT_EQ(refused(), 0);
   all_seek(49, 1ms);
   EXPECT_GT(refused(), std::ssize(playing) / 2);
+}
+
+TEST_F(AdmittingOnAStatedLink, AFewStartsAtOnceFitALinkThatIsIdle) {
+  edge_host.machine().set_link(kRate, kRate);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  for (Frame i = 0; i < 8; ++i) connect({.lecture = 0, .frame = 24 + i * 1000});
+  world.run_for(500ms);
+  for (const Client& client : clients) EXPECT_FALSE(client.frames.empty());
 }
 
 TEST_F(Admitting, APassIsRenewedWhileItsViewerPlays) {

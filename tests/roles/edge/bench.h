@@ -209,24 +209,27 @@ class Client : public LinkHandler, public Actor {
 class BenchLibrary : public SyntheticLibrary {
  public:
   static constexpr std::size_t kLargeFrameBytes = 5000;
-  // A still slide, whose bytes are nearly all in its key frames.
+  // A still slide, whose bytes are nearly all in its key frames. It has a small rendition too.
   static constexpr LectureId kSlide = 11'998;
   // The same, with a description that does not give its largest frame.
   static constexpr LectureId kOlderSlide = 11'997;
+  // A figure that moves before a still background.
+  static constexpr LectureId kTalk = 11'996;
 
   std::optional<LectureInfo> find(LectureId lecture, Rendition rendition) const override {
-    const bool large = lecture == 0 && rendition == 1;
-    std::optional<LectureInfo> info = SyntheticLibrary::find(lecture, large ? 0 : rendition);
+    const bool second = (lecture == 0 || lecture == kSlide) && rendition == 1;
+    std::optional<LectureInfo> info = SyntheticLibrary::find(lecture, second ? 0 : rendition);
     if (info && lecture == 0) info->key_interval = kFramesPerSecond;
     if (info && is_slide(lecture)) {
       info->key_interval = Slide::kKeyInterval;
-      info->largest_frame_bytes = lecture == kSlide ? Slide::kKeyBytes : 0;
-      info->frame_bytes = Slide::kKeyBytes / Slide::kKeyInterval + 1;
+      const Slide slide(lecture, 0, rendition);
+      info->largest_frame_bytes = lecture == kOlderSlide ? 0 : slide.key_bytes;
+      info->frame_bytes = slide.key_bytes / Slide::kKeyInterval + slide.other_bytes;
     }
     return info;
   }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first, Rendition rendition) override {
-    if (is_slide(lecture)) return std::make_unique<Slide>(first);
+    if (is_slide(lecture)) return std::make_unique<Slide>(lecture, first, rendition);
     return rendition == 1 ? large_.open(lecture, first, 0)
                           : SyntheticLibrary::open(lecture, first, 0);
   }
@@ -234,16 +237,24 @@ class BenchLibrary : public SyntheticLibrary {
  private:
   struct Slide : FrameReader {
     static constexpr Frame kKeyInterval = 2 * kFramesPerSecond;
-    static constexpr std::size_t kKeyBytes = 80'000;
 
-    explicit Slide(Frame first) : frame(first) {}
+    Slide(LectureId lecture, Frame first, Rendition rendition) : frame(first) {
+      if (rendition == 1) key_bytes = 8000;
+      if (lecture != kTalk) return;
+      key_bytes = 44'000;
+      other_bytes = 3700;
+    }
     std::optional<std::string> next() override {
-      return std::string(frame++ % kKeyInterval == 0 ? kKeyBytes : 1, 'x');
+      return std::string(frame++ % kKeyInterval == 0 ? key_bytes : other_bytes, 'x');
     }
     Frame frame;
+    std::size_t key_bytes = 80'000;
+    std::size_t other_bytes = 1;
   };
 
-  static bool is_slide(LectureId lecture) { return lecture == kSlide || lecture == kOlderSlide; }
+  static bool is_slide(LectureId lecture) {
+    return lecture == kSlide || lecture == kOlderSlide || lecture == kTalk;
+  }
 
   SyntheticLibrary large_{kLargeFrameBytes};
 };
