@@ -370,6 +370,15 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(result.returncode, 2)
         self.assertIn("cannot read lecture 100000", result.stderr)
 
+    def test_a_note_that_the_store_cannot_give_keeps_no_other_lecture_from_being_copied(self):
+        self.cluster.run("lectures", "copy", FORMAT_1)
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        subprocess.run([CONVOY, "ingest", self.recording("a", 1), "--media", old], check=True, capture_output=True)
+        failing = self.meddler(lambda request: 500 if re.search("GET .*copied/100000", request.line) else None)
+        result = self.cluster.run("lectures", "copy", old, via=failing, check=False)
+        self.assertEqual((result.returncode, self.ids()), (2, [100000, 100001]))
+        self.assertIn("cannot copy lecture 100000", result.stderr)
+
     def test_a_copy_that_stopped_in_an_upload_takes_the_lectures_replacement(self):
         old = shutil.copytree(FORMAT_2, self.folder / "old")
         refusing = self.meddler(first("PUT lectures/100000/", 403))

@@ -355,7 +355,7 @@ void Bucket::remove(LectureId id) const {
 // Every library begins with the same ids, so a note says whose lecture took each.
 bool Bucket::claim_for_copy(const Lecture& lecture) const {
   const std::string key = copy_note_key(lecture.id);
-  const auto note = writer_.get(key);
+  const auto note = get(writer_, key);
   if (!note && !writer_.put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
   if (const auto present = writer_.get(description_key(lecture.id))) {
     const Lecture stored = decode_lecture(lecture.id, present->bytes);
