@@ -42,9 +42,11 @@ const regex kBareOrder(
     R"((?:[bius]|[1-4]?c|[1-4]a|be|blur|[xy]?bord|[xy]?shad|fs|fsc[xy]|fsp|fr[xyz]?|t\([-\d., ]*)"
     R"(|r(?!(?:ho|m|angle|ceil|floor|brace|brack|[vV]ert|times|oot|ule|ef|ank|lap)(?![A-Za-z])|ight))"
     R"((?:[^a-z].*|[\w-]*))\)?)");
+// This could as well be LaTeX that the list above lacks, as in \SI{3}{\radian}.
+const regex kStyleInSmallLetters(R"(r(?!default$)[a-z].*)");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
-    R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");
+    R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}\d{0,2}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");
 
 [[noreturn]] void fail(std::size_t line, std::string_view problem) {
   throw std::runtime_error(fmt::format("line {}: {}", line + 1, problem));
@@ -61,23 +63,37 @@ std::int64_t milliseconds(const boost::smatch& parts, int first, std::size_t lin
          std::lround(std::stod("0." + parts[first + 3].str()) * 1000);
 }
 
-std::string unless_styling(const boost::smatch& match) {
-  if (!match[2].matched) return "";
+std::vector<std::string> orders_in(const boost::smatch& group) {
   std::vector<std::string> orders;
-  boost::split(orders, match.str(2), boost::is_any_of("\\"));
-  const auto is = [](const regex& kind) {
-    return [&kind](const std::string& order) { return boost::regex_match(order, kind); };
-  };
+  return boost::split(orders, group.str(2), boost::is_any_of("\\"));
+}
+
+auto is(const regex& kind) {
+  return [&kind](const std::string& order) { return boost::regex_match(order, kind); };
+}
+
+bool has_sure_order(const std::string& line) {
+  return std::any_of(
+      boost::sregex_iterator(line.begin(), line.end(), kFontOrGroup), boost::sregex_iterator(),
+      [](const auto& group) { return std::ranges::any_of(orders_in(group), is(kSureOrder)); });
+}
+
+std::string unless_styling(const boost::smatch& match, bool styled_file) {
+  if (!match[2].matched) return "";
+  const std::vector<std::string> orders = orders_in(match);
   const bool styling = std::ranges::any_of(orders, is(kSureOrder)) ||
-                       (!match[1].matched && std::ranges::all_of(orders, is(kBareOrder)));
+                       (!match[1].matched && std::ranges::all_of(orders, is(kBareOrder)) &&
+                        (styled_file || std::ranges::none_of(orders, is(kStyleInSmallLetters))));
   return match.str(styling ? 1 : 0);
 }
 
 // Any sign that is not WebVTT's own markup is the author's text, as in "x < 3" or "vector<int>".
-std::string as_cue_text(const std::string& line) {
-  return boost::regex_replace(boost::regex_replace(line, kFontOrGroup, unless_styling),
-                              kMarkupOrSign, R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))",
-                              boost::format_all);
+std::string as_cue_text(const std::string& line, bool styled_file) {
+  const auto text_of = [&](const boost::smatch& match) {
+    return unless_styling(match, styled_file);
+  };
+  return boost::regex_replace(boost::regex_replace(line, kFontOrGroup, text_of), kMarkupOrSign,
+                              R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))", boost::format_all);
 }
 
 // A file's habits settle what a line alone does not.
@@ -85,6 +101,7 @@ struct Habits {
   bool numbered = false;       // Most cues have a number above their times.
   bool double_spaced = false;  // No text is directly below its times.
   bool subrip = false;         // It has no remarks.
+  bool styled = false;         // It has an order that can only be styling.
 };
 
 Habits habits_of(const std::vector<std::string>& lines) {
@@ -94,6 +111,7 @@ Habits habits_of(const std::vector<std::string>& lines) {
   bool webvtt = false;
   for (std::size_t at = 0; at < lines.size(); ++at) {
     if (lines[at].empty()) continue;
+    habits.styled = habits.styled || has_sure_order(lines[at]);
     webvtt |= lines[at].starts_with("WEBVTT");
     if (boost::regex_match(lines[at], kTiming)) {
       more_with_numbers += after_number ? 1 : -1;
@@ -159,8 +177,8 @@ Cues parse_captions(const std::string& text) {
       in_remark = false;
     } else if (boost::regex_match(line, parts, kTiming)) {
       in_remark = false;
-      cues.push_back(
-          {milliseconds(parts, 1, at), milliseconds(parts, 5, at), as_cue_text(parts[9])});
+      cues.push_back({milliseconds(parts, 1, at), milliseconds(parts, 5, at),
+                      as_cue_text(parts[9], habits.styled)});
       if (cues.back().end_ms < cues.back().begin_ms) fail(at, "the cue ends before it begins");
     } else if (in_remark || (opens_block && opens_remark(line, cues, habits))) {
       in_remark = true;
@@ -170,7 +188,7 @@ Cues parse_captions(const std::string& text) {
     } else if (boost::regex_match(line, kMeantAsTiming)) {
       fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
     } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
-      const std::string words = as_cue_text(line);
+      const std::string words = as_cue_text(line, habits.styled);
       if (!words.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + words;
     }
   }

@@ -93,6 +93,15 @@ TEST_F(CaptionsTest, OneSureOrderMakesAGroupStylingAndLatexStays) {
   EXPECT_EQ(text_of(formula), formula);
 }
 
+TEST_F(CaptionsTest, ANameInSmallLettersIsAStyleOnlyInAFileThatHasStyling) {
+  const char* const formula = R"(\SI{3}{\radian} \frac{\rmd}{dx} \renewcommand{\refname}{Works})";
+  EXPECT_EQ(text_of(formula), formula);
+}
+
+TEST_F(CaptionsTest, ACharactersNameMayEndInDigits) {
+  EXPECT_EQ(text_of("x&sup2; &frac12;"), "x&sup2; &frac12;");
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},

@@ -1,5 +1,7 @@
 #include "adapters/ingest/export.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "adapters/ingest/fixture.h"
 #include "adapters/media/syncs.h"
 
@@ -95,6 +97,19 @@ TEST_F(ExportTest, WritesANamedCharacterAsThePlayerShowsIt) {
   export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.vtt"}}}).lecture.id,
              file);
   EXPECT_THAT(read_file(file), HasSubstr("Café α < '1' R&Dx;"));
+}
+
+using KnownBugOfExport = ExportTest;
+
+TEST_F(KnownBugOfExport, ANameThatOnlyHtml5HasStaysAsItWasTyped) {
+  write_file(scratch / "a.vtt", "WEBVTT\n\n00:00.500 --> 00:01.500\nx &leq; 1\n");
+  const fs::path source = make("a.wav", "-f lavfi -i sine=d=3");
+  export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.vtt"}}}).lecture.id,
+             file);
+  const std::string exported = read_file(file);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exported.find("x ≤ 1") == std::string::npos)
+                              << "the name stays",
+                          "the name stays");
 }
 
 TEST_F(ExportTest, TheFileAndThenItsNameAreOnTheDiskWhenItReturns) {
