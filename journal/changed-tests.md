@@ -71,7 +71,7 @@ No browser test, audit or `spin` search was run. The tests that this check added
 
 | Test | What changed | Verdict |
 |---|---|---|
-| The 10-slot seeds, without the two-device students | They were left out because seeds failed | **Weaker, and it hides a bug.** With them, seeds 629 and 779 of 0 to 799 stall another viewer's screen for 1.3 and 2.4 s. `KnownBug.AReserveOfOneSlotLetsAScreenStall` now shows it. [K30](bugs/K30.md) is only partly mended |
+| The 10-slot seeds, without the two-device students | They were left out because seeds failed | They are back since. **It was weaker, and hid a bug.** With them, seeds 629 and 779 of 0 to 799 stall another viewer's screen for 1.3 and 2.4 s. `KnownBug.AReserveOfOneSlotLetsAScreenStall` now shows it. [K30](bugs/K30.md) is only partly mended |
 | The same, with 2 newcomers | There were 4 | No need. The 4 are back, and pass 0 to 799 and CI's seeds |
 | `KnownBug.ARushOnAnUnstatedLink…` | It moved to a server's link, and allowed broken starts and resumes | The move is sound, as the old case now passes. The rest had no cause: only the rate may break again, and that passes |
 | The promise checker, and `docs/promises.md` | A brief failure that held up a recovery counts from its end | Sound, though it widens the written excuse: the window does span the recovery from that failure, and too many frames stay a violation. It takes any fault of up to 3 s, where the manual says a cut. `Failure.ThatHeldUpARecovery…` now tests its bounds |
@@ -116,3 +116,18 @@ Checked by three independent testers (models), who wrote none of these changes. 
 | `Restarts.ADrainOnTheDiskOutlivesNoUndrain…` | Replaced | **Looser, and only partly rightly.** It hid [a bug](bugs/undrain-forgotten-after-a-day.md), which now has a test |
 | `Directors.ThatWereCutOff…` | Renamed | It proved less than before. It now also demands that the edge gets the new map |
 | The fixtures of `Proxy` and `ControlPlane` | New parameters | The same defaults and draws |
+
+## From 65d9a07 to 74d8e3d
+
+Checked by three more independent testers (models), in the same way.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The tests of `restore`, and their `play` | They write signed tickets, and use the real writer | As strict, or rightly looser. The moved `WentBack` test no longer checks the report's text |
+| The promise checker | It counts a save up to 1 s ahead of the screen, if the viewer was let go while waiting for a stream | Rightly looser |
+| The judge of `random-faults.test.ts` | It excuses a frame that had arrived, and was not yet due, when the page froze | Rightly looser. Run over 600 seeds, it excuses only 346. With the gate taken out, both judges fail the same 10 |
+| "a link's moment is used once" | It removes the element and puts it back | As strict |
+| `player.md` | In a frame outside Chromium, Play alone is no consent | Rightly narrowed |
+| Five tests of the library | One expects a further request, and others moved or gained steps | Two stricter, two as strict, and one rightly changed |
+
+Not checked: the argument that K20's rest cannot be mended in the web player, the tests changed since 74d8e3d, and all but one of the store's arguments that no fix is possible.

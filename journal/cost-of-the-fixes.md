@@ -38,8 +38,12 @@ Each pair took turns on a fresh machine of 32 cores, four runs each. 65d9a07 has
 | Slowest recovery, s | 1.86, 1.86, 1.77, 1.93 | 2.20, 1.81, 1.97, 2.02 | 2.21, 2.34, 2.01, 1.66 | 2.19, 1.83, 2.03, 1.85 |
 | Longest stall of a node over 100 ms | Not kept | 122, 101, none, none | 105, none, none, none | 144, 170, 138, none |
 
-This size is at the machine's limit, and 3915fcf fails it too. Starts are now no worse. **Stalls may be**: the rate broke for hundreds in two runs of eight, and for 15 in one of 3915fcf's eight. We did not find what stalls.
+This size is at the machine's limit, and 3915fcf fails it too. Starts are now no worse. **Stalls may be**: the rate broke for hundreds in two runs of eight, and for 15 in one of 3915fcf's eight.
 The host took 68 s of processor from 65d9a07's first run.
+
+Three more runs each, of 3915fcf and 74d8e3d, logged every long turn of an edge's loop. **The edges were waiting for a processor**: turns of 160 to 214 ms used 35 to 66 ms of it, in both programs, and no time went to HTTP.
+Players and nodes share the machine, and all greet at once. The longest turns were 174 and 111 ms at 3915fcf, with one late start each, and 174, 214 and 112 ms now, with 1, 4 and 4 late starts and once 474 rate violations.
+The host took 312 s from 3915fcf's first run, which had 17,854. Eleven runs each do not settle whether we are worse.
 
 The whole night at a scale of 0.6, seed 8201, **failed at b7853c8**: 673 rate violations and two late starts, and no refusal. Every violation came within seconds of the edge's freeze, when three edges stalled for 112 to 164 ms.
 Others were reading files on that machine meanwhile.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying [a fix](drain-leaves-keyless
 **Fix.** A trouble that locks students out is graver than any other. Demanding the same words of both nodes would have refused the drain of the keyless edge itself.
 
 **Test.** `Drains.LeaveNoLoadToANodeThatIsWorseOff` has the case, and failed without the fix.
+
+The script and its control exit 0.

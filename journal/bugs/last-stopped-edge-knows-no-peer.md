@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying [a fix](orderly-stop-spoils-
 **Fix.** It keeps every node that has just left.
 
 **Test.** `Restarts.AfterAnOrderlyStopOfEverythingAnEdgeStillKnowsEveryNode` now stops the edges in turn, and failed without the fix.
+
+The script and its control exit 0.

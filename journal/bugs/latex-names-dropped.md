@@ -10,3 +10,5 @@ An independent tester (a model) found it. It came back with [a fix](font-names-s
 **Fix.** A name in small letters is a style only if the file has an order that can be nothing else. In such a file, LaTeX that the list lacks is still dropped.
 
 **Test.** `CaptionsTest.ANameInSmallLettersIsAStyleOnlyInAFileThatHasStyling`, which failed without the fix.
+
+The script and its control exit 0.

@@ -11,3 +11,5 @@ An independent tester (a model) found it, in trying [a fix](dead-edges-return-to
 If every edge was lost and only one returns, that one still has its old map for 4 s.
 
 **Test.** `Directors.PutNoDeadEdgeBackWhenOneOfTheLostNodesReturns` now allows 1 s, and failed without the fix.
+
+The script and its control exit 0.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying [a fix](turned-away-late-sti
 **Fix.** A process says that it has been turned away. It then gets the name only when the director no longer expects its holder.
 
 **Test.** `Restarts.OfTheDirectorGiveNoNameToAProcessThatWasTurnedAway`, which failed without the fix.
+
+The script now gives no result, as the twin never wins the race. Its control exits 0.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying [the fix](drain-lost-after-e
 **Fix.** It forgets a node only if it knows that the node heard its last order.
 
 **Test.** `Restarts.AnUndrainIsRememberedHoweverLongItsNodeIsAway`, which failed without the fix.
+
+The script and its control exit 0.
