@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/save_time.h"
 
@@ -29,6 +30,11 @@ std::vector<PositionKey> copies_of(const PositionKey& erasure, const Layout& lay
   return copies;
 }
 
+PositionRecord as_copy(PositionRecord erasure, std::uint64_t held_at) {
+  erasure.version.sequence = held_at;
+  return erasure;
+}
+
 bool is_erasure_copy(std::string_view key) {
   return is_erasure(key) && student_of(key).size() == kCopyBytes;
 }
@@ -46,8 +52,11 @@ void LostErasures::find(Time now, Done done) {
     if (!erasure || !is_erasure(entry.key)) return;
     const StudentId name(student_of(entry.key));
     stored_.emplace(name, *erasure);
-    note(name.substr(is_erasure_copy(entry.key) ? kSlotBytes : 0), *erasure,
-         erasure->version.epoch);
+    if (is_erasure_copy(entry.key)) {
+      note(name.substr(kSlotBytes), *erasure, erasure->version.sequence);
+    } else {
+      note(name, *erasure, std::min(erasure->version.epoch, epoch_of_day(erasure->day)));
+    }
   };
   read(now, take, [this](Time then) { check_places(then); });
 }
@@ -64,10 +73,12 @@ void LostErasures::read(Time now, const std::function<void(const Entry&)>& take,
 }
 
 // A restored erasure is another store's, and deletes no student's save in this one.
-void LostErasures::note(const StudentId& hash, const PositionRecord& erasure,
-                        std::uint64_t lost_after) {
+void LostErasures::note(const StudentId& hash, PositionRecord erasure, std::uint64_t lost_after) {
   if (erasure.origin != Origin::kLive) return;
+  erasure.version.sequence = 0;
   Known& known = known_[hash];
+  if (erasure.version == known.erasure.version)
+    known.lost_after = std::max(known.lost_after, lost_after);
   if (erasure.version > known.erasure.version) known = {erasure, lost_after};
 }
 
@@ -103,13 +114,13 @@ void LostErasures::check_place(const Entry& entry) {
 }
 
 void LostErasures::finish(Time now) {
+  const auto mend = [this](const PositionKey& key, const PositionRecord& record) {
+    if (lacks(key, record)) append_entry(findings_.to_write, encode_key(key), encode_value(record));
+  };
   for (const auto& [hash, known] : known_) {
-    std::vector<PositionKey> keys = copies_of({hash, kErasures}, session_.layout());
-    if (!findings_.in_doubt.contains(hash)) keys.push_back({hash, kErasures});
-    for (const PositionKey& key : keys) {
-      if (lacks(key, known.erasure))
-        append_entry(findings_.to_write, encode_key(key), encode_value(known.erasure));
-    }
+    for (const PositionKey& key : copies_of({hash, kErasures}, session_.layout()))
+      mend(key, as_copy(known.erasure, known.lost_after));
+    if (!findings_.in_doubt.contains(hash)) mend({hash, kErasures}, known.erasure);
   }
   done_(now, std::move(findings_));
 }

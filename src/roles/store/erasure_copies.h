@@ -12,6 +12,9 @@ namespace convoy::store {
 
 // A key in each shard but its own.
 std::vector<PositionKey> copies_of(const PositionKey& erasure, const Layout& layout);
+// Their value. An erasure's epoch is above the student's tickets, and so can be far ahead of the
+// time. A copy's sequence is a time at which the store held the erasure, as an epoch.
+PositionRecord as_copy(PositionRecord erasure, std::uint64_t held_at);
 bool is_erasure_copy(std::string_view key);
 
 // Finds the erasures that a store made and has lost, from their copies and a backup of its own.
@@ -39,7 +42,7 @@ class LostErasures {
   };
 
   void read(Time now, const std::function<void(const Entry&)>& take, const Session::Task& done);
-  void note(const StudentId& hash, const PositionRecord& erasure, std::uint64_t lost_after);
+  void note(const StudentId& hash, PositionRecord erasure, std::uint64_t lost_after);
   bool lacks(const PositionKey& key, const PositionRecord& erasure) const;
   void check_places(Time now);
   void check_place(const Entry& entry);

@@ -177,6 +177,8 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
   const auto found = backup_.erasures.find(erasure_key(student_of(key)).student);
   const PositionRecord* erasure = found == backup_.erasures.end() ? nullptr : &found->second;
   PositionRecord later{backed_up.version, backed_up.position, Origin::kLive, {}, backed_up.day};
+  // The day may be that of a later ticket, without which the save would seem to be made since.
+  if (is_own_backup()) later.ticket = backed_up.ticket;
   if (stored.origin == Origin::kLive) {
     if (!backed_up.place()) return std::nullopt;
     if (!stored.place()) {
@@ -187,7 +189,10 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
     if (stored.version.viewing == backed_up.version.viewing) {
       // Its own ticket tells its time to the next restore. Another store's means nothing here.
       if (!shows_a_step_back(backed_up, stored)) later.version.epoch = stored.version.epoch;
-      return later.version.sequence > stored.version.sequence ? std::optional(later) : std::nullopt;
+      const bool opened_later = is_own_backup() && later.day > stored.day &&
+                                later.version.sequence == stored.version.sequence;
+      const bool saved_later = later.version.sequence > stored.version.sequence;
+      return opened_later || saved_later ? std::optional(later) : std::nullopt;
     }
     const bool lost = shows_a_step_back(backed_up, stored) &&
                       is_surely_earlier(decode_key(key), stored, backup_.began);

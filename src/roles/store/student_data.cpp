@@ -122,15 +122,18 @@ void StudentData::copy_erasures(Time now, std::size_t erased) {
                                                : "\nanother shard did not answer, and has no copy "
                                                  "of the erasure: run this again when it is back"));
   };
+  const std::uint64_t clock =
+      session_.client().agreed_epoch(now, {student_, 0}, options_.epoch_now);
   for (const auto& [key, value] : records_) {
     const std::optional<PositionRecord> erasure = decode_value(value);
     if (!erasure || !is_erasure(key)) continue;
     for (const PositionKey& copy : copies_of(decode_key(key), session_.layout())) {
       ++copies_awaited_;
-      session_.client().write(now, copy, *erasure, [=, this](Time, const auto& result) {
-        all_copied_ = all_copied_ && result.quorum;
-        if (--copies_awaited_ == 0) end();
-      });
+      session_.client().write(now, copy, as_copy(*erasure, clock),
+                              [=, this](Time, const auto& result) {
+                                all_copied_ = all_copied_ && result.quorum;
+                                if (--copies_awaited_ == 0) end();
+                              });
     }
   }
   if (copies_awaited_ == 0) end();

@@ -343,6 +343,71 @@ TEST(Restoring, OfTwoBackupsOfOneSaveTheLaterDayCounts) {
   EXPECT_EQ(store.read(kAda).record.value().day, record.day);
 }
 
+// She saves 1000 on Monday, and only opens the lecture on the next day.
+class OpenedAgain : public ::testing::Test {
+ protected:
+  static constexpr Day kTuesday = kMonday + 1;
+
+  OpenedAgain() {
+    store.set_day(kMonday);
+    play(store, kAda, 1000, epoch_at(kMonday, 9));
+    saved = store.back_up(epoch_at(kMonday, 10));
+    store.set_day(kTuesday);
+    store.write(kAda, ticket_alone({epoch_at(kTuesday, 8), 5}));
+    opened = store.back_up(epoch_at(kTuesday, 9));
+  }
+
+  OperatedStore store{2};
+  Pages saved;
+  Pages opened;
+};
+
+TEST_F(OpenedAgain, AnEarlierBackupDoesNotKeepALaterOneOut) {
+  play(store, kAda, 50'000, epoch_at(kTuesday, 10));
+  const Pages latest = store.back_up(epoch_at(kTuesday, 11));
+  for (const bool from_the_first : {false, true}) {
+    lose_shard_of(store, "ada");
+    if (from_the_first) store.restore(saved);
+    store.restore(opened);
+    EXPECT_EQ(store.restore(latest), "restored 1 positions");
+    EXPECT_EQ(store.place(), 50'000);
+  }
+}
+
+TEST_F(OpenedAgain, TheLaterBackupsDayCounts) {
+  lose_shard_of(store, "ada");
+  store.restore(saved);
+  store.restore(opened);
+  EXPECT_EQ(store.read(kAda).record.value().day, kTuesday);
+}
+
+TEST(Restoring, AnErasureAboveAHighTicketDeletesNoSaveFromAfterItsLoss) {
+  const PositionKey since{"ada", 8};
+  OperatedStore store(2);
+  store.set_day(kMonday);
+  play(store, kAda, 1000, epoch_at(kMonday, 20));
+  const Pages backup = store.back_up(epoch_at(kMonday, 10));
+  store.erase("ada", epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  play(store, since, 70, epoch_at(kMonday, 12));
+  EXPECT_THAT(store.restore(backup), HasSubstr("lost the erasure of ada"));
+  EXPECT_EQ(store.place(), std::nullopt);
+  EXPECT_EQ(store.place(since), 70);
+}
+
+TEST(Restoring, AnErasuresCopyDeletesWhatOldDisksHoldOfTheSameDay) {
+  OperatedStore store(2);
+  store.set_day(kMonday);
+  const Pages backup = store.back_up(epoch_at(kMonday, 8));
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const PositionRecord old = store.read(kAda).record.value();
+  store.erase("ada", epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  store.write(kAda, old);
+  EXPECT_EQ(store.restore(backup), "restored 0 positions");
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
 TEST(Restoring, AnErasureOutlivesEveryDiskOfItsShard) {
   const PositionKey since{"ada", 8};
   OperatedStore store(2);
