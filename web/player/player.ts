@@ -185,17 +185,20 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   onPreferences({ muted, volume, language }: Preferences): void {
     const { session, presentation } = this;
-    presentation?.sound?.setVolume(muted ? 0 : volume);
+    const sound = presentation?.sound;
+    const wasSilenced = sound?.silenced;
+    sound?.setVolume(muted ? 0 : volume);
     if (!session) return;
     presentation?.setLanguage(session.lecture, language);
-    // A lecture that began muted has needed no leave to make sound.
-    if (!session.paused && presentation?.sound?.silenced) {
-      void presentation.sound.starts().then((started) => {
-        if (started || this.session !== session || !presentation.sound?.silenced) return;
-        session.pause();
-        this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
-      });
-    }
+    if (session.paused || !sound?.silenced) return;
+    sound.wake();
+    // A lecture that began muted has needed no leave to make sound, so unmuting is judged as a play.
+    if (wasSilenced || !sound.mayBeBlocked) return;
+    void sound.starts().then((started) => {
+      if (started || this.session !== session || !sound.silenced) return;
+      session.pause();
+      this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
+    });
   }
 
   connectedCallback(): void {

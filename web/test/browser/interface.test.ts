@@ -156,6 +156,19 @@ test("a lecture that began muted, with no click, is heard once a key unmutes it"
   await viewer.until(() => ears[0]!.context.state === "running" && !player.paused);
 });
 
+test("with no sound device, a setting or a return to the tab does not pause", async (t) => {
+  const id = await cluster.ingest("Unheard", 20, "-c:a aac");
+  // As in Firefox on such a computer.
+  const script = `Object.defineProperty(BaseAudioContext.prototype, "state", { value: "suspended" });
+    AudioContext.prototype.resume = () => new Promise(() => {});`;
+  const viewer = await embed(t, `lecture="${id}" token="${await newToken()}"`, script);
+  await viewer.play();
+  for (const key of ["c", "m", "m"]) await viewer.page.keyboard.press(key);
+  await viewer.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await sleep(1500);
+  assert.equal(await viewer.page.evaluate(() => player.paused), false);
+});
+
 test("a change of volume leaves the speed that another player has remembered", async (t) => {
   const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
   await viewer.until(() => player.duration > 0);
