@@ -421,7 +421,7 @@ export class Viewing implements FeedListener {
       this.jump = undefined;
       if (!this.place.gated) this.runScreen();
     }
-    this.options.onTrouble({ kind: "refused", reason, retrying });
+    this.options.onTrouble({ kind: "refused", reason, retrying: retrying && !slows });
   }
 
   onFrames(frames: Frames, leadIn?: Frames): void {
