@@ -62,7 +62,10 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   onTrouble: (trouble: Trouble) => void;
 }
 
-/** An action that waits for the cluster. Until it is admitted the screen holds its old place. */
+/**
+ * An action that waits for the cluster. Until it is admitted the screen holds its old place, except
+ * in `playMeanwhile`.
+ */
 interface Jump {
   target?: number;
   speed: number;
@@ -80,6 +83,8 @@ interface Jump {
    * by this time, the buffer plays.
    */
   booksUntil?: number;
+  /** The screen has used up video that the booking's patience was reckoned from. */
+  playedOn?: true;
 }
 
 /** A jump to a known frame. */
@@ -308,6 +313,7 @@ export class Viewing implements FeedListener {
     if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
     if (this.awaitsAnswer && now >= (this.booking?.booksUntil ?? Infinity))
       this.useBuffer(this.booking!);
+    if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
     } else if (!this.paused && now >= (this.jump.retryAt ?? Infinity)) {
@@ -529,7 +535,22 @@ export class Viewing implements FeedListener {
   }
 
   private stopAtPicture(): void {
-    if (!this.jump && !this.ended) this.place.stopAtPicture();
+    if ((!this.jump || this.playhead.running) && !this.ended) this.place.stopAtPicture();
+    this.followScreen();
+  }
+
+  /** The old speed needs no leave, so it goes on while the answer about a faster one is late. */
+  private playMeanwhile(): void {
+    const { booking, playhead } = this;
+    if (!booking?.optional || booking.booksUntil !== Infinity) return;
+    if (playhead.running || this.place.gated || booking.target !== playhead.position) return;
+    booking.playedOn = true;
+    this.runScreen();
+  }
+
+  /** A speed that is still to be granted will begin where the screen has got to. */
+  private followScreen(): void {
+    if (this.jump && this.playhead.running) this.jump.target = this.playhead.position;
   }
 
   private canShow(frame: number): boolean {
@@ -589,12 +610,14 @@ export class Viewing implements FeedListener {
     this.interrupted = false;
     this.buffer.recall(jump.target, from - jump.target);
     // Frames that came meanwhile may have pushed some of that video out.
-    if (!this.canShow(jump.target) || from > this.buffer.end) return this.useBuffer(jump);
+    const pushedOut = !this.canShow(jump.target) || from > this.buffer.end;
+    if (pushedOut || jump.playedOn) return this.useBuffer(jump);
     this.buffer.continueFrom(from);
     this.absorb(jump);
   }
 
   private useBuffer(jump: Move): void {
+    this.playhead.hold();
     const { target, speed } = jump;
     const hadStream = this.feed.flowing;
     // The patience was reckoned from where the screen was before.
@@ -680,6 +703,7 @@ export class Viewing implements FeedListener {
     const [now, { stalls }] = [this.environment.now(), this.playhead];
     const advanced = this.place.advance(now, this.buffer.end);
     if (this.playhead.stalls > stalls && !this.interrupted) this.ladder.noteStall(now);
+    this.followScreen();
     if (!advanced) return;
     if (this.ended) return this.pause();
     // An interruption may be over, though held frames are still coming.
