@@ -4,6 +4,8 @@ import { FRAMES_PER_SECOND } from "./protocol.js";
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
 /** A student needs this long to take in an offer. */
 export const READING_MS = 800;
+// A screen that goes this long without a refresh is not being shown.
+const LONGEST_REFRESH_MS = 500;
 
 /** A saved place that playing from here would overwrite. */
 export interface Offer {
@@ -36,14 +38,17 @@ export type OfferPart = "place" | "line" | "choices";
 /** When some words have been in the student's sight for long enough, without a break. */
 class Reading {
   private readAt = Infinity;
+  private seenAt = -Infinity;
 
+  /** A hidden frame is told nothing, so only a refresh can complete a reading. */
   note(now: number, inSight = false): void {
-    if (inSight) this.readAt = Math.min(this.readAt, now + READING_MS);
-    else if (now < this.readAt) this.readAt = Infinity;
+    if (this.doneBy(now)) return;
+    if (now > this.seenAt + LONGEST_REFRESH_MS) this.readAt = now + READING_MS;
+    this.seenAt = inSight ? now : -Infinity;
   }
 
   doneBy(time: number): boolean {
-    return this.readAt <= time;
+    return this.readAt <= Math.min(time, this.seenAt);
   }
 }
 

@@ -67,9 +67,10 @@ export class PlaceNotice {
       takeover: !offer && trouble?.kind === "superseded" && line.mayBeInSight,
     });
     this.say(session, offer, trouble);
+    this.box.classList.toggle("above-choices", Boolean(offer && asksWithButtons(session!)));
     if (!this.revealsQuestion || !session?.asked) return;
     this.revealsQuestion = false;
-    if (!line.inSight) (asksWithButtons(session) ? button : line).reveal();
+    if (line.outOfSight) (asksWithButtons(session) ? button : line).reveal();
   }
 
   private say(session?: Session, offer?: Offer, trouble?: PlaceTrouble): void {

@@ -48,6 +48,11 @@ export class Visibility {
     return this.mayBeInSight && (!FRAMED || this.latest?.isVisible === true);
   }
 
+  /** A browser that cannot tell of the page around a frame says neither this nor `inSight`. */
+  get outOfSight(): boolean {
+    return !this.mayBeInSight || (FRAMED && this.latest?.isVisible === false);
+  }
+
   reveal(): void {
     this.part.scrollIntoView({ block: "center" });
   }

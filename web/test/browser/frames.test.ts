@@ -58,11 +58,17 @@ async function until(view: Frame, condition: string): Promise<void> {
   }
 }
 
+function boxOf(view: Frame, id: string): Promise<DOMRect> {
+  return view.evaluate(
+    `player.shadowRoot.getElementById("${id}").getBoundingClientRect().toJSON()`,
+  );
+}
+
 /** With the mouse of the outer page, whose frame lies at its corner. */
 async function click(view: Frame, id: string): Promise<void> {
   const part = `player.shadowRoot.getElementById("${id}")`;
   await until(view, `${part}.checkVisibility()`);
-  const box = await view.evaluate<DOMRect>(`${part}.getBoundingClientRect().toJSON()`);
+  const box = await boxOf(view, id);
   await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
 }
 
@@ -73,6 +79,14 @@ async function leaveOffAt(view: Frame, seconds: number): Promise<void> {
   await until(view, `player.currentTime > ${seconds + 0.5}`);
   await view.evaluate("player.pause()");
   await until(view, "player.diagnostics.saved === player.currentTime");
+}
+
+/** Brings on the offer, and posts to the outer page before it can have been read. */
+async function signalEarlyInTheOffer(view: Frame): Promise<void> {
+  await view.evaluate(`const line = player.shadowRoot.querySelector(".notice:last-child");
+    const leave = () => setTimeout(() => parent.postMessage("", "*"), ${READING_MS / 3});
+    new MutationObserver(leave).observe(line.firstElementChild, { childList: true });
+    dispatchEvent(new Event("focus"));`);
 }
 
 async function storedSeconds(student: string): Promise<number> {
@@ -153,16 +167,84 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       const view = await open(t, student, scrolls);
       await leaveOffAt(view, 10);
       await leaveOffAt(await open(t, student), 40);
-      await view.evaluate(`const line = player.shadowRoot.querySelector(".notice:last-child");
-        const leave = () => setTimeout(() => parent.postMessage("", "*"), ${READING_MS / 3});
-        new MutationObserver(leave).observe(line.firstElementChild, { childList: true });
-        dispatchEvent(new Event("focus"));`);
+      await signalEarlyInTheOffer(view);
       await until(view.page().mainFrame(), "scrollY > 1000");
       await sleep(2 * READING_MS);
       await view.evaluate("void player.play()");
       await until(view, "player.paused || player.currentTime > 14");
       assert((await storedSeconds(student)) > 40);
     });
+
+    test("nor has one whose frame is made invisible at once", async (t) => {
+      const student = `student-${++students}`;
+      const hides = `<script>onmessage = () => (document.body.style.visibility = "hidden")</script>`;
+      const view = await open(t, student, hides);
+      const outer = view.page().mainFrame();
+      await leaveOffAt(view, 10);
+      await leaveOffAt(await open(t, student), 40);
+      await signalEarlyInTheOffer(view);
+      await until(outer, "document.body.style.visibility");
+      await sleep(2 * READING_MS);
+      await outer.evaluate(`document.body.style.visibility = ""`);
+      await view.evaluate("void player.play()");
+      await until(view, "player.paused || player.currentTime > 14");
+      assert((await storedSeconds(student)) > 40);
+    });
+
+    /** It would start at 0:10, and has had the time to offer 0:40. */
+    async function openBehind(context: TestContext, student: string, around = ""): Promise<Frame> {
+      await leaveOffAt(await open(context, student), 40);
+      const view = await open(context, student, around);
+      await view.evaluate("player.currentTime = 10");
+      await view.getByText(/instead of 0:4/).waitFor();
+      await sleep(2 * READING_MS);
+      return view;
+    }
+
+    if (name === "Chromium") {
+      test("a double click on the page's cover does not answer the offer beneath it", async (t) => {
+        const student = `student-${++students}`;
+        const cover = `<button style="position: fixed; inset: 0; width: 100%; height: 100%"
+        onclick="this.remove()"></button>`;
+        const view = await openBehind(t, student, cover);
+        const { x, y, width, height } = await boxOf(view, "start");
+        const { mouse } = view.page();
+        await mouse.move(x + width / 2, y + height / 2);
+        for (const clickCount of [1, 2]) {
+          await mouse.down({ clickCount });
+          await mouse.up({ clickCount });
+          await sleep(300);
+        }
+        await until(view, "player.paused || player.currentTime > 14");
+        assert((await storedSeconds(student)) > 40);
+      });
+    }
+
+    test("a frame as wide as a phone shows both choices whole", async (t) => {
+      const view = await openBehind(t, `student-${++students}`, BAR);
+      await view.evaluate(`player.style.width = "320px"`);
+      await view.evaluate("void player.play().catch(() => {})");
+      await view.locator(".inviting .above-choices").waitFor();
+      const [label, start, other] = [
+        await boxOf(view, "invitation"),
+        await boxOf(view, "start"),
+        await boxOf(view, "continue"),
+      ];
+      assert(label.left >= start.left && label.right <= start.right, "the label is cut off");
+      assert(start.top >= (await boxOf(view, "notices")).bottom, "the notice covers a choice");
+      assert(other.bottom <= (await boxOf(view, "bar")).top, "the bar covers a choice");
+    });
+
+    if (name === "Firefox") {
+      test("a question that is in the window does not scroll the page", async (t) => {
+        const view = await openBehind(t, `student-${++students}`, LONG);
+        await view.page().evaluate(`document.body.style.paddingTop = "200px"`);
+        await view.evaluate(`player.shadowRoot.getElementById("play").click()`);
+        await view.getByRole("status").getByText(/0:4/).waitFor();
+        await sleep(READING_MS);
+        assert.equal(await view.page().evaluate("scrollY"), 0);
+      });
+    }
 
     test("a frame that is scrolled away keeps no connection, before or after it plays", async (t) => {
       const view = await open(t, `student-${++students}`, LONG);
