@@ -161,13 +161,15 @@ bool PositionWriter::has_unknown_rival(Time now) const {
 }
 
 // A viewing whose ticket for this record is above a save's had displaced that save in the history
-// that was lost. A live save is of that history if its ticket is from before the loss.
+// that was lost. A live save or erasure is of that history if its ticket is from before the loss.
 bool PositionWriter::had_displaced_it(Time now) const {
   const std::uint64_t held = in_hand_->epoch;
   if (held <= stored_.version.epoch || !store::is_signed(held, key_)) return false;
   if (stored_.origin == PositionRecord::Origin::kRestored) return true;
-  return stored_.place() && store::is_signed(stored_.version.epoch, key_) &&
-         held < epoch_at(now, intact_since_);
+  // An erasure's epoch is the student's, so it is signed for no lecture.
+  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_)
+                                     : stored_.version.epoch >= store::kCountedEpochs;
+  return timed && held < epoch_at(now, intact_since_);
 }
 
 std::uint64_t PositionWriter::epoch_at(Time now, Time moment) const {

@@ -29,6 +29,10 @@ class TwoTabs : private PositionStore {
     } else {
       EXPECT_TRUE(save(first, 1000, /*claim=*/true));
     }
+    go_back_after_the_second_saves();
+  }
+
+  void go_back_after_the_second_saves() {
     store.world.run_for(3s);
     for (auto& [name, node] : store.nodes) snapshot_[name] = node.disk().contents;
     EXPECT_TRUE(save(second, 50'000, /*claim=*/true));
@@ -122,6 +126,20 @@ TEST_F(WentBack, TheOnlyDeviceThatPlaysSavesOn) {
   EXPECT_TRUE(save(second, 50'125));
   EXPECT_EQ(store.place(), 50'125);
   EXPECT_FALSE(save(first, 70));
+}
+
+TEST_F(WentBack, ItDoesSoOverAnErasureThatItFollowed) {
+  store.erase("ada", clock());
+  second = {4};
+  go_back_after_the_second_saves();
+  EXPECT_TRUE(save(second, 50'125));
+  EXPECT_EQ(store.place(), 50'125);
+}
+
+TEST_F(WentBack, ItGivesWayToAnErasureMadeSince) {
+  store.erase("ada", clock());
+  EXPECT_FALSE(save(second, 50'125));
+  EXPECT_EQ(store.place(), std::nullopt);
 }
 
 TEST_F(WentBack, ItGivesWayToASaveMadeSince) {
