@@ -145,7 +145,10 @@ void Caller::try_detours(Time now, const std::vector<Address>& replicas,
     const auto tried = [&](const Address& relay) { return line.relays_tried.contains(relay); };
     if (std::ranges::all_of(relays, tried)) line.relays_tried = {line.relay};
     const auto cost = [&](const Address& relay) {
-      return std::pair(tried(relay), load_of(relay, line, replicas));
+      const std::pair<int, int> load = load_of(relay, line, replicas);
+      // One that was asked and carries nothing may be cut off too, and would cost a pause.
+      const bool doubtful = silent && load.first == 0 && relays_asked_.contains(relay);
+      return std::pair(std::pair(tried(relay), doubtful), load);
     };
     std::vector<Address> in_turn = relays;
     std::ranges::rotate(in_turn, in_turn.begin() + static_cast<int>(detours_ % relays.size()));
@@ -159,6 +162,7 @@ void Caller::try_detours(Time now, const std::vector<Address>& replicas,
     line.next_detour = now + kDetourPause;
     recall_detour(line);
     line.relays_tried.insert(line.relay_asked = best);
+    relays_asked_.insert(best);
     line.detour = network_.dial_node(best, *this);
     addresses_.emplace(line.detour, address);
     network_.send(line.detour, Encoding::kBinary, relay_request(address));
@@ -285,7 +289,7 @@ void Caller::on_close(Time now, LinkId link) {
   if (std::erase(line.scouts, link) > 0) return;
   recall_scouts(line);
   // The direct way is known to be shut, so another relay is asked at once.
-  if (line.relayed()) line.silent_at = Time{};
+  if (line.relayed()) line.silent_at = line.next_detour = Time{};
   line.relay.clear();
   line.link = 0;
   line.tried = true;

@@ -121,6 +121,7 @@ class Caller final : public LinkHandler, public Actor {
   std::vector<std::function<void(Time)>> deferred_;
   std::uint64_t last_id_ = 0;
   std::size_t detours_ = 0;
+  std::set<Address> relays_asked_;
   Time next_check_ = kNever;
 };
 

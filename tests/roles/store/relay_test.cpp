@@ -84,6 +84,19 @@ TEST(Relays, SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded) {
   }
 }
 
+TEST(Relays, OneThatCannotRelayDoesNotDelayTheMoveFromOneThatCrashes) {
+  for (const int crashed : {0, 1}) {
+    for (const Duration wait : {8100ms, 8600ms, 9100ms}) {
+      Relayed cluster(3);
+      cluster.cut_off("s2");
+      cluster.cut_off("client");
+      cluster.world.run_for(wait);
+      cluster.servers[crashed].host.kill();
+      EXPECT_LT(cluster.time_to_save(), 100ms) << crashed;
+    }
+  }
+}
+
 TEST(Relays, OneThatCrashesWithTwoLinksIsReplacedAtOnce) {
   for (const int crashed : {0, 1}) {
     Relayed cluster(2);
