@@ -195,7 +195,9 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
     cluster_.inject(edge, SIGKILL);
   for (const std::string& name : stores) destroy(name);
   cluster_.launch(stores);
-  operate({"positions", "erase", "17"});
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "erase", "17"}).exit_code, 2)
+      << "the config may only lack its [platform]";
+  operate({"positions", "erase", "17", "--issuer", "none"});
   operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
               ::testing::HasSubstr("frame 1111"));

@@ -125,8 +125,17 @@ Student find_student(const Config& config, const std::string& named, const Stude
   const std::string issuer = stored_issuer(config, named);
   // As the edges will have it. An erasure settles that, or a restore could give its id to another.
   const FirstIssuer likely{id_of_issuer(present)};
-  const auto candidate = will_write ? std::optional(likely) : std::nullopt;
-  const FirstIssuer first = first_issuer(config, candidate).value_or(likely);
+  // A config with no issuer may only lack its [platform].
+  const bool sure = !present.empty() || named == kNoIssuer;
+  const auto chosen =
+      first_issuer(config, will_write && sure ? std::optional(likely) : std::nullopt);
+  const FirstIssuer first = chosen.value_or(likely);
+  if (will_write && !chosen && named.empty()) {
+    return {first.stored_id(first.id, student),
+            fmt::format("nothing is stored about {}, and neither the store nor the config names a "
+                        "platform. Use the edges' config, or --issuer none if that has no issuer",
+                        student)};
+  }
   const IssuerId id = id_of_issuer(issuer);
   if (issuer == present && !present.empty()) {
     return {first.stored_id(id, student), "",
