@@ -113,6 +113,7 @@ void Replica::take_seat(Time now) {
   spdlog::info("store: layout {}, shard {} of {}", layout_seen_, seat->shard + 1,
                layout().addresses().size() / kReplicas);
   if (seat != seat_ || layout().at(*seat) != member_) {
+    if (layout().at(*seat) != member_) retention_.forget_agreement();
     seat_ = seat;
     member_ = layout().at(*seat);
     incarnation_ = random_();

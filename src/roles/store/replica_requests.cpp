@@ -193,7 +193,7 @@ pb::Reply Replica::reply_with_crash_vector() const {
 void Replica::answer(const Ticket& ticket, pb::Reply reply) {
   reply.set_id(ticket.id);
   reply.set_incarnation(incarnation_);
-  retention_.tell(reply);
+  retention_.tell(reply, keeper_.first_day_kept());
   reply.set_address(settings_.self);
   reply.set_store(layout().store);
   reply.set_layout_number(layout().number);

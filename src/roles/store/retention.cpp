@@ -1,5 +1,8 @@
 #include "roles/store/retention.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace convoy::store {
 
 Day Retention::wanted() const {
@@ -23,7 +26,13 @@ bool Retention::knows_what_has_expired() const {
          std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
 }
 
-void Retention::tell(pb::Reply& reply) const {
+void Retention::forget_agreement() {
+  peers_ = {};
+  if (std::exchange(expiry_, {}) != Expiry()) disk_.set_expiry(expiry_);
+}
+
+void Retention::tell(pb::Reply& reply, Day stored) const {
+  reply.set_first_day_stored(stored);
   reply.set_first_day_wanted(wanted());
   reply.set_first_day_kept(expiry_.hide_before);
   reply.set_today(settings_.today());
@@ -37,9 +46,10 @@ void Retention::note_time(Time now) {
 }
 
 Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply,
-                    Day agreed) {
+                    Day stored) {
   const Peer heard{static_cast<Day>(reply.first_day_wanted()),
-                   static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today())};
+                   static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today()),
+                   static_cast<Day>(reply.first_day_stored())};
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
   Day all_want = wanted();
   Day any_wants = wanted();
@@ -52,6 +62,9 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
     peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
   }
   const bool all_heard = std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+  std::array on_disks{stored, peers_[0].value_or(Peer()).stored, peers_[1].value_or(Peer()).stored};
+  std::ranges::sort(on_disks);
+  const Day agreed = on_disks[1];
   const Day known = std::max({expiry_.hide_before, heard.in_force, all_heard ? agreed : Day{0}});
   const Day hide_before = std::clamp(known, all_want, any_wants);
   const Expiry expiry{.hide_before = hide_before,
@@ -60,7 +73,7 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
                       .latest = latest};
   if (expiry != expiry_) disk_.set_expiry(expiry);
   expiry_ = expiry;
-  return all_heard ? hide_before : agreed;
+  return all_heard ? hide_before : stored;
 }
 
 std::string Retention::stamp(const std::vector<Entry>& entries) const {

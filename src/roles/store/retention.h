@@ -24,11 +24,13 @@ class Retention {
   bool in_force() const { return expiry_.hide_before != 0; }
   // Until then its changes are not for a peer, which could merge an expired record over a new one.
   bool knows_what_has_expired() const;
-  void tell(pb::Reply& reply) const;
+  void tell(pb::Reply& reply, Day stored) const;
+  // For a new seat, whose shard may have another period by now.
+  void forget_agreement();
   // Call it before merging anything that the peer has sent. It returns the first day kept, which is
-  // `agreed` until both peers are heard. Keep that on disk, or one slow clock could lower it when
-  // all three restart.
-  Day hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply, Day agreed);
+  // `stored` until both peers are heard. Keep that on disk, or one slow clock could lower it when
+  // all three restart. It counts only as far as two disks have it, since one may be old.
+  Day hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply, Day stored);
   // Call it often: it tells how old the peers' dates are.
   void note_time(Time now);
   // Gives today's date to each of these entries that is a write and has none.
@@ -39,6 +41,7 @@ class Retention {
     Day wanted = 0;    // The first day that it would keep.
     Day in_force = 0;  // The first that it does keep.
     Day today = 0;     // 0 if it does not say.
+    Day stored = 0;
     std::optional<Time> heard;
   };
 

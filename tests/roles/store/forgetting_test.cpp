@@ -122,6 +122,24 @@ TEST_F(Erasure, SurvivesTheRestoreOfAnEarlierBackupAndANewShard) {
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 }
 
+TEST_F(Erasure, IsCopiedToANewShardAndSoOutlivesEitherShardsDisks) {
+  const auto before = store.back_up();
+  store.erase();
+  for (const Address& address : StoreCluster::shard(1)) store.node(address);
+  store.run<LayoutChange>(StoreCluster::shard(1), 1);
+  for (const std::size_t shard : {0, 1}) {
+    const std::vector<Address> lost = StoreCluster::shard(shard);
+    for (const Address& address : lost) store.node(address).stop();
+    for (const Address& address : lost) {
+      store.node(address).disk().contents = {};
+      store.node(address).start();
+    }
+    ASSERT_TRUE(store.run_until_ready(lost));
+    store.restore(before);
+    EXPECT_EQ(store.place(), std::nullopt);
+  }
+}
+
 TEST_F(Erasure, TravelsInABackupAndSparesWhatCameAfterIt) {
   const auto before = store.back_up();
   store.erase();
@@ -325,6 +343,23 @@ TEST_F(RetentionPeriod, OneSlowClockRevivesNothingWhenAllThreeRestart) {
   for (auto& [name, node] : store.nodes) node.start();
   ASSERT_TRUE(store.run_until_ready(store.seeds()));
   EXPECT_EQ(store.place(), std::nullopt);
+}
+
+TEST_F(RetentionPeriod, ANodeThatIsSeatedAgainBringsNoOldPeriodBack) {
+  const auto backup = store.back_up();
+  store.node("spare");
+  set_day(20'010);
+  for (const bool restarted : {true, false}) {
+    keep(3, {"a0", "b0", "c0"});
+    store.run<LayoutChange>(Replacement{"c0", "spare"}, 1);
+    keep(300, {"a0", "b0", "spare"});
+    store.restore(backup);
+    ASSERT_EQ(store.place(), 1000);
+    if (restarted) store.node("c0").start();
+    store.run<LayoutChange>(Replacement{"spare", "c0"}, 2);
+    store.world.run_for(5s);
+    EXPECT_EQ(store.place(), 1000) << restarted;
+  }
 }
 
 TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {

@@ -1,0 +1,12 @@
+# `add-shard` gave earlier erasures no copy
+
+**State:** fixed
+**Cost:** `add-shard` reads the whole store once more
+
+Found by an independent tester (a model). After `erase` and `add-shard`, her shard lost its disks, and `restore` brought her back.
+
+**Cause.** Only `erase` and `restore` wrote copies.
+
+**Fix.** `add-shard` ends by writing every copy that is lacking. An erasure by an earlier release still has none until the next `add-shard`, `restore` or `erase` of that student.
+
+**Test.** `Erasure.IsCopiedToANewShardAndSoOutlivesEitherShardsDisks`.
