@@ -4,7 +4,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
+| [bare-mount-counts-as-reserve](bare-mount-counts-as-reserve.md) | A stream server that starts on an empty folder counts as the reserve | open | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
+| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escapes the booking of key frames | open | None |
+| [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
+| [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class cannot reach the reserve | open | none |
+| [deleted-hung-lecture-stays](deleted-hung-lecture-stays.md) | A lecture whose description hung stays unreadable after it is deleted | open | none |
+| [double-click-through-cover](double-click-through-cover.md) | A double click on a course page's cover answered the offer beneath it | open in Firefox and for a separate click; fixed for a double click in Chromium | none |
+| [firefox-hidden-frame-stands-still](firefox-hidden-frame-stands-still.md) | In Firefox a lecture in another site's frame stands for 1.6 s when it is hidden or scrolled away | open | none |
+| [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | open | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
@@ -22,15 +30,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open for lectures that an earlier release ingested, and fixed for the rest | Where the link's rate is known, a herd for one frame is admitted in turns, and classes with large key frames stay small, which takes more streams |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
+| [named-characters-left-raw](named-characters-left-raw.md) | Some named characters came out as their names | partly fixed | none |
 | [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
-| [slow-clock-skips-refresh](slow-clock-skips-refresh.md) | On a device whose clock is slow, `refreshToken` is not called before the token expires | open | none |
+| [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closes each lecture that was edited since for 32 s | open | none |
+| [throttled-rereads-never-end](throttled-rereads-never-end.md) | After a start, a node asks a throttling store without end | open | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
+| [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
 | [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
@@ -61,6 +72,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copy-keeps-withdrawn-lecture](copy-keeps-withdrawn-lecture.md) | A second `lectures copy` said nothing of what was removed or postponed meanwhile | fixed | a second copy reads each description |
 | [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
 | [copy-skips-lecture](copy-skips-lecture.md) | `lectures copy` silently left lectures behind | fixed | format: a bucket gains `copied/ID`. A second copy fails for a lecture that an older release copied, if it has since been removed or replaced in the bucket |
+| [copy-stops-at-damaged-note](copy-stops-at-damaged-note.md) | One note that the store could not give stopped a whole copy | fixed | none |
 | [copy-stops-at-unnamed-description](copy-stops-at-unnamed-description.md) | Copy stopped at a damaged description in the folder, and did not say which | fixed | none |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
 | [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
@@ -84,6 +96,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
 | [drain-unbooks-paused-viewer](drain-unbooks-paused-viewer.md) | A drain took a paused viewer's booking away | fixed | A paused viewer's move can now be refused for want of room |
+| [dropped-speed-still-shown](dropped-speed-still-shown.md) | A faster speed that a resume had dropped was still shown | fixed | None. |
+| [earlier-backup-blocks-later](earlier-backup-blocks-later.md) | Of two backups of one store, the earlier won if it was restored first | fixed | none known |
 | [earlier-backup-wins](earlier-backup-wins.md) | Of two backups of one store, the earlier won | fixed | see [restore-drops-erased-student](restore-drops-erased-student.md) |
 | [earlier-save-passes-gate](earlier-save-passes-gate.md) | A stalled screen went on while a save of an earlier frame was on its way | fixed | One more save after a failure that follows a seek closely. |
 | [early-current-time-sticks](early-current-time-sticks.md) | A `currentTime` that was set early was ignored, and never changed | fixed | none |
@@ -98,6 +112,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ended-before-last-datagram](ended-before-last-datagram.md) | With multicast, `ended` could come before the last frames | fixed | none |
 | [erase-before-edges-misses-restore](erase-before-edges-misses-restore.md) | An erasure in a new store, before any edge had started, fell on another platform's student | fixed | `erase` with a config that lacks the edges' `[platform]` makes `none` the first issuer of a store that has none yet |
 | [erase-present-issuer](erase-present-issuer.md) | `erase --issuer` with the platform's present address erased nothing | fixed | none |
+| [erase-without-platform-misses](erase-without-platform-misses.md) | `erase` with a config that lacked `[platform]` made `none` the first issuer | fixed | with no issuer, `erase` of an unknown student needs `--issuer none` until an edge has started |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
@@ -106,8 +121,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-on-full-disk](export-on-full-disk.md) | On a nearly full disk, `export` confirmed an unplayable file | fixed | an export is read back once |
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
+| [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed in the web player for a lecture that is playing; open otherwise | A faster speed that is granted after 420 ms takes one more request. |
 | [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
+| [firefox-frame-scrolls-needlessly](firefox-frame-scrolls-needlessly.md) | In Firefox a question in a frame scrolled the page although it was in sight | fixed | Firefox no longer scrolls to a question that only the outer page's bar covers |
 | [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stood still for 1.6 s when its tab was hidden | fixed | none |
 | [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
 | [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
@@ -125,18 +142,23 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [haproxy-blip-drops-all-edges](haproxy-blip-drops-all-edges.md) | After a short outage HAProxy marked every edge down | fixed | while no edge is ready, HAProxy asks the unready ones, as nginx does |
 | [haproxy-gives-up-with-a-good-edge](haproxy-gives-up-with-a-good-edge.md) | HAProxy answered 503 while an edge was well | fixed | An edge that fails one connection gets no pages until its next health check, within a second or so. |
 | [haproxy-launch-not-retried](haproxy-launch-not-retried.md) | HAProxy did not take a launch to a second edge | fixed | Write the settings again, and reload HAProxy. |
+| [haproxy-retries-between-keyless-edges](haproxy-retries-between-keyless-edges.md) | HAProxy spent a launch's retries on two edges that answered 503 | fixed | write the settings again, and reload HAProxy. While an edge is down, the others may share the pages unevenly |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-tab-stays-stalled](hidden-tab-stays-stalled.md) | A hidden tab stayed silent long after an outage | fixed | none |
 | [high-control-in-sub](high-control-in-sub.md) | U+0085 was accepted in a name | fixed | A student or course whose id has a character from U+0080 to U+009F is now refused. |
 | [high-epoch-locks-student](high-epoch-locks-student.md) | One save with a huge epoch ended a student's saving for good | fixed | none |
+| [high-erasure-deletes-later-save](high-erasure-deletes-later-save.md) | `restore` deleted a place that was saved after an erasure and its loss | fixed | an erasure's copy uses its sequence for a time. A copy that `restore` rebuilds from the erasure may tell only the day. If it is needed in turn, an old disk's places of that day stay, and the student is named |
 | [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
 | [hung-descriptions-hide-sound-ones](hung-descriptions-hide-sound-ones.md) | 64 descriptions that hung cost every lecture after them | fixed | a scan takes 2 to 4 s more for each 64 that hang |
 | [hung-disk-counts-as-serving](hung-disk-counts-as-serving.md) | A replica whose disk hung said that it served | fixed | none |
 | [idle-closed-at-20s](idle-closed-at-20s.md) | A connection that was never admitted was closed after 20 s, not 60 s | fixed | none |
+| [idle-relay-delays-failover](idle-relay-delays-failover.md) | A stream server that could not relay delayed the move from one that crashed | fixed | none |
+| [idle-server-link-refuses](idle-server-link-refuses.md) | A few plays or seeks at once were refused on a nearly idle link | fixed | On a link with room to spare, lead-ins may hold others' frames up for as much as 265 ms |
 | [ingest-drops-braced-caption-text](ingest-drops-braced-caption-text.md) | Ingest deleted braced text from captions | fixed | styling orders that are not on its list show as text |
 | [ingest-drops-caption-lines](ingest-drops-caption-lines.md) | Ingest dropped lines of a SubRip file | fixed | none |
 | [ingest-vanishes-without-claims](ingest-vanishes-without-claims.md) | In a bucket that lacked a claim, ingest confirmed a lecture and stored none | fixed | a new id costs two more listings |
+| [invisible-frame-reads-offer](invisible-frame-reads-offer.md) | An offer counted as read in a frame with `visibility: hidden` | fixed | a page that freezes for 0.5 s starts the reading again |
 | [ipv6-listen-loses-link-rate](ipv6-listen-loses-link-rate.md) | Listening on IPv6 lost the link rate, multicast and local metrics | fixed | none |
 | [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
 | [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
@@ -170,6 +192,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [late-start-ignored](late-start-ignored.md) | A `start` that was set after the load did nothing | fixed | none |
 | [late-write-reported-as-failure](late-write-reported-as-failure.md) | A write with an unknown outcome was reported as a plain failure | fixed | more failures say that the outcome is unknown |
 | [later-backup-holds-erased-student](later-backup-holds-erased-student.md) | A backup made after `erase` held the student | fixed | a backup or a move holds one slot in memory |
+| [later-backup-keeps-earlier-day](later-backup-keeps-earlier-day.md) | Restoring two backups in order kept the earlier day, and retention dropped the place early | fixed | none known |
+| [latex-names-dropped](latex-names-dropped.md) | Captions lost LaTeX commands that begin with r | fixed | in a file with no other styling, `{\rsign}` now stays as text |
 | [launch-needs-no-login](launch-needs-no-login.md) | Any site could post a launch's secret, at any age | fixed | none |
 | [lead-ins-overfill-link](lead-ins-overfill-link.md) | A few students' seeks broke the rate of those who only watched | fixed | On a link that is nearly full, or in a herd on a narrow one, starts and seeks between key frames are refused |
 | [lead-ins-overfill-server-link](lead-ins-overfill-server-link.md) | A few students' seeks overfilled a stream server's link | fixed | On a server's link that is nearly full, or in a herd on a narrow one, starts and seeks are refused |
@@ -190,6 +214,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
+| [mended-erasure-supersedes-lone-device](mended-erasure-supersedes-lone-device.md) | After a restore, a once-erased student's only device was superseded | fixed | none |
 | [missing-mark-empties-bucket](missing-mark-empties-bucket.md) | A bucket without `changed` read as empty | fixed | none |
 | [mixed-lectures-void-reserve](mixed-lectures-void-reserve.md) | Equal edges with light and heavy lectures kept almost no reserve | fixed | a new field in an edge's report |
 | [more-unlike-a-video](more-unlike-a-video.md) | Three more ways in which the element differed from a `<video>` | fixed | A page that wants the lecture loaded anew must set `lecture`. Moving the element no longer does it. |
@@ -208,6 +233,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [no-descriptors-kills-stream-server](no-descriptors-kills-stream-server.md) | Silent connections took a node's last files | fixed | Availability: a 32nd of the limit on open files, up to 4,096, is not given to accepted connections. |
 | [no-issuer-backup-goes-to-other-platform](no-issuer-backup-goes-to-other-platform.md) | An old backup of a platform with no issuer went to another platform's students | fixed | where there is an issuer, restoring such a backup, or one of 0.3.0, needs `--issuer` |
 | [no-play-event-after-lecture-change](no-play-event-after-lecture-change.md) | The next lecture had no `play` event | fixed | none |
+| [no-speaker-pauses-at-any-setting](no-speaker-pauses-at-any-setting.md) | With no sound device, any setting paused the lecture | fixed | None. |
 | [not-like-a-video](not-like-a-video.md) | Six more ways in which the element was unlike a video | fixed | `paused` is false from `play()` on, also while the lecture loads. A refused `play()` is not taken up by a later token or lecture. |
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
@@ -216,6 +242,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
+| [old-retention-returns-with-node](old-retention-returns-with-node.md) | One node with an old config and folder made its shard drop positions | fixed | one more field in each reply |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
@@ -233,6 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed, where the player had heard of the stored place | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
+| [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
 | [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolled to an offer that was already read | fixed | none |
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
@@ -293,6 +321,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
 | [slow-clock-revives-expired](slow-clock-revives-expired.md) | After a power cut, one slow clock brought expired places back | fixed | one more field in a replica's state, written once a day |
+| [slow-clock-skips-refresh](slow-clock-skips-refresh.md) | On a device whose clock is slow, `refreshToken` was not called before the token expired | fixed | one more field, `time`, in the answer to `/v1/lectures/N/start` |
 | [slow-decoder-blanks-picture](slow-decoder-blanks-picture.md) | A slow decoder's picture was hidden as out of date | fixed | none |
 | [slow-edge-sheds-other-edges](slow-edge-sheds-other-edges.md) | One edge's narrow way in made stream servers drop other edges' viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [slow-name-blocks-dials](slow-name-blocks-dials.md) | One slow look-up kept an edge from its own cluster | fixed | A name whose look-up takes over 50 ms is dialled at its last address until the answer comes. |
@@ -312,6 +341,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [styling-orders-shown-as-text](styling-orders-shown-as-text.md) | Common SubRip styling showed as text | fixed | none |
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
+| [switch-up-piles-key-frames](switch-up-piles-key-frames.md) | A class that switched to a larger rendition overfilled the link with key frames | fixed | Where the link's rate is known, part of a class on a slide stays in the smaller rendition |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
 | [turned-away-late-still-serves](turned-away-late-still-serves.md) | An edge that was turned away after it had a map served on | fixed | none |
