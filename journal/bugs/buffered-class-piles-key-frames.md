@@ -11,4 +11,4 @@ Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s
 **Not fixed.** No fix was tried. By reading, a cap on that class is not enough: companions are promised one slot between them, so the rest would need slots that nobody kept, and by then they cannot be refused.
 The promise would have to count a slot for each full class, and their streams would have to start apart.
 
-**Test.** `KnownBug.AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame` is expected to fail.
+**Test.** `KnownBugOfASlide.AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame` is expected to fail.

@@ -15,4 +15,4 @@ Found by an independent tester (a model). 39 viewers were admitted onto one stre
 
 As both admitted as many, the pass may have been chance, and the bound on key frames alone may not be enough. Neither was kept.
 
-**Test.** `KnownBug.AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame` is expected to fail. It checks the time that the copies need, as the simulated viewers keep the pace.
+**Test.** `KnownBugOfASlide.AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame` is expected to fail. It checks the time that the copies need, as the simulated viewers keep the pace.

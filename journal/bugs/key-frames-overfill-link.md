@@ -21,4 +21,4 @@ A retry falls on another moment, so the link still fills: 110 of the script's 11
 **Left.** An older description lacks the size, and an edge reads nothing else of a lecture. Measuring key frames as they pass was not built: a class that merged on a plain slide would be too large for a later, detailed one.
 Victims and classes that are handed over are not refused for their key frames.
 
-**Test.** `AdmittingToASlide.*`. Each of the three fails without its part of the fix. The script exits 0. `KnownBug.AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame` is expected to fail.
+**Test.** `AdmittingToASlide.*`. Each of the three fails without its part of the fix. The script exits 0. `KnownBugOfASlide.AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame` is expected to fail.

@@ -296,6 +296,15 @@ TEST(Shortage, ViewersWhoseOwnLinkIsDownCloseNoEdge) {
   EXPECT_THAT(simulation.findings(newcomers).refusals, IsEmpty());
 }
 
+void cut_the_busiest_edge_off_from(Simulation& simulation, std::size_t audience) {
+  simulation.run_until(8s);
+  Cluster& cluster = simulation.cluster();
+  EdgeNode& edge = cluster.busiest_edge();
+  cluster.cut(edge.name(), simulation.machine_of(audience).address(), edge);
+  cluster.cut(simulation.machine_of(audience).address(), edge.name(), edge);
+  simulation.at(22s, [&cluster, &edge] { cluster.repair(edge); });
+}
+
 // Its streams fill the slots that its viewers need for their new ones.
 TEST(Shortage, AnEdgeThatIsCutOffFromItsViewersAloneFreesTheirSlots) {
   constexpr int kViewers = 230;
@@ -303,11 +312,7 @@ TEST(Shortage, AnEdgeThatIsCutOffFromItsViewersAloneFreesTheirSlots) {
   TraceBuilder builder(kSeed);
   builder.add_loners(kViewers, 0s, 2s, 0);
   const std::size_t audience = simulation.add({builder.build(), 25s});
-  simulation.run_until(8s);
-  EdgeNode& edge = simulation.cluster().busiest_edge();
-  simulation.cluster().cut(edge.name(), simulation.machine_of(audience).address(), edge);
-  simulation.cluster().cut(simulation.machine_of(audience).address(), edge.name(), edge);
-  simulation.at(22s, [&] { simulation.cluster().repair(edge); });
+  cut_the_busiest_edge_off_from(simulation, audience);
   finish_with_no_harm_to(simulation, {audience});
   EXPECT_GT(simulation.verdict(audience).victims, 300 - kViewers);
 }
@@ -320,11 +325,7 @@ TEST(Shortage, AnEdgeThatIsCutOffFromAFewOfItsViewersFreesTheirSlots) {
   TraceBuilder builder(kSeed);
   builder.add_loners(478, 0s, 2s, 100);
   const std::size_t others = simulation.add({builder.build(), 25s});
-  simulation.run_until(8s);
-  EdgeNode& edge = simulation.cluster().busiest_edge();
-  simulation.cluster().cut(edge.name(), simulation.machine_of(few).address(), edge);
-  simulation.cluster().cut(simulation.machine_of(few).address(), edge.name(), edge);
-  simulation.at(22s, [&] { simulation.cluster().repair(edge); });
+  cut_the_busiest_edge_off_from(simulation, few);
   finish_with_no_harm_to(simulation, {few, others});
   EXPECT_GT(simulation.verdict(few).victims, 32);
 }

@@ -76,9 +76,9 @@ class ServerLinks : public LinkHandler {
   // A server has just failed, and the others cannot take all that it carried.
   bool short_for_victims(Time now) const { return now < short_until_; }
   void set_congested(bool congested) { congested_ = congested; }
-  // The latest delivery from any server.
   // As a director has told this edge, or failing that a server.
   Duration cluster_clock(Time now) const;
+  // The latest delivery from any server.
   Time last_heard() const { return last_heard_; }
   // When the server that has gone longest without orders was last sent some, or kNever.
   Time unheard_since() const { return unheard_since_; }

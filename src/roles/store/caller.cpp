@@ -145,15 +145,16 @@ void Caller::try_detours(Time now, const std::vector<Address>& replicas,
     const auto tried = [&](const Address& relay) { return line.relays_tried.contains(relay); };
     if (std::ranges::all_of(relays, tried)) line.relays_tried = {line.relay};
     const auto cost = [&](const Address& relay) {
-      const std::pair<int, int> load = load_of(relay, line, replicas);
+      const RelayLoad load = load_of(relay, line, replicas);
       // One that was asked and carries nothing may be cut off too, and would cost a pause.
-      const bool doubtful = silent && load.first == 0 && relays_asked_.contains(relay);
-      return std::pair(std::pair(tried(relay), doubtful), load);
+      const bool doubtful = silent && load.carried == 0 && relays_asked_.contains(relay);
+      return std::tuple(tried(relay), doubtful, load.carried, load.asked);
     };
     std::vector<Address> in_turn = relays;
     std::ranges::rotate(in_turn, in_turn.begin() + static_cast<int>(detours_ % relays.size()));
     const Address best = std::ranges::min(in_turn, {}, cost);
-    if (!silent && cost(best).second.first >= cost(line.relay).second.first) {
+    if (!silent &&
+        load_of(best, line, replicas).carried >= load_of(line.relay, line, replicas).carried) {
       line.relays_tried = {line.relay};
       recall_detour(line);
       continue;
@@ -170,14 +171,14 @@ void Caller::try_detours(Time now, const std::vector<Address>& replicas,
 }
 
 // One that is moving counts at both relays, or two would leave for the same one.
-std::pair<int, int> Caller::load_of(const Address& relay, const Line& line,
-                                    const std::vector<Address>& replicas) {
-  std::pair<int, int> load;
+Caller::RelayLoad Caller::load_of(const Address& relay, const Line& line,
+                                  const std::vector<Address>& replicas) {
+  RelayLoad load;
   for (const Address& address : replicas) {
     const Line& other = lines_[address];
     if (&other == &line) continue;
     const bool asked = other.detour != 0 && other.relay_asked == relay;
-    if (other.relay == relay || asked) ++(other.relayed() ? load.first : load.second);
+    if (other.relay == relay || asked) ++(other.relayed() ? load.carried : load.asked);
   }
   return load;
 }

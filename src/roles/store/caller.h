@@ -102,12 +102,16 @@ class Caller final : public LinkHandler, public Actor {
     bool relayed() const { return !relay.empty(); }
   };
 
+  // Of a shard's other replicas: how many are reached through a relay, and how many have asked it.
+  struct RelayLoad {
+    int carried = 0;
+    int asked = 0;
+  };
+
   void share_layout(Time now, const Address& address, Line& line);
   void send_scout(const Address& address, Line& line, std::size_t most);
   void recall_scouts(Line& line, std::size_t keep = 0);
-  // How many of the other replicas are reached through it, and how many have asked it.
-  std::pair<int, int> load_of(const Address& relay, const Line& line,
-                              const std::vector<Address>& replicas);
+  RelayLoad load_of(const Address& relay, const Line& line, const std::vector<Address>& replicas);
   void recall_detour(Line& line);
   void take_over(Time now, const Address& address, LinkId link, const Address& relay);
 

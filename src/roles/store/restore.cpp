@@ -125,8 +125,8 @@ void Restore::restore(Time now, const Entry& entry, const Done& done) {
   // An earlier release's backup may hold what a lagging replica had yet to erase.
   const std::optional<PositionRecord> record =
       decode_value(backup_.forgetting.kept(entry.key, entry.value));
-  // An erasure holds only a hash of the id, which may be another student's here.
   const bool copy = is_erasure_copy(entry.key);
+  // An erasure holds only a hash of the id, which may be another student's here.
   const bool lost_erasure = is_erasure(entry.key) && !copy && rename_;
   erasures_left_out_ += lost_erasure ? 1 : 0;
   if (!record || copy || lost_erasure || key.lecture == kNoLecture ||

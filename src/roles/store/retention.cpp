@@ -22,8 +22,11 @@ Day Retention::today() const {
 }
 
 bool Retention::knows_what_has_expired() const {
-  return wanted() == 0 || in_force() ||
-         std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+  return wanted() == 0 || in_force() || has_heard_all();
+}
+
+bool Retention::has_heard_all() const {
+  return std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
 }
 
 void Retention::forget_agreement() {
@@ -61,7 +64,7 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
     latest = latest != 0 && peer && peer->today != 0 ? std::max(latest, peer->today) : 0;
     peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
   }
-  const bool all_heard = std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+  const bool all_heard = has_heard_all();
   std::array on_disks{stored, peers_[0].value_or(Peer()).stored, peers_[1].value_or(Peer()).stored};
   std::ranges::sort(on_disks);
   const Day agreed = on_disks[1];

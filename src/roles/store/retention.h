@@ -46,6 +46,7 @@ class Retention {
   };
 
   Day wanted() const;
+  bool has_heard_all() const;
   // By its own clock, unless that is ahead of both peers'.
   Day today() const;
 

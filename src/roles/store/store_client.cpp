@@ -301,13 +301,14 @@ void StoreClient::wake_one(Time now, std::size_t shard) {
 
 void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum) {
   invariant(quorum.size() == 2 * batch.shards.size(), "two replicas of each shard have voted");
+  Time intact_since = Time::min();
+  for (const ShardVotes& voted : batch.shards) {
+    intact_since = std::max(intact_since, restarts_[voted.shard].intact_since());
+  }
   for (std::size_t i = 0; i < batch.operations.size(); ++i) {
     Operation& operation = batch.operations[i];
     if (!operation.done) continue;
-    for (const ShardVotes& voted : batch.shards) {
-      operation.intact_since =
-          std::max(operation.intact_since, restarts_[voted.shard].intact_since());
-    }
+    operation.intact_since = std::max(operation.intact_since, intact_since);
     bool unanimous = true;
     const bool proposed = is_proposal(operation.value);
     if (!operation.writing_back) {

@@ -8,6 +8,10 @@ namespace {
 
 using ::testing::ElementsAre;
 
+bool is_order_kept(ControlPlane& plane, const NodeName& node) {
+  return plane.get("drains/" + node).at("order_kept");
+}
+
 // Two directors, six edges and eight stream servers, with a lecture that has been cut into bands.
 class Membership : public ::testing::Test {
  protected:
@@ -427,7 +431,7 @@ TEST_F(Membership, AnOrderThatAFrozenNodeMissedOutranksWhatItRemembers) {
 }
 
 TEST_F(Membership, AnOrderIsKeptOnlyOnceTheNextDirectorWouldLearnIt) {
-  const auto kept = [&] { return plane.get("drains/s0").value("order_kept", true); };
+  const auto kept = [&] { return is_order_kept(plane, "s0"); };
   plane.admin("PUT", "drains/s0");
   plane.world.run_for(3s);
   plane.admin("DELETE", "drains/s0");
@@ -631,17 +635,17 @@ TEST(Restarts, WithNoDirectorADrainedEdgeStaysDrainedAndOneThatWasStoppedDoesNot
   EXPECT_FALSE(plane.map("e1").nodes.at("e1").draining);
 }
 
-bool is_order_kept(ControlPlane& plane, const NodeName& node) {
-  return plane.get("drains/" + node).at("order_kept");
+void undrain_while_it_is_away(ControlPlane& plane, const NodeName& node) {
+  plane.settle();
+  plane.admin("PUT", "drains/" + node);
+  plane.world.run_for(3s);
+  plane.kill(node);
+  plane.admin("DELETE", "drains/" + node);
 }
 
 TEST(Restarts, AnUndrainThatWasOrderedMeanwhileOutranksADrainOnTheDisk) {
   ControlPlane plane(1, 2, 1);
-  plane.settle();
-  plane.admin("PUT", "drains/e0");
-  plane.world.run_for(3s);
-  plane.kill("e0");
-  plane.admin("DELETE", "drains/e0");
+  undrain_while_it_is_away(plane, "e0");
   ASSERT_LT(plane.run_until([&] { return is_order_kept(plane, "e0"); }), 3s);
   plane.kill("d0");
   for (const char* name : {"d0", "e0"}) plane.start(name);
@@ -651,11 +655,7 @@ TEST(Restarts, AnUndrainThatWasOrderedMeanwhileOutranksADrainOnTheDisk) {
 
 TEST(Restarts, AnUndrainIsRememberedHoweverLongItsNodeIsAway) {
   ControlPlane plane(1, 2, 1);
-  plane.settle();
-  plane.admin("PUT", "drains/e0");
-  plane.world.run_for(3s);
-  plane.kill("e0");
-  plane.admin("DELETE", "drains/e0");
+  undrain_while_it_is_away(plane, "e0");
   plane.world.run_for(25h);
   plane.start("e0");
   plane.world.run_for(3s);

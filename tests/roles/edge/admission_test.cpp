@@ -158,8 +158,9 @@ TEST_F(Admitting, AFullEdgeSendsABookingBackToTheEdgeThatHoldsItsPlace) {
 
 class AdmittingToASlide : public Admitting {
  protected:
+  static constexpr double kRate = 50e6 / 8;
+
   AdmittingToASlide() {
-    constexpr double kRate = 50e6 / 8;
     edge_host.machine().set_link(kRate, kRate);
     start(2, 500, {.gauges = &edge_host.machine()});
     world.run_for(1s);
@@ -261,11 +262,9 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().fed_viewers, playing), "fed_viewers");
 }
 
-TEST_F(KnownBug, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
-  constexpr double kRate = 50e6 / 8;
-  edge_host.machine().set_link(kRate, kRate);
-  start(2, 500, {.gauges = &edge_host.machine()});
-  world.run_for(1s);
+using KnownBugOfASlide = AdmittingToASlide;
+
+TEST_F(KnownBugOfASlide, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
   for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kOlderSlide, .frame = 0});
   world.run_for(15s);
   Duration longest{};
@@ -274,26 +273,17 @@ TEST_F(KnownBug, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 1s), "longest");
 }
 
-TEST_F(KnownBug, AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame) {
-  constexpr double kRate = 50e6 / 8;
-  edge_host.machine().set_link(kRate, kRate);
-  start(2, 500, {.gauges = &edge_host.machine()});
-  world.run_for(1s);
+TEST_F(KnownBugOfASlide, AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame) {
   for (Frame i = 0; i < 100; ++i)
     connect({.lecture = BenchLibrary::kSlide, .frame = 500 + i / 2, .patience = 8s, .book = true});
   world.run_for(30s);
-  double worst = 0;
-  for (const Client& client : clients) worst = std::max(worst, client.worst_drift());
+  const double worst = worst_drift();
   ASSERT_FALSE(clients.front().frames.empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 0.05), "worst");
 }
 
 // On a real network such a class loses the pace, which the simulated link does not show.
-TEST_F(KnownBug, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame) {
-  constexpr double kRate = 50e6 / 8;
-  edge_host.machine().set_link(kRate, kRate);
-  start(2, 500, {.gauges = &edge_host.machine()});
-  world.run_for(1s);
+TEST_F(KnownBugOfASlide, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame) {
   for (int i = 0; i < 60; ++i) connect({.lecture = BenchLibrary::kTalk, .frame = 0});
   world.run_for(15s);
   const double copy = bytes_on_link(library.find(BenchLibrary::kTalk, 0)->largest_frame_bytes);
