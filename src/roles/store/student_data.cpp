@@ -113,30 +113,24 @@ void StudentData::erase(Time now, std::set<StudentId>::const_iterator id) {
   session_.client().write(now, erasure_key(*id), erasure_above(all, clock), done);
 }
 
-// Another shard's outage must not stop an erasure, so each gets one try.
+// The erasure already holds, so another shard's outage does not put it off.
 void StudentData::copy_erasures(Time now, std::size_t erased) {
-  const auto end = [this, erased] {
-    session_.end(true, fmt::format("erased {} position{} of {}{}", erased, erased == 1 ? "" : "s",
-                                   without_prefix(student_),
-                                   all_copied_ ? ""
-                                               : "\nanother shard did not answer, and has no copy "
-                                                 "of the erasure: run this again when it is back"));
-  };
   const std::uint64_t clock =
       session_.client().agreed_epoch(now, {student_, 0}, options_.epoch_now);
+  std::string copies;
   for (const auto& [key, value] : records_) {
     const std::optional<PositionRecord> erasure = decode_value(value);
     if (!erasure || !is_erasure(key)) continue;
-    for (const PositionKey& copy : copies_of(decode_key(key), session_.layout())) {
-      ++copies_awaited_;
-      session_.client().write(now, copy, as_copy(*erasure, clock),
-                              [=, this](Time, const auto& result) {
-                                all_copied_ = all_copied_ && result.quorum;
-                                if (--copies_awaited_ == 0) end();
-                              });
-    }
+    for (const PositionKey& copy : copies_of(decode_key(key), session_.layout()))
+      append_entry(copies, encode_key(copy), encode_value(as_copy(*erasure, clock)));
   }
-  if (copies_awaited_ == 0) end();
+  const std::string report = fmt::format("erased {} position{} of {}", erased,
+                                         erased == 1 ? "" : "s", without_prefix(student_));
+  session_.set_activity(fmt::format(
+      "copying the erasure to two replicas of every other shard. It has {}, but a restore could "
+      "undo that: run it again when every shard is back",
+      report));
+  copier_.write(now, std::move(copies), [this, report](Time) { session_.end(true, report); });
 }
 
 }  // namespace convoy::store

@@ -41,8 +41,7 @@ class StudentData {
   std::optional<BulkReader> reader_;
   std::optional<std::set<PositionKey>> erased_;  // Those with a position, once it has begun.
   std::map<std::string, Value> records_;         // With the student's erasure, if there is one.
-  std::size_t copies_awaited_ = 0;
-  bool all_copied_ = true;
+  BulkWriter copier_{session_};
 };
 
 }  // namespace convoy::store

@@ -451,13 +451,25 @@ TEST(Restoring, ALostErasureDeletesNoSaveThatMayBeLater) {
   EXPECT_EQ(store.place(since), 70);
 }
 
-TEST(Restoring, AnotherShardsOutageStopsNoErasureAndIsReported) {
-  OperatedStore store(2);
-  play(store, kAda, 1000, 0);
-  const std::size_t other = 1 - store.client.layout().route(slot_for("ada")).source;
-  for (const Address& name : OperatedStore::shard(other)) store.node(name).stop();
-  EXPECT_THAT(store.erase(), HasSubstr("no copy of the erasure"));
-  EXPECT_EQ(store.place(), std::nullopt);
+TEST(Restoring, AnotherShardsOutageStopsNoErasureButFailsTheCommandIfItLasts) {
+  for (const bool lasts : {false, true}) {
+    OperatedStore store(2);
+    play(store, kAda, 1000, 0);
+    const std::vector<Address> other =
+        OperatedStore::shard(1 - store.client.layout().route(slot_for("ada")).source);
+    for (const Address& name : other) store.node(name).stop();
+    const testing::Operator<StudentData> job(store.world.host("operator"), store.seeds(),
+                                             StudentData::Action::kErase, "ada",
+                                             StudentData::Options{});
+    store.world.run_for(5s);
+    EXPECT_EQ(store.place(), std::nullopt);
+    for (const Address& name : lasts ? std::vector<Address>() : other) store.node(name).start();
+    store.world.run_for(30s);
+    const Session::Outcome outcome = job.session().outcome().value();
+    EXPECT_EQ(outcome.success, !lasts);
+    EXPECT_THAT(outcome.message, HasSubstr("erased 1 position of ada"));
+    EXPECT_EQ(outcome.message.find("run it again") != std::string::npos, lasts);
+  }
 }
 
 TEST_F(GoneBackInTime, ABackupsErasureDeletesWhatTheOldDisksHoldAndKeepsWhatFollowedIt) {
