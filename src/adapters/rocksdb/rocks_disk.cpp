@@ -314,6 +314,9 @@ void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Sav
           const std::optional<Page> first = read_page(range, 1);
           if (!first) return rocksdb::Status::IOError("a slot cannot be read");
           batch.DeleteRange(range.from, range.to);
+          batch.DeleteRange(std::string(kErasurePrefix) + range.from,
+                            std::string(kErasurePrefix) + range.to);
+          forgetting_.drop_erasures(range);
           if (first->entries.empty()) continue;
           // These students' erasures will go to another shard.
           discard_damaged_files(folder_);

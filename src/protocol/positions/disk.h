@@ -64,7 +64,7 @@ class Disk {
   virtual void set_expiry(Expiry expiry) = 0;
   // Stores in place of each value of the slot what Forgetting keeps of it. It logs nothing.
   virtual void sweep(Slot slot, Saved done) = 0;
-  // Deletes the entries in `discard` in the same atomic step.
+  // Deletes the entries in `discard`, whole slots with their erasures, in the same atomic step.
   virtual void save_state(std::string state, std::vector<KeyRange> discard, Saved done) = 0;
 };
 

@@ -54,6 +54,10 @@ bool Forgetting::note_erasure(std::string_view key, const Value& value) {
   return known != before;
 }
 
+void Forgetting::drop_erasures(const KeyRange& range) {
+  erasures_.erase(erasures_.lower_bound(range.from), erasures_.lower_bound(range.to));
+}
+
 const Value* Forgetting::erasure_of(std::string_view key) const {
   if (erasures_.empty() || is_erasure(key)) return nullptr;
   const auto found = erasures_.find(erasure_key(student_of(key)).student);

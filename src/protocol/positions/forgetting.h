@@ -34,6 +34,8 @@ class Forgetting {
   void set_expiry(Expiry expiry) { expiry_ = expiry; }
   // For each erasure on the disk. Says whether it is news.
   bool note_erasure(std::string_view key, const Value& value);
+  // Forgets those in a range of whole slots.
+  void drop_erasures(const KeyRange& range);
   void clear_erasures() { erasures_.clear(); }
 
   // What is left of a value to be stored. It may be absent.

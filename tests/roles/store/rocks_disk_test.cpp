@@ -49,6 +49,23 @@ TEST_F(RocksDiskTest, AgreesWithAMapThroughMergesDiscardsAndRestarts) {
   EXPECT_EQ(scanned, expected);
 }
 
+TEST_F(RocksDiskTest, AnErasureThatIsDiscardedCoversNothingAndTheOthersStillDo) {
+  std::string erasures;
+  for (const std::size_t number : {1, 2}) {
+    append_entry(erasures, encode_key(erasure_key(key(number).student)),
+                 encode_value(erasure_above({record(1)})));
+  }
+  ASSERT_TRUE(merge(erasures));
+  const Slot slot = slot_for(key(1).student);
+  ASSERT_TRUE(save("state", {{slot_boundary(slot), slot_boundary(slot + 1)}}));
+  ASSERT_TRUE(merge(entry(1, encode_value(record(1))) + entry(2, encode_value(record(1)))));
+  for (const bool reopened : {false, true}) {
+    if (reopened) open();
+    EXPECT_EQ(read(1).value().place(), 100) << reopened;
+    EXPECT_EQ(read(2).value().place(), std::nullopt) << reopened;
+  }
+}
+
 TEST_F(RocksDiskTest, CallsBackInTheOrderOfTheCalls) {
   std::vector<int> order;
   for (int i = 0; i < 300; ++i) {

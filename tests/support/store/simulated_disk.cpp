@@ -122,6 +122,7 @@ void SimulatedDisk::save_state(std::string state, std::vector<KeyRange> discard,
       auto& entries = contents.entries;
       for (const KeyRange& range : discard) {
         entries.erase(entries.lower_bound(range.from), entries.lower_bound(range.to));
+        forgetting().drop_erasures(range);
       }
     }
     return [done, saved](Time now) { done(now, saved); };
