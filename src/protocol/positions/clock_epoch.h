@@ -13,8 +13,6 @@ namespace convoy::store {
 
 inline constexpr std::uint64_t kLatestEpoch = std::uint64_t{1}
                                               << 52;  // In 2112. It fits a message.
-// Lower epochs were counted from 1 in each store, also over a restored save.
-inline constexpr std::uint64_t kCountedEpochs = std::uint64_t{1} << 33;
 // No save is acknowledged under an older ticket, so its ticket tells when a save was made.
 inline constexpr Duration kTicketLife = 11min;
 
@@ -26,13 +24,16 @@ inline std::uint64_t epoch_now() {
 inline std::uint64_t epoch_of_day(std::uint64_t day) { return day * (24h / 1us); }
 inline std::uint64_t day_of_epoch(std::uint64_t epoch) { return epoch / (24h / 1us); }
 
+// An epoch from before 2008 was counted by an earlier release, or made up by a restore.
+inline bool tells_the_time(std::uint64_t epoch) { return day_of_epoch(epoch) >= 14'000; }
+
 // The first epoch from this one on whose last 16 bits are a hash of the key, without its issuer's
 // prefix. That tells it from another record's, and from one that an earlier release counted up.
 inline std::uint64_t signed_from(std::uint64_t epoch, const PositionKey& key) {
   return epoch + static_cast<std::uint16_t>(name_of(encode_key(key)).first - epoch);
 }
 inline bool is_signed(std::uint64_t epoch, const PositionKey& key) {
-  return epoch >= kCountedEpochs && signed_from(epoch, key) == epoch;
+  return tells_the_time(epoch) && signed_from(epoch, key) == epoch;
 }
 
 }  // namespace convoy::store

@@ -10,17 +10,13 @@ namespace {
 // For a ticket that only the third replica has seen: a second by the clock, or many counted ones.
 constexpr std::uint64_t kEpochMargin = 1 << 20;
 
-// An epoch from before 2008 was counted, or made up by a restore.
-bool tells_the_time(std::uint64_t epoch) { return day_of_epoch(epoch) >= 14'000; }
-
 // Only its day tells a restore when a save with a counted epoch was made. So a ticket alone leaves
 // that as it is, where it cannot put off an expiry.
 Value with_day_of_save(const Value& held, const Value& sent) {
   std::optional<PositionRecord> ticket = decode_value(sent);
   if (!ticket || ticket->origin != PositionRecord::Origin::kNone) return sent;
   const std::optional<PositionRecord> save = decode_value(held);
-  if (!save || !save->place() || save->version.epoch >= kCountedEpochs || save->day == 0)
-    return sent;
+  if (!save || !save->place() || tells_the_time(save->version.epoch) || save->day == 0) return sent;
   ticket->day = save->day;
   return encode_value(*ticket);
 }

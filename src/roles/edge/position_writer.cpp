@@ -168,7 +168,7 @@ bool PositionWriter::had_displaced_it(Time now) const {
   if (stored_.origin == PositionRecord::Origin::kRestored) return true;
   // An erasure's epoch is the student's, so it is signed for no lecture.
   const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_)
-                                     : stored_.version.epoch >= store::kCountedEpochs;
+                                     : store::tells_the_time(stored_.version.epoch);
   return timed && held < epoch_at(now, intact_since_);
 }
 

@@ -13,6 +13,9 @@ using Origin = PositionRecord::Origin;
 using Result = PositionStore::Result;
 
 constexpr Duration kRetryPause = 100ms;
+// Lower epochs were counted from 1 in each store, also over a restored save. Higher ones are in
+// order already, whether or not they tell the time.
+constexpr std::uint64_t kCountedEpochs = std::uint64_t{1} << 33;
 
 bool is_tombstone(const PositionRecord& record) {
   return record.origin != Origin::kNone && !record.place() && record.version.sequence == 0;

@@ -332,7 +332,7 @@ TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOutranked) {
 }
 
 TEST_F(Saving, AHugeEpochThatAnEarlierReleaseStoredLocksNobodyOut) {
-  store.clock = 1000h;
+  store.clock = 480'000h;
   store.records[{"ana", 7}] = {{wire::kLargestInteger / 2 + 9, 77, 1}, 5};
   for (const Frame position : {100, 200}) {
     watch_and_save(position);
@@ -387,8 +387,8 @@ TEST_F(Saving, ATicketOfOneStudentDisplacesNothingOfAnothers) {
 }
 
 TEST_F(Saving, ARestoredPlaceGivesWayToTheViewingThatHadDisplacedItAndToNoOtherStudents) {
-  store.clock = 1000h;
-  const PositionRecord restored{{999h / 1us, 77, 1}, 1000, PositionRecord::Origin::kRestored};
+  store.clock = 480'000h;
+  const PositionRecord restored{{479'999h / 1us, 77, 1}, 1000, PositionRecord::Origin::kRestored};
   Client& tab = watch_and_save(30'000);
   store.records[{"ana", 7}] = store.records[{"bob", 7}] = restored;
   Client& as_bob = connect(seek(tab, 0), "bob");
@@ -447,12 +447,12 @@ TEST_F(Saving, ASaveUnderATicketThatAnotherHasPassedIsNotStored) {
 }
 
 TEST_F(Saving, ATicketTellsTheTimeOfItsSavesToTenMinutes) {
-  store.clock = 1000h;
+  store.clock = 480'000h;
   Client& client = watch_and_save(100);
   for (const auto& [passed, taken] : {std::pair(9min, 0min), {11min, 11min}, {-60min, 11min}}) {
-    store.clock = 1000h + passed;
+    store.clock = 480'000h + passed;
     save(client, 200);
-    EXPECT_LT(client.told<wire::Saved>().back().epoch - (1000h + taken) / 1us, 1U << 16);
+    EXPECT_LT(client.told<wire::Saved>().back().epoch - (480'000h + taken) / 1us, 1U << 16);
   }
   EXPECT_EQ(client.told<wire::Saved>().size(), 4U);
 }

@@ -286,7 +286,8 @@ TEST_F(GoneBackInTime, NoOneWrongClockTimesATicketOrABackup) {
 
 // An earlier release saved 1000. The store then lost a save of 50,000 that Monday's backup holds,
 // and the lecture was opened before the restore.
-std::optional<Frame> restored_over_an_earlier_releases_save(Day saved, Day retention_days) {
+std::optional<Frame> restored_over_an_earlier_releases_save(Day saved, Day retention_days,
+                                                            std::uint64_t epoch = 1) {
   const std::uint64_t noon = epoch_at(kMonday, 12);
   OperatedStore store;
   for (auto& [name, node] : store.nodes) {
@@ -294,7 +295,7 @@ std::optional<Frame> restored_over_an_earlier_releases_save(Day saved, Day reten
     node.start();
   }
   store.set_day(saved);
-  store.write(kAda, {{1, 1, 1}, 1000});
+  store.write(kAda, {{epoch, 1, 1}, 1000});
   store.set_day(kMonday);
   Pages backup = store.back_up(noon);
   backup.insert(backup.begin(), backup_of({{kAda, {{noon - kMinute, 2, 1}, 50'000}}}).front());
@@ -305,6 +306,14 @@ std::optional<Frame> restored_over_an_earlier_releases_save(Day saved, Day reten
 
 TEST(Restoring, ReplacesAnEarlierReleasesSaveOfAnEarlierDayThoughTheLectureWasOpenedSince) {
   EXPECT_EQ(restored_over_an_earlier_releases_save(kMonday - 1, 0), 50'000);
+}
+
+// An earlier release's edge counts on from the ticket of a restored erasure, which tells no time.
+TEST(Restoring, ReplacesItAlsoIfItsEpochWasCountedOnFromARestoredOne) {
+  OperatedStore other;
+  other.restore(backup_of({{erasure_key("ada"), kOldErasure}}));
+  const std::uint64_t epoch = other.read(kAda).record.value().highest_ticket().epoch + 1;
+  EXPECT_EQ(restored_over_an_earlier_releases_save(kMonday - 1, 0, epoch), 50'000);
 }
 
 // It could as well have been saved after the store went back, as it tells only its day.
