@@ -7,6 +7,6 @@ Found by an independent tester (a model). After `erase` and `add-shard`, her sha
 
 **Cause.** Only `erase` and `restore` wrote copies.
 
-**Fix.** `add-shard` ends by writing every copy that is lacking. An erasure by an earlier release still has none until the next `add-shard`, `restore` or `erase` of that student.
+**Fix.** `add-shard` ends by writing every copy that is lacking.
 
 **Test.** `Erasure.IsCopiedToANewShardAndSoOutlivesEitherShardsDisks`.

@@ -10,7 +10,12 @@ Found by an independent tester (a model). A backup was made, a student was erase
 **Fix.** `erase` gives each other shard a copy, which erases nothing. `restore` first puts back the erasures and copies that are missing.
 We had rejected this because one shard's outage would stop every erasure. It need not: the erasure stands, and [the command fails](erase-succeeds-without-copies.md).
 
-**What is left.** With one shard no fix is possible, as no byte of the erasure is left. The store is then a new one, for which the manual says to erase again.
-An earlier release's erasures have no copies until the next `erase` of that student or the next `restore`.
+An [earlier release's erasures](earlier-releases-erasure-has-no-copy.md) get their copies from the replicas.
+
+**What is left.** With one shard no fix is possible. Take two histories with the same backup, in one of which she is then erased. In both, all three disks are lost, which is all that the store ever wrote.
+The new nodes and the file have the same bytes in both, so `restore` does the same, and in the history with no erasure it must bring her back.
+Only a record outside the store could tell them apart, and the store is promised to be the one place that keeps anything about a student. The same holds for a shard that is lost before it has been upgraded.
+The manual says to erase again. A backup from after the erasure holds it, and keeps her out in whichever order the two are restored.
 
 **Tests.** `Restoring.AnErasureOutlivesEveryDiskOfItsShard`, which was the expected failure, and the three after it.
+`KnownBug.ARestoreUndoesAnErasureThatWasLostWithTheOnlyShard` shows the rest.

@@ -388,9 +388,18 @@ void RocksDisk::read_changes(std::optional<Mark> after, std::size_t max_bytes, C
 }
 
 void RocksDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
+  scan_under({}, std::move(range), max_bytes, std::move(done));
+}
+
+void RocksDisk::scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) {
+  scan_under(kErasurePrefix, std::move(range), max_bytes, std::move(done));
+}
+
+void RocksDisk::scan_under(std::string_view prefix, KeyRange range, std::size_t max_bytes,
+                           Scanned done) {
   invariant(is_of_positions(range), "a scan shows none of the disk's own keys");
   boost::asio::post(scanners_, [=, this, range = std::move(range), done = std::move(done)] {
-    report([done, page = read_page(range, max_bytes)](Time now) { done(now, page); });
+    report([done, page = read_page(range, max_bytes, prefix)](Time now) { done(now, page); });
   });
 }
 
@@ -400,22 +409,25 @@ std::nullopt_t RocksDisk::fail(const rocksdb::Status& status) {
   return std::nullopt;
 }
 
-std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes) {
+std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes,
+                                         std::string_view prefix) {
   const std::shared_lock lock(database_mutex_);
   if (!database_) return std::nullopt;
-  const rocksdb::Slice limit(range.to);
+  const std::string to = std::string(prefix) + range.to;
+  const rocksdb::Slice limit(to);
   rocksdb::ReadOptions options;
   options.iterate_upper_bound = &limit;
   const std::unique_ptr<rocksdb::Iterator> cursor(database_->NewIterator(options));
+  const auto key = [&] { return cursor->key().ToStringView().substr(prefix.size()); };
   Page page;
-  for (cursor->Seek(range.from); cursor->Valid() && page.entries.size() < max_bytes;
-       cursor->Next()) {
+  for (cursor->Seek(std::string(prefix) + range.from);
+       cursor->Valid() && page.entries.size() < max_bytes; cursor->Next()) {
     const std::optional<Value> value = stored_value(cursor->value());
     if (!value) return fail(rocksdb::Status::Corruption("a malformed value"));
-    append_entry(page.entries, cursor->key().ToStringView(), *value);
+    append_entry(page.entries, key(), *value);
   }
   if (!cursor->status().ok()) return fail(cursor->status());
-  page.end = cursor->Valid() ? cursor->key().ToString() : range.to;
+  page.end = cursor->Valid() ? std::string(key()) : range.to;
   return page;
 }
 

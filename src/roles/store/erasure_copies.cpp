@@ -35,12 +35,16 @@ PositionRecord as_copy(PositionRecord erasure, std::uint64_t held_at) {
   return erasure;
 }
 
+std::uint64_t held_after(const PositionRecord& erasure) {
+  return std::min(erasure.version.epoch, epoch_of_day(erasure.day));
+}
+
 bool is_erasure_copy(std::string_view key) {
   return is_erasure(key) && student_of(key).size() == kCopyBytes;
 }
 
 LostErasures::LostErasures(Session& session, const Erasures& backed_up, std::uint64_t backup_began)
-    : session_(session) {
+    : session_(session), backup_began_(backup_began) {
   for (const auto& [hash, erasure] : backed_up) note(hash, erasure, backup_began);
 }
 
@@ -55,7 +59,7 @@ void LostErasures::find(Time now, Done done) {
     if (is_erasure_copy(entry.key)) {
       note(name.substr(kSlotBytes), *erasure, erasure->version.sequence);
     } else {
-      note(name, *erasure, std::min(erasure->version.epoch, epoch_of_day(erasure->day)));
+      note(name, *erasure, held_after(*erasure));
     }
   };
   read(now, take, [this](Time then) { check_places(then); });
@@ -87,6 +91,12 @@ bool LostErasures::lacks(const PositionKey& key, const PositionRecord& erasure) 
   return stored == stored_.end() || stored->second.owner() < erasure.owner();
 }
 
+// An earlier release's backup may hold what was saved after that release's erasure. A live erasure
+// would keep that out too.
+bool LostErasures::ranks_among_backups(const PositionRecord& erasure) const {
+  return backup_began_ == 0 && !tells_the_time(erasure.version.epoch);
+}
+
 void LostErasures::check_places(Time now) {
   std::vector<KeyRange> ranges;
   for (const auto& [hash, known] : known_) {
@@ -106,10 +116,12 @@ void LostErasures::check_place(const Entry& entry) {
   const auto& [erasure, lost_after] = found->second;
   const PositionRecord held = decode_value(entry.value).value_or(ticket_alone({}));
   if (merged(held, erasure).place()) return;
-  const bool earlier = held.origin == Origin::kRestored ? held.version < erasure.version
-                                                        : is_surely_earlier(key, held, lost_after);
-  if (earlier) return;
-  findings_.in_doubt.emplace(found->first, erasure);
+  const bool restored = held.origin == Origin::kRestored;
+  const bool settled = ranks_among_backups(erasure) ? restored
+                       : restored                   ? held.version < erasure.version
+                                                    : is_surely_earlier(key, held, lost_after);
+  if (settled) return;
+  findings_.to_restore.emplace(found->first, erasure);
   findings_.students_in_doubt.insert(without_prefix(key.student));
 }
 
@@ -120,7 +132,9 @@ void LostErasures::finish(Time now) {
   for (const auto& [hash, known] : known_) {
     for (const PositionKey& key : copies_of({hash, kErasures}, session_.layout()))
       mend(key, as_copy(known.erasure, known.lost_after));
-    if (!findings_.in_doubt.contains(hash)) mend({hash, kErasures}, known.erasure);
+    if (ranks_among_backups(known.erasure) && lacks({hash, kErasures}, known.erasure))
+      findings_.to_restore.emplace(hash, known.erasure);
+    if (!findings_.to_restore.contains(hash)) mend({hash, kErasures}, known.erasure);
   }
   done_(now, std::move(findings_));
 }

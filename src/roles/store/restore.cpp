@@ -105,7 +105,7 @@ void Restore::mend_erasures(Time now) {
   lost_erasures_.emplace(session_, own ? backup_.erasures : LostErasures::Erasures(), backup_.began)
       .find(now, [this](Time then, LostErasures::Findings lost) {
         not_erased_ = std::move(lost.students_in_doubt);
-        for (const auto& [hash, erasure] : lost.in_doubt) {
+        for (const auto& [hash, erasure] : lost.to_restore) {
           append_entry(lost.to_write, encode_key({hash, kErasures}),
                        encode_value(as_restored_erasure(erasure)));
         }

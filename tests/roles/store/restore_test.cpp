@@ -445,6 +445,84 @@ TEST(Restoring, AnErasureOutlivesTwoShardsThatAreLostInTurn) {
   }
 }
 
+// That release counted its epochs, and made no copy of an erasure. Its backups name no store.
+class ErasedByAnEarlierRelease : public ::testing::Test {
+ protected:
+  ErasedByAnEarlierRelease() {
+    store.set_day(kMonday);
+    store.write(kAda, kOldLive);
+    erasure = store.write(erasure_key("ada"), erasure_above({kOldLive})).record.value();
+  }
+
+  void upgrade(const std::vector<Address>& nodes) {
+    for (const Address& name : nodes) {
+      store.node(name).start();
+      ASSERT_TRUE(store.run_until_ready({name}));
+    }
+    store.world.run_for(1s);
+  }
+
+  // She has come back, and saved in another lecture.
+  Pages backup_after(Frame position) const {
+    const PositionRecord save{
+        {erasure.version.epoch + position, position, 1}, position, Origin::kLive, {}, kMonday};
+    return backup_of({{erasure_key("ada"), erasure}, {{"ada", 8}, save}});
+  }
+
+  OperatedStore store{3};
+  PositionRecord erasure;
+  const Pages before = backup_of({{kAda, kOldLive}});
+};
+
+TEST_F(ErasedByAnEarlierRelease, SheStaysErasedWhenHerShardIsLostAfterTheUpgrade) {
+  upgrade(store.seeds());
+  lose_shard_of(store, "ada");
+  EXPECT_THAT(store.restore(before), HasSubstr("1 positions, as their students were erased"));
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
+TEST_F(ErasedByAnEarlierRelease, AShardThatWasAwayGetsItsCopyWhenItIsBack) {
+  const std::size_t own = store.client.layout().route(slot_for("ada")).source;
+  const std::vector<Address> away = OperatedStore::shard((own + 1) % 3);
+  for (const Address& name : away) store.node(name).stop();
+  upgrade(OperatedStore::shard(own));
+  for (const Address& name : away) store.node(name).start();
+  store.world.run_for(10s);
+  for (const PositionKey& copy : copies_of(erasure_key("ada"), store.client.layout()))
+    EXPECT_TRUE(store.read(copy).record);
+}
+
+TEST_F(ErasedByAnEarlierRelease, ItsCopiesKeepOutNothingThatSheSavedAfterwards) {
+  upgrade(store.seeds());
+  lose_shard_of(store, "ada");
+  store.restore(before);
+  for (const Frame position : {70, 80}) {
+    EXPECT_EQ(store.restore(backup_after(position)), "restored 1 positions");
+    EXPECT_EQ(store.place({"ada", 8}), position);
+    EXPECT_EQ(store.place(), std::nullopt);
+  }
+}
+
+TEST_F(ErasedByAnEarlierRelease, NorDoTheCopiesThatARestoreMade) {
+  store.restore(before);
+  lose_shard_of(store, "ada");
+  EXPECT_EQ(store.restore(backup_after(70)), "restored 1 positions");
+  EXPECT_EQ(store.place({"ada", 8}), 70);
+}
+
+// Nothing is left of the erasure, so this is the same to the restore as if there had been none.
+TEST(KnownBug, ARestoreUndoesAnErasureThatWasLostWithTheOnlyShard) {
+  OperatedStore store(1);
+  play(store, kAda, 1000, epoch_at(kMonday, 9));
+  const Pages backup = store.back_up(epoch_at(kMonday, 10));
+  store.erase("ada", epoch_at(kMonday, 11));
+  lose_shard_of(store, "ada");
+  store.restart_client();
+  store.restore(backup);
+  const std::optional<Frame> place = store.place();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, std::nullopt) << "she is back", "she is back");
+}
+
 // An earlier release's edge counts its tickets from 1.
 TEST(Restoring, ALostErasureDeletesNoSaveThatMayBeLater) {
   const PositionKey since{"ada", 8};

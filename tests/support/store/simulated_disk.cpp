@@ -146,6 +146,19 @@ void SimulatedDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   });
 }
 
+void SimulatedDisk::scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) {
+  store::Page page;
+  auto next = contents.entries.lower_bound(range.from);
+  const auto end = contents.entries.lower_bound(range.to);
+  for (; next != end && page.entries.size() < max_bytes; ++next) {
+    if (store::is_erasure(next->first))
+      store::append_entry(page.entries, next->first, next->second);
+  }
+  page.end = next == end ? range.to : next->first;
+  host_.post(latency / 4,
+             [page = std::move(page), done = std::move(done)](Time now) { done(now, page); });
+}
+
 void SimulatedDisk::read_changes(std::optional<store::Mark> from, std::size_t max_bytes,
                                  Changed done) {
   const auto oldest = contents.log.begin();
