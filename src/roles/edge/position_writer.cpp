@@ -144,6 +144,8 @@ void PositionWriter::submit(Time now, const PositionRecord& record,
 }
 
 void PositionWriter::note(const PositionRecord& record) {
+  const bool same_save = record.version == stored_.version && record.origin == stored_.origin;
+  stored_day_ = same_save ? std::min(stored_day_, record.day) : record.day;
   stored_ = record;
   highest_epoch_ = record.highest_epoch();
   if (record.version.viewing != viewing_) return;
@@ -167,7 +169,9 @@ bool PositionWriter::had_displaced_it(Time now) const {
   if (held <= stored_.version.epoch || !store::is_signed(held, key_)) return false;
   if (stored_.origin == PositionRecord::Origin::kRestored) return true;
   // An erasure's epoch is the student's, so it is signed for no lecture.
-  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_)
+  // An earlier release's save tells only its day.
+  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_) ||
+                                           stored_day_ < store::day_of_epoch(held)
                                      : store::tells_the_time(stored_.version.epoch);
   return timed && held < epoch_at(now, intact_since_);
 }

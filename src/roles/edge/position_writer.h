@@ -55,6 +55,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   PositionRecord stored_ = ticket_alone({});  // As the latest answer had it.
   Time intact_since_ = Time::min();           // Likewise.
+  // The earliest day that an answer had with that save. With retention, each ticket moves it on.
+  std::uint16_t stored_day_ = 0;
   std::uint64_t highest_epoch_ = 0;
   std::uint64_t epoch_ = 0;  // Of the ticket to propose under, or 0. The replicas judge it.
   std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.

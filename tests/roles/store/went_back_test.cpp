@@ -22,10 +22,18 @@ struct Tab {
 // The disks have the first tab's save. The backup has the second's.
 class TwoTabs : private PositionStore {
  public:
-  explicit TwoTabs(bool first_before_the_upgrade = false) {
-    store.set_day(kToday);
-    if (first_before_the_upgrade) {
+  // `earlier_release` is the day on which that made the first tab's save, if it did.
+  explicit TwoTabs(std::optional<Day> earlier_release = {}, Day retention_days = 0) {
+    if (retention_days != 0) {
+      for (auto& [name, node] : store.nodes) {
+        node.retention_days = retention_days;
+        node.start();
+      }
+    }
+    store.set_day(earlier_release.value_or(kToday));
+    if (earlier_release) {
       save_through_an_earlier_release(first, 1000);
+      store.set_day(kToday);
     } else {
       EXPECT_TRUE(save(first, 1000, /*claim=*/true));
     }
@@ -160,9 +168,25 @@ TEST_F(WentBack, ItGivesWayToAnEarlierReleasesSave) {
   EXPECT_FALSE(save(second, 50'125));
 }
 
+TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverASaveOfAnEarlierDay) {
+  for (const Day retention_days : {0, 90}) {
+    TwoTabs tabs(kToday - 1, retention_days);
+    tabs.store.world.run_for(4s);
+    EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << retention_days;
+    EXPECT_EQ(tabs.store.place(), 50'125);
+  }
+}
+
+TEST(WentBackToAnEarlierRelease, ItGivesWayIfThatViewingHasSavedSince) {
+  TwoTabs tabs(kToday - 1);
+  tabs.save_through_an_earlier_release(tabs.first, 70);
+  EXPECT_FALSE(tabs.save(tabs.second, 50'125));
+  EXPECT_EQ(tabs.store.place(), 70);
+}
+
 // It tells only its day, and so might have been made since.
 TEST(KnownBug, AnEarlierReleasesSaveOnOldDisksSupersedesTheOnlyDevice) {
-  TwoTabs tabs(/*first_before_the_upgrade=*/true);
+  TwoTabs tabs(/*earlier_release=*/kToday);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << "superseded",
                           "superseded");
 }
