@@ -214,9 +214,12 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
       stored.origin == Origin::kNone || stored.version < restored.version ||
       (stored.version == restored.version && stored.place() && stored.day < restored.day);
   if (!lacks) return std::nullopt;
-  // As a restored one it would lose to any earlier save on an old disk of this store.
-  const bool as_it_was = is_own_backup() && backed_up.origin == Origin::kLive &&
-                         backed_up.place() && has_signed_ticket(decode_key(key), backed_up);
+  // As a restored one it would lose to any earlier save on an old disk of this store. As a live one
+  // it must tell the restore of a later backup that it was not made since.
+  const bool dated =
+      has_signed_ticket(decode_key(key), backed_up) || backed_up.day < day_of_epoch(backup_.began);
+  const bool as_it_was =
+      is_own_backup() && backed_up.origin == Origin::kLive && backed_up.place() && dated;
   return as_it_was ? later : restored;
 }
 

@@ -618,8 +618,34 @@ TEST(Restoring, AnOldDiskThatReturnsAfterwardsUndoesNothing) {
   EXPECT_EQ(restored_under_an_old_disk(save), 50'000);
 }
 
+TEST(Restoring, NorDoesItUndoAnEarlierReleasesSaveFromBeforeTheBackupsDay) {
+  const auto save = [](OperatedStore& store) {
+    store.set_day(kMonday - 1);
+    store.write(kAda, {{2, 2, 1}, 50'000});
+  };
+  EXPECT_EQ(restored_under_an_old_disk(save), 50'000);
+}
+
+// An edge of that release still runs between the two backups.
+TEST(Restoring, AnEarlierReleasesSaveThatWasRestoredKeepsNoLaterBackupOut) {
+  for (const Day first_saved : {Day{kMonday - 1}, kMonday}) {
+    OperatedStore store(2);
+    store.set_day(first_saved);
+    store.write(kAda, {{1, 1, 1}, 1000});
+    store.set_day(kMonday);
+    const Pages earlier = store.back_up(epoch_at(kMonday, 10));
+    store.write(kAda, {{2, 2, 1}, 50'000});
+    const Pages later = store.back_up(epoch_at(kMonday, 11));
+    lose_shard_of(store, "ada");
+    store.restore(earlier);
+    store.restore(later);
+    EXPECT_EQ(store.place(), 50'000) << first_saved;
+  }
+}
+
 TEST(KnownBug, AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored) {
   const std::optional<Frame> place = restored_under_an_old_disk([](OperatedStore& store) {
+    store.set_day(kMonday);
     store.write(kAda, {{2, 2, 1}, 50'000});
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 50'000) << "it went back", "it went back");
