@@ -1,17 +1,19 @@
-# A double click on a course page's cover answered the offer beneath it
+# A click as a course page's cover went answered the offer beneath it
 
-**State:** open in Firefox and for a separate click; fixed for a double click in Chromium
-**Cost:** none
+**State:** fixed
+**Cost:** In a frame in Firefox or Safari, or one that the outer page fades or distorts, giving up another place takes two presses, 0.8 s apart. So does "Save it here".
 
-Found by an independent tester (a model). The first click removed the cover, and the second landed on "Play from 0:10", which saved over 3:00.
+Found by an independent tester (a model). The first click of a double click removed the cover, and the second landed on "Play from 0:10", which saved over 3:00.
 
-**Cause.** The frame never saw the first click, and a press proves only that the button is uncovered now.
+**Cause.** A press proves only that the button is uncovered now, but the reading had been running under the cover. "Save it here" had the same mistake.
 
-**Fix.** A press whose click count exceeds the presses that the frame saw is part of an act that began at an unknown time, so it answers nothing.
+**What failed.** The first fix compared a press's click count with the presses that the frame had seen. It did nothing in Firefox, nor for a separate click, and is gone.
 
-**Left (by reading).** A separate click within 0.8 s of the cover's going still counts. Chromium's `isVisible` was not used: it is also false under a harmless filter or opacity,
-where the student could then never choose. Firefox has no such signal. This has no test.
+**Fix.** Unless the browser vouches for a part of the offer, its reading begins with the first press on it. That press answers nothing, and the button then says
+"Press again to give up 3:00".
 
-**Test.** "a double click on the page's cover does not answer the offer beneath it" in `web/test/browser/frames.test.ts` failed before the fix. It runs only in Chromium.
+The frame's focus and the pointer's hovering were considered as proof. A cover that goes by a timer leaves the focus alone, and a finger does not hover.
 
-**The fix failed in Firefox.** There that test and the tester's script still lose the place. Why is not known. There is no `KnownBug` test.
+**What no frame can know without the browser's word.** A cover that lets presses through, or that comes back between the two presses and goes again.
+
+**Tests.** In `web/test/browser/frames.test.ts`: "a double click as the page's cover goes …", "a click as the page's cover goes …" and "nor does it take the place back …".

@@ -235,6 +235,11 @@ export class Session implements Environment {
     if (!this.fetchingRoute && this.routeFetches.take(this.now())) void this.fetchRoute();
   }
 
+  /** Whether the student could read that another tab or device is saving. */
+  knowsOfTakeover(began: number): boolean {
+    return this.otherPlace.mayInsist(began);
+  }
+
   /** Takes the saved position back from another tab or device. */
   saveHere(began = this.now()): void {
     this.otherPlace.insist(began);

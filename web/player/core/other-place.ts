@@ -22,17 +22,14 @@ function isNear(one: number, other: number | undefined): boolean {
 export interface Sight {
   /** The offer is known to be in sight. */
   place?: boolean;
-  /** The offer's line and its two buttons are, unless the page around a frame covers them. */
+  /** The offer's line and its two buttons, which count only for a press on themselves. */
   line?: boolean;
   choices?: boolean;
   /** The word that another device is saving, with the button that takes the position back. */
   takeover?: boolean;
 }
 
-/**
- * Where a choice is made. A press on a part of the offer proves that nothing covers that part. Any
- * other choice is of the `place`, and proves nothing.
- */
+/** Where a choice is made: on a part of the offer, or else about the `place`. */
 export type OfferPart = "place" | "line" | "choices";
 
 /** When some words have been in the student's sight for long enough, without a break. */
@@ -111,8 +108,12 @@ export class OtherPlace {
     if (this.choose(began, part)) this.settle();
   }
 
+  mayInsist(began: number): boolean {
+    return this.takeover.doneBy(began);
+  }
+
   insist(began: number): void {
-    this.insisting = this.takeover.doneBy(began);
+    this.insisting = this.mayInsist(began);
     this.takeover = new Reading();
     if (this.insisting) this.settle();
   }

@@ -2,7 +2,6 @@ import { captionLanguage, type Lecture } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
 import type { Release } from "../release.js";
 import type { Session } from "../session.js";
-import { gestureBegan } from "./gesture.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
 import { Notice } from "./notice.js";
@@ -180,9 +179,9 @@ export class Controls implements Commands {
     const clicks = {
       play: () => this.togglePlay(),
       start: () => {
+        const { session } = this.owner;
+        if (session && !this.placeNotice.stayHere(session)) return;
         this.frame.focus();
-        // Both places were on offer, and this is the student's choice.
-        this.owner.session?.declineOffer(gestureBegan(), "choices");
         this.togglePlay();
       },
       continue: () => {
@@ -278,7 +277,17 @@ export class Controls implements Commands {
     this.language.value = captionLanguage(lecture, this.preferences.language) ?? "";
   }
 
-  private renderLecture({ lecture, position, viewing, offer }: Session): void {
+  private invitation({ lecture, position, offer }: Session, now: string): string {
+    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
+    if (!offer || !FRAMED) return position === 0 ? "Play" : invitation;
+    // The other button may be covered, so this one says what a press gives up.
+    const other = formatTime(offer.frame);
+    if (this.placeNotice.awaitsSecondPress) return `Press again to give up ${other}`;
+    return `${invitation} instead of ${other}`;
+  }
+
+  private renderLecture(session: Session): void {
+    const { lecture, position, viewing, offer } = session;
     if (lecture !== this.lecture) this.listLanguages(lecture);
     setAttribute(this.frame, "aria-label", `Player: ${lecture.title}`);
     setText(this.part("title"), lecture.title);
@@ -293,10 +302,7 @@ export class Controls implements Commands {
     for (const [name, frame] of Object.entries(marks)) {
       this.scrub.style.setProperty(`--${name}`, `${((100 * frame) / lecture.frames).toFixed(1)}%`);
     }
-    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
-    // The other button may be covered, so this one says what a press gives up.
-    const instead = offer && FRAMED ? ` instead of ${formatTime(offer.frame)}` : "";
-    setText(this.part("invitation"), position === 0 && !instead ? "Play" : invitation + instead);
+    setText(this.part("invitation"), this.invitation(session, now));
     setText(this.part("continue"), offer ? `Continue from ${formatTime(offer.frame)}` : "");
   }
 }

@@ -1,33 +1,20 @@
 // When the student's present act began. A double click is one act, and so is a key that is held.
 
-import { FRAMED } from "./visibility.js";
-
 const LONGEST_GAP_MS = 500;
 
 let began = -Infinity;
 let latest = -Infinity;
-let pressesSeen = 0;
 
 function onInput(event: PointerEvent | KeyboardEvent): void {
   const presses = event.type.endsWith("down") && !("repeat" in event && event.repeat);
-  if (presses && event.timeStamp > latest + LONGEST_GAP_MS) {
-    began = event.timeStamp;
-    pressesSeen = 0;
-  }
-  if (presses) pressesSeen++;
+  if (presses && event.timeStamp > latest + LONGEST_GAP_MS) began = event.timeStamp;
   latest = event.timeStamp;
-}
-
-/** A double click may have begun on a cover of the page around a frame, with nothing in sight. */
-function onMouseDown({ detail: clicks }: MouseEvent): void {
-  if (clicks > pressesSeen && clicks > 1) began = -Infinity;
 }
 
 // On the window, as a course page may have buttons of its own.
 for (const type of ["pointerdown", "pointerup", "keydown", "keyup"] as const) {
   window.addEventListener(type, onInput, { capture: true, passive: true });
 }
-if (FRAMED) window.addEventListener("mousedown", onMouseDown, { capture: true, passive: true });
 
 /** With no key or pointer at work, as for a screen reader or a media key, that is now. */
 export function gestureBegan(): number {

@@ -1,4 +1,4 @@
-import type { Offer } from "../core/other-place.js";
+import type { Offer, OfferPart } from "../core/other-place.js";
 import type { PlaceTrouble } from "../core/place.js";
 import type { Session } from "../session.js";
 import { gestureBegan } from "./gesture.js";
@@ -15,20 +15,6 @@ export function asksWithButtons(session: Session): boolean {
   return FRAMED && session.asked;
 }
 
-function remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
-  switch (trouble.kind) {
-    case "rewound":
-      return {
-        label: `Return to ${formatTime(trouble.from)}`,
-        run: () => session.seek(trouble.from),
-      };
-    case "superseded":
-      return { label: "Save it here", run: () => session.saveHere(gestureBegan()) };
-    case "unsaved":
-      return undefined;
-  }
-}
-
 /** Says what is wrong with the student's place, on a line that other messages cannot take. */
 export class PlaceNotice {
   private readonly notice: Notice;
@@ -37,6 +23,13 @@ export class PlaceNotice {
   /** What it last said. Once dismissed, that is not said again until something changes. */
   private said = "";
   private revealsQuestion = false;
+  /**
+   * The parts that the student has pressed since `pressedAbout` came up. A cover takes the presses
+   * that are meant for it, so one that arrives shows that its part is uncovered from then on. It
+   * says nothing of the time before, so it starts the reading and only a later press is an answer.
+   */
+  private readonly pressed = new Set<OfferPart>();
+  private pressedAbout = "";
 
   /** Before the first play, the offer is `button`, beside the one that starts. */
   constructor(
@@ -54,17 +47,35 @@ export class PlaceNotice {
     this.revealsQuestion = true;
   }
 
+  /** The button that stays here has been pressed, and that was no answer yet. */
+  get awaitsSecondPress(): boolean {
+    return this.pressed.has("choices");
+  }
+
+  /** For a press on that button. False if the student must press it again. */
+  stayHere(session: Session): boolean {
+    session.declineOffer(gestureBegan(), "choices");
+    if (!FRAMED || !session.offer) return true;
+    this.pressed.add("choices");
+    return false;
+  }
+
   render(session: Session | undefined): void {
     const trouble = session?.viewing?.placeTrouble;
     // A paused player goes on only once its offer has been read, so nothing may hide that.
     const yields = trouble?.kind === "rewound" && !session?.paused;
     const offer = session?.viewing && !yields ? session.offer : undefined;
     const { line, button } = this;
+    const about = JSON.stringify([session?.offer?.frame, trouble?.kind]);
+    if (about !== this.pressedAbout) this.pressed.clear();
+    this.pressedAbout = about;
+    const sees = (part: OfferPart, visibility: Visibility): boolean =>
+      this.pressed.has(part) ? visibility.mayBeInSight : visibility.inSight;
     session?.onSight({
       place: offer ? line.inSight : session.offer && button.inSight,
-      line: offer && line.mayBeInSight,
-      choices: session.offer && button.mayBeInSight,
-      takeover: !offer && trouble?.kind === "superseded" && line.mayBeInSight,
+      line: offer && sees("line", line),
+      choices: session.offer && sees("choices", button),
+      takeover: !offer && trouble?.kind === "superseded" && sees("line", line),
     });
     this.say(session, offer, trouble);
     this.box.classList.toggle("above-choices", Boolean(offer && asksWithButtons(session!)));
@@ -80,13 +91,36 @@ export class PlaceNotice {
     this.box.classList.toggle("quiet", !offer && trouble?.kind !== "rewound");
     if (offer) return this.showOffer(offer, session!);
     if (!trouble) return this.notice.hide();
-    const action = remedy(trouble, session!);
+    const action = this.remedy(trouble, session!);
     const run = (): void => {
       // If the remedy is refused, it must be on offer again.
       this.said = "";
       action?.run();
     };
     this.notice.show(MESSAGES[trouble.kind], { action: action && { ...action, run } });
+  }
+
+  private remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
+    switch (trouble.kind) {
+      case "rewound":
+        return {
+          label: `Return to ${formatTime(trouble.from)}`,
+          run: () => session.seek(trouble.from),
+        };
+      case "superseded":
+        return {
+          label: this.pressed.has("line") ? "Press again to save it here" : "Save it here",
+          run: () => this.saveHere(session),
+        };
+      case "unsaved":
+        return undefined;
+    }
+  }
+
+  private saveHere(session: Session): void {
+    const began = gestureBegan();
+    if (FRAMED && !session.knowsOfTakeover(began)) this.pressed.add("line");
+    else session.saveHere(began);
   }
 
   private showOffer({ frame, kind }: Offer, session: Session): void {
@@ -101,6 +135,7 @@ export class PlaceNotice {
         // An offer that came too late to be read stays.
         this.said = "";
         session.declineOffer(gestureBegan(), "line");
+        this.pressed.add("line");
       },
     });
   }

@@ -12,6 +12,8 @@ import { Cluster } from "./cluster.js";
 import { launchBrowser, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
+const COVER = `<button hidden style="position: fixed; inset: 0; width: 100%; height: 100%"
+  onclick="this.remove()"></button>`;
 const LONG = `<div style="height: 3000px"></div>`;
 const NOTES_SOCKETS = `window.sockets = [];
   window.WebSocket = class extends WebSocket {
@@ -72,10 +74,19 @@ async function click(view: Frame, id: string): Promise<void> {
   await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
 }
 
+/** Where the browser cannot vouch for the offer, that takes a second press. */
+async function stayHere(view: Frame): Promise<void> {
+  await click(view, "start");
+  if (await view.evaluate("!player.paused")) return;
+  await view.getByText(/^Press again to give up/).waitFor();
+  await sleep(2 * READING_MS);
+  await click(view, "start");
+}
+
 async function leaveOffAt(view: Frame, seconds: number): Promise<void> {
   await view.evaluate(`player.currentTime = ${seconds}`);
   await sleep(2 * READING_MS);
-  await click(view, "start");
+  await stayHere(view);
   await until(view, `player.currentTime > ${seconds + 0.5}`);
   await view.evaluate("player.pause()");
   await until(view, "player.diagnostics.saved === player.currentTime");
@@ -134,7 +145,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
         await sleep(2 * READING_MS);
       }
       await view.getByRole("button", { name: /^Play from 0:1\d instead of 0:4/ }).waitFor();
-      await click(view, "start");
+      await stayHere(view);
       await until(view, "player.currentTime > 13 && player.diagnostics.saved < 30");
     });
 
@@ -201,24 +212,52 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       return view;
     }
 
-    if (name === "Chromium") {
-      test("a double click on the page's cover does not answer the offer beneath it", async (t) => {
+    /** The first click removes the cover, and the second lands on the button beneath. */
+    async function clickThroughCover(view: Frame, button: string, counts: number[]): Promise<void> {
+      const { x, y, width, height } = await view.evaluate<DOMRect>(
+        `player.shadowRoot.querySelector("${button}").getBoundingClientRect().toJSON()`,
+      );
+      const { mouse } = view.page();
+      await mouse.move(x + width / 2, y + height / 2);
+      for (const clickCount of counts) {
+        await mouse.down({ clickCount });
+        await mouse.up({ clickCount });
+        await sleep(150);
+      }
+    }
+
+    for (const [act, counts] of Object.entries({ "a double click": [1, 2], "a click": [1, 1] })) {
+      test(`${act} as the page's cover goes does not answer the offer beneath it`, async (t) => {
         const student = `student-${++students}`;
-        const cover = `<button style="position: fixed; inset: 0; width: 100%; height: 100%"
-        onclick="this.remove()"></button>`;
-        const view = await openBehind(t, student, cover);
-        const { x, y, width, height } = await boxOf(view, "start");
-        const { mouse } = view.page();
-        await mouse.move(x + width / 2, y + height / 2);
-        for (const clickCount of [1, 2]) {
-          await mouse.down({ clickCount });
-          await mouse.up({ clickCount });
-          await sleep(300);
-        }
+        const view = await openBehind(t, student, COVER.replace("hidden", ""));
+        await clickThroughCover(view, "#start", counts);
         await until(view, "player.paused || player.currentTime > 14");
         assert((await storedSeconds(student)) > 40);
+        await sleep(2 * READING_MS);
+        await click(view, "start");
+        await until(view, "player.diagnostics?.saved < 30");
       });
     }
+
+    test("nor does it take the place back from another device", async (t) => {
+      const student = `student-${++students}`;
+      const view = await open(t, student, COVER);
+      await click(view, "start");
+      await until(view, "player.diagnostics?.saved > 0");
+      await view.page().evaluate(`document.querySelector("button").hidden = false`);
+      await leaveOffAt(await open(t, student), 40);
+      await view.getByText("Save it here").waitFor();
+      await sleep(2 * READING_MS);
+      const button = ".notice:last-child .action";
+      await clickThroughCover(view, button, [1, 1]);
+      await sleep(2 * READING_MS);
+      assert((await storedSeconds(student)) > 40);
+      await clickThroughCover(view, button, [1]);
+      await until(
+        view,
+        "!player.session.viewing.saver.superseded && player.diagnostics.saved < 40",
+      );
+    });
 
     test("a frame as wide as a phone shows both choices whole", async (t) => {
       const view = await openBehind(t, `student-${++students}`, BAR);
