@@ -18,6 +18,7 @@ import { Device } from "./ui/device.js";
 import { gestureBegan } from "./ui/gesture.js";
 import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
+import { Refreshes } from "./ui/refreshes.js";
 import { parseTime } from "./ui/time.js";
 import { FRAMED, Visibility } from "./ui/visibility.js";
 
@@ -76,7 +77,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private playAskedAt = 0;
   private readonly playPromise = new PlayPromise();
   private announced = "pause";
-  private animation = 0;
+  private readonly refreshes = new Refreshes(() => this.onRefresh());
   private stalledSince = Infinity;
   private shownWidth = Infinity;
   private tokenNotice = (): string => MESSAGES.expired;
@@ -403,7 +404,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private onTick(): void {
-    this.animation ||= requestAnimationFrame(() => this.onRefresh());
+    this.refreshes.request();
     this.device.follow(this.session);
     // A frame that is scrolled away gets no refresh in which to say so.
     if (!this.picture.inWindow) this.session?.onSight({});
@@ -411,7 +412,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.session?.setFrugal(FRAMED && this.picture.scrolledAway);
     const viewing = this.session?.viewing;
     if (!viewing) return;
-    viewing.place.setWatched(this.picture.inWindow);
+    viewing.place.setWatched(this.picture.inWindow && !this.refreshes.heldBack);
     this.presentation?.sound?.follow(viewing);
     this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
@@ -458,7 +459,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private onRefresh(): void {
     const { session } = this;
-    this.animation = 0;
     if (session?.paused === false) session.tick();
     session?.setShownWidth(this.shownWidth);
     if (session) this.presentation?.refresh(session);

@@ -4,8 +4,8 @@ import { FRAMES_PER_SECOND } from "./protocol.js";
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
 /** A student needs this long to take in an offer. */
 export const READING_MS = 800;
-// A screen that goes this long without a refresh is not being shown.
-const LONGEST_REFRESH_MS = 500;
+/** A screen that goes this long without a refresh is not being shown. */
+export const LONGEST_REFRESH_MS = 500;
 
 /** A saved place that playing from here would overwrite. */
 export interface Offer {

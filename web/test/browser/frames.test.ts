@@ -100,6 +100,17 @@ async function signalEarlyInTheOffer(view: Frame): Promise<void> {
     dispatchEvent(new Event("focus"));`);
 }
 
+/** The page sets `away` once `leave` has taken effect. */
+async function assertNeverHeld(view: Frame, leave: () => Promise<unknown>): Promise<void> {
+  await view.evaluate(`window.holds = 0;
+    const { playhead } = player.session.viewing;
+    const advance = playhead.advance.bind(playhead);
+    playhead.advance = (now, end) => ((holds += away && end === 0), advance(now, end)); 0`);
+  await leave();
+  await until(view, "away && player.currentTime > 8");
+  assert.equal(await view.evaluate("holds"), 0);
+}
+
 async function storedSeconds(student: string): Promise<number> {
   const stored = await cluster.convoy("positions", "export", student);
   return Number(/"frame": *(\d+)/.exec(stored)?.[1]) / 25;
@@ -306,15 +317,22 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       const view = await open(t, `student-${++students}`, LONG);
       await click(view, "start");
       await until(view, "player.currentTime > 2");
-      await view.evaluate(`window.holds = 0;
-        const { playhead } = player.session.viewing;
-        const advance = playhead.advance.bind(playhead);
-        playhead.advance = (now, end) => ((holds += scrolled && end === 0), advance(now, end));
-        window.scrolled = false;
-        new IntersectionObserver((all) => (scrolled = !all.at(-1).isIntersecting)).observe(player);`);
-      await view.page().evaluate(() => scrollTo(0, 2000));
-      await until(view, "scrolled && player.currentTime > 8");
-      assert.equal(await view.evaluate("holds"), 0);
+      await view.evaluate(`window.away = false;
+        new IntersectionObserver((all) => (away = !all.at(-1).isIntersecting)).observe(player);`);
+      await assertNeverHeld(view, () => view.page().evaluate("scrollTo(0, 2000)"));
+    });
+
+    test("so does one that is told nothing, and only seldom refreshed", async (t) => {
+      const view = await open(t, `student-${++students}`);
+      await click(view, "start");
+      await until(view, "player.currentTime > 2");
+      // As Firefox treats another site's hidden frame, unless a test drives it.
+      const throttles = `window.requestAnimationFrame = (refresh) => {
+        setTimeout(() => ((away = true), refresh()), 1000);
+        return 1;
+      }; 0`;
+      await view.evaluate("window.away = false");
+      await assertNeverHeld(view, () => view.evaluate(throttles));
     });
   });
 }

@@ -1,0 +1,33 @@
+import { LONGEST_REFRESH_MS } from "../core/other-place.js";
+
+// Of a longer time between two requests, the page was busy or asleep, and could not have drawn.
+const LONGEST_TURN_MS = 100;
+
+/** Asks for refreshes of the display, and notices when the browser holds them back. */
+export class Refreshes {
+  /** How long the page has run since it asked for the refresh that is still to come. */
+  private waited?: number;
+  private waitedLast = 0;
+  private askedAt = 0;
+
+  constructor(private readonly onRefresh: () => void) {}
+
+  /** A browser does that to what nobody can see, and Firefox gives a frame no other sign of it. */
+  get heldBack(): boolean {
+    return Math.max(this.waited ?? 0, this.waitedLast) > LONGEST_REFRESH_MS;
+  }
+
+  /** Call whenever the page runs. */
+  request(): void {
+    const now = performance.now();
+    const turn = Math.min(now - this.askedAt, LONGEST_TURN_MS);
+    this.askedAt = now;
+    if (this.waited !== undefined) return void (this.waited += turn);
+    this.waited = 0;
+    requestAnimationFrame(() => {
+      this.waitedLast = this.waited!;
+      this.waited = undefined;
+      this.onRefresh();
+    });
+  }
+}
