@@ -63,3 +63,20 @@ test("a pause in the wait for a faster speed stays at the picture", () => {
   rig.run(1000);
   assert.deepEqual([rig.viewing.position, rig.painted.at(-1)!.frame], [frame + 1, frame]);
 });
+
+for (const speed of [100, 125]) {
+  test(`a resume from a sharper picture at ${speed}% plays the buffer while no edge answers`, () => {
+    const [rig] = playing({ edges: ["a"] });
+    rig.viewing.seek(1010);
+    rig.viewing.pause();
+    rig.viewing.setSpeed(speed);
+    rig.run(1000);
+    rig.still = rig.viewing.buffer;
+    rig.a.state = "frozen";
+    rig.painted.splice(0, rig.painted.length - 1);
+    rig.painted[0]!.at = rig.now();
+    rig.viewing.resume();
+    rig.run(6000);
+    assertPlaysOn(rig, 100);
+  });
+}

@@ -73,6 +73,7 @@ void Viewing::stop(Time now) {
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
   paused_ ? saver_.release() : saver_.press();
+  end_meanwhile(now, speed);
   const bool optional = was_playing && (!jump_ || jump_->optional);
   // With nothing to fall back on, this request is the victim's only way to go on.
   const Jump jump{target, speed, optional, !optional && (lost_ || interrupted_)};
@@ -142,6 +143,35 @@ void Viewing::use_buffer(Time now, Jump jump) {
   }
 }
 
+// The old speed needs no leave, so it goes on while the answer about a faster one is late.
+void Viewing::play_meanwhile(Time now) {
+  jump_->books_until = kNever;
+  const Jump wish = *jump_;
+  const Frame target = *wish.target;
+  const bool only_speed = wish.optional && target == screen_.position();
+  if (!only_speed && !frame_to_book(wish)) return;
+  context_.events.on_speed(now, only_speed ? speed_ : granted_speed_);
+  if (only_speed) {
+    context_.events.on_absorbed(now);
+    if (!gated_) run_screen(now);
+  } else {
+    // The resume or the seek is made at the old speed, which leaves only a change of speed.
+    use_buffer(now, {target, granted_speed_, wish.optional});
+    if (jump_) return;
+    const Jump faster{target, wish.speed, /*optional=*/true};
+    ask_jump(now, faster, frame_to_book(faster));
+    jump_->books_until = kNever;
+  }
+  jump_->played_on = true;
+}
+
+void Viewing::end_meanwhile(Time now, SpeedPercent speed) {
+  if (!jump_ || !std::exchange(jump_->played_on, false)) return;
+  jump_->target = screen_.position();
+  screen_.hold();
+  context_.events.on_speed(now, speed);
+}
+
 void Viewing::absorb(Time now, Frame target, SpeedPercent speed) {
   jump_.reset();
   gated_ = false;
@@ -154,9 +184,14 @@ void Viewing::absorb(Time now, Frame target, SpeedPercent speed) {
 }
 
 void Viewing::on_booked(Time now, Frame from) {
-  const Frame target = *jump_->target;
   patient_ = true;
   interrupted_ = false;
+  if (jump_->played_on) {
+    // The screen has used up video that the booking's patience was reckoned from.
+    end_meanwhile(now, jump_->speed);
+    return use_buffer(now, *jump_);
+  }
+  const Frame target = *jump_->target;
   if (buffer_.recall(target, from - target)) screen_.forget_arrival();
   // Frames that came meanwhile may have pushed some of that video out.
   if (!buffer_.holds(target) || from > buffer_.end()) return use_buffer(now, *jump_);
@@ -169,7 +204,7 @@ void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_fro
   jump_ = jump;
   jump_->retry_at = kNever;
   jump_->books = book_from.has_value();
-  jump_->books_until = book_from && !is_faster(jump.speed) ? now + timing::kShowBy : kNever;
+  jump_->books_until = book_from ? now + timing::kShowBy : kNever;
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
@@ -293,7 +328,10 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
     patient_ = patient_ && feed_.flowing();
     const bool full =
         reason == wire::RefusalReason::kNoSlot || reason == wire::RefusalReason::kEdgeFull;
-    if (is_final || (!full && !is_faster(jump_->speed))) return use_buffer(now, *jump_);
+    if (is_final || (!full && !is_faster(jump_->speed))) {
+      end_meanwhile(now, jump_->speed);
+      return use_buffer(now, *jump_);
+    }
   }
   if (is_final) {
     if (stopped_) return saver_.abandon();
@@ -329,7 +367,7 @@ void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Du
   if (!stands || !jump_->optional) context_.events.on_refused(now, name, retry);
   if (!stands && jump_->optional) {
     jump_.reset();
-    if (!gated_) run_screen(now);
+    if (!gated_ && !screen_.running()) run_screen(now);
   } else {
     jump_->retry_at = retry_at;
   }
@@ -481,12 +519,14 @@ void Viewing::advance(Time now) {
 Time Viewing::settle(Time now) {
   if (gated_ && (saver_.superseded() || saver_.secured() >= screen_.position())) {
     gated_ = false;
-    if (!jump_) screen_.run(now, speed_);
+    if (!holds_screen()) screen_.run(now, speed_);
   }
   advance(now);
   feed_.advance(now);
   if (screen_.running() && shown_any_ && saver_.periodic_due() <= now) save(now, standing_place());
-  if (jump_ && jump_->retry_at == kNever && jump_->books_until <= now) use_buffer(now, *jump_);
+  if (jump_ && jump_->retry_at == kNever && jump_->books_until <= now) {
+    is_faster(jump_->speed) ? play_meanwhile(now) : use_buffer(now, *jump_);
+  }
   if (jump_) {
     if (!paused_ && jump_->retry_at <= now) retry_jump(now, *jump_);
   } else if (!stopped_) {
@@ -586,9 +626,9 @@ Time Viewing::deadline(Time now) const {
   if (stopped_) return std::min(next, *stopped_ + timing::kLastSave);
   if (jump_) {
     consider(!paused_, jump_->retry_at == kNever ? jump_->books_until : jump_->retry_at);
-    return next;
+  } else {
+    consider(ask_at_ > now || (lost_ && !feed_.asking()), ask_at_);
   }
-  consider(ask_at_ > now || (lost_ && !feed_.asking()), ask_at_);
   if (!screen_.running()) return next;
   consider(shown_any_, saver_.periodic_due());
   consider(save_first_frame_ && buffer_.holds(screen_.position()), screen_.next_due());

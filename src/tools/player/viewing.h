@@ -40,7 +40,8 @@ class Viewing : private Feed::Listener {
   Time settle(Time now);
 
  private:
-  // An action that waits for the cluster. Until it is admitted the screen holds its old place.
+  // An action that waits for the cluster. Until it is admitted the screen holds its old place,
+  // except in play_meanwhile.
   struct Jump {
     std::optional<Frame> target;  // Absent means the saved position.
     SpeedPercent speed = kNormalSpeed;
@@ -51,6 +52,7 @@ class Viewing : private Feed::Listener {
     // The buffer has the video, and the request only books a slot for what follows it.
     bool books = false;
     Time books_until = kNever;  // With no answer by this time, the buffer plays.
+    bool played_on = false;     // It does so at the old speed, and a faster one still waits.
   };
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
@@ -63,7 +65,10 @@ class Viewing : private Feed::Listener {
   wire::Play identity() const override;
 
   bool admitted() const { return id_ != 0; }
-  std::optional<Frame> position() const { return jump_ ? jump_->target : screen_.position(); }
+  bool holds_screen() const { return jump_ && !jump_->played_on; }
+  std::optional<Frame> position() const {
+    return holds_screen() ? jump_->target : screen_.position();
+  }
   SpeedPercent speed() const { return jump_ ? jump_->speed : speed_; }
   // Than the cluster has agreed to. Nothing is owed at such a speed, so it must say yes first.
   bool is_faster(SpeedPercent speed) const { return speed > granted_speed_; }
@@ -77,6 +82,9 @@ class Viewing : private Feed::Listener {
   std::optional<Frame> frame_to_book(const Jump& jump) const;
   void begin_jump(Time now, const Jump& jump);
   void use_buffer(Time now, Jump jump);
+  void play_meanwhile(Time now);
+  // Holds the screen for `speed`, which begins where it has got to.
+  void end_meanwhile(Time now, SpeedPercent speed);
   void absorb(Time now, Frame target, SpeedPercent speed);
   void on_booked(Time now, Frame from);
   void ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from = std::nullopt);

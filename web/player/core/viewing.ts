@@ -425,7 +425,7 @@ export class Viewing implements FeedListener {
       this.halt();
     } else {
       this.jump = undefined;
-      if (!this.place.gated) this.runScreen();
+      if (!this.place.gated && !this.playhead.running) this.runScreen();
     }
     this.options.onTrouble({ kind: "refused", reason, retrying: retrying && !slows });
   }
@@ -539,12 +539,21 @@ export class Viewing implements FeedListener {
     this.followScreen();
   }
 
-  /** The old speed needs no leave, so it goes on while the answer about a faster one is late. */
+  /** A frame is owed, and the buffer has it. A faster speed or a sharper picture can wait. */
   private playMeanwhile(): void {
-    const { booking, playhead } = this;
-    if (!booking?.optional || booking.booksUntil !== Infinity) return;
-    if (playhead.running || this.place.gated || booking.target !== playhead.position) return;
-    booking.playedOn = true;
+    const { playhead } = this;
+    if (!this.awaitsAnswer || this.paused || playhead.running) return;
+    const { target, speed, optional, refines } = this.jump!;
+    if (target === undefined || (!refines && this.booking?.booksUntil !== Infinity)) return;
+    if (!optional || target !== playhead.position) {
+      // The resume or the seek is made at the old speed, which leaves only a change of speed.
+      const slower = { target, speed: Math.min(speed, this.grantedSpeed), optional };
+      if (this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed)) === undefined) return;
+      this.useBuffer(slower);
+      if (speed > slower.speed) this.move(target, speed, true);
+    }
+    if (!this.booking || this.place.gated) return;
+    this.booking.playedOn = true;
     this.runScreen();
   }
 

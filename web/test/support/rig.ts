@@ -1,7 +1,7 @@
 // One viewing and its screen, in virtual time.
 
 import assert from "node:assert/strict";
-import { DEFAULT_LIMITS } from "../../player/core/frame-buffer.js";
+import { DEFAULT_LIMITS, type FrameBuffer } from "../../player/core/frame-buffer.js";
 import { Routes } from "../../player/core/routes.js";
 import { type Trouble, Viewing } from "../../player/core/viewing.js";
 import { Painter } from "../../player/media/painter.js";
@@ -13,6 +13,8 @@ export class Rig extends Network {
   readonly painted: { frame: number; at: number }[] = [];
   readonly troubles: Trouble[] = [];
   mayReplace = true;
+  /** The frames of a sharper picture, fetched in a pause. */
+  still?: FrameBuffer;
   /** How long a picture takes to decode. */
   decodeTime = 0;
   /** As a page's listener to the `frame` event. */
@@ -48,6 +50,7 @@ export class Rig extends Network {
       near: 0,
       speed: 100,
       limits,
+      still: () => this.still,
       mayReplace: () => this.mayReplace,
       device: { lastSequence: 0 },
       onTrouble: (trouble) => this.troubles.push(trouble),
