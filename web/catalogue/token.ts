@@ -1,4 +1,5 @@
 import { expiryOf, studentOf } from "../player/claims.js";
+import { openChannel } from "../player/storage.js";
 
 const TOKEN = "convoy.token";
 const EARLIER = "convoy.earlier";
@@ -37,13 +38,8 @@ function keep(arrived: string | null): Partial<SignIn> {
   return arrived ? { token: arrived, tab } : {};
 }
 
-/** Firefox denies it wherever it denies storage. */
 function channelOf(tab: string): BroadcastChannel | undefined {
-  try {
-    return new BroadcastChannel(`${TAB}.${tab}`);
-  } catch {
-    return undefined;
-  }
+  return openChannel(`${TAB}.${tab}`);
 }
 
 async function askTab(tab: string): Promise<string | null> {

@@ -16,7 +16,14 @@ export class PageSockets {
   private failuresInARow = 0;
   private quickestHandshake?: number;
   private warm?: { owner: object; socket: WarmSocket };
-  private latestUsed: object[] = [];
+  /** This page's players, and the names of other pages. */
+  private latestUsed: unknown[] = [];
+  private readonly name = Math.random();
+
+  /** `otherPages` are the site's frames and tabs, which use up the same connections. */
+  constructor(private readonly otherPages?: BroadcastChannel) {
+    otherPages?.addEventListener("message", ({ data }) => this.noteUse(data));
+  }
 
   /** One more failed handshake would begin to delay those that follow. */
   get wary(): boolean {
@@ -59,7 +66,8 @@ export class PageSockets {
   }
 
   onUsed(player: object): void {
-    this.latestUsed = [...new Set([player, ...this.latestUsed])].slice(0, PAUSED_PLAYERS_CONNECTED);
+    this.noteUse(player);
+    this.otherPages?.postMessage(this.name);
   }
 
   mayStayConnected(player: object): boolean {
@@ -73,5 +81,9 @@ export class PageSockets {
   onClosed(player: object): void {
     this.endWarmUp(player);
     this.latestUsed = this.latestUsed.filter((each) => each !== player);
+  }
+
+  private noteUse(user: unknown): void {
+    this.latestUsed = [...new Set([user, ...this.latestUsed])].slice(0, PAUSED_PLAYERS_CONNECTED);
   }
 }

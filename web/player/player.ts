@@ -13,6 +13,7 @@ import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
+import { openChannel } from "./storage.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
 import { Device } from "./ui/device.js";
 import { gestureBegan } from "./ui/gesture.js";
@@ -31,7 +32,7 @@ const LOOKS_AT_A_MISSING_LECTURE = 10;
 
 // Shared by all elements, as a page may replace one with another for the same lecture.
 const departures = new Departures();
-const sockets = new PageSockets();
+const sockets = new PageSockets(openChannel("convoy.used"));
 const speakers = new Speakers(new URL(import.meta.url));
 
 export interface Diagnostics {

@@ -21,3 +21,12 @@ export function remember(key: string, value: unknown): void {
     unstored.set(key, value);
   }
 }
+
+/** To the site's other tabs and frames. Firefox denies it wherever it denies storage. */
+export function openChannel(name: string): BroadcastChannel | undefined {
+  try {
+    return new BroadcastChannel(name);
+  } catch {
+    return undefined;
+  }
+}

@@ -1,5 +1,6 @@
 #include "roles/edge/connections.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace convoy {
@@ -67,9 +68,10 @@ void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   viewer.conduct.asks_by_ = now + kNeverAdmitted;
   std::vector<Viewer*>& connections = connections_by_student_[grant.student];
   connections.push_back(&viewer);
-  if (connections.size() > kConnectionsPerStudent) {
-    expel(now, viewer, {"flooding", "this student has too many connections to this edge"});
-  }
+  if (connections.size() <= kConnectionsPerStudent) return;
+  // Pages connect ahead of a play, and cannot count each other. At worst this finds the newcomer.
+  Viewer* unused = *std::ranges::find_if(connections, [](Viewer* each) { return !each->group; });
+  expel(now, *unused, {"flooding", "this student has too many connections to this edge"});
 }
 
 void Connections::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {

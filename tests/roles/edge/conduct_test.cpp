@@ -60,6 +60,22 @@ TEST_F(Conduct, OneWhoKeepsAskingAndNeverReadsIsClosed) {
   }
 }
 
+TEST_F(Conduct, AStudentsUnusedConnectionMakesWayForANewOne) {
+  start();
+  for (int count = 0; count < 15; ++count) play(0, "ada");
+  const Client& unused = connect({.lecture = 999'999, .frame = 0}, "ada");
+  world.run_for(1s);
+  play(0, "ada");
+  world.run_for(1s);
+  const Client& one_too_many = play(0, "ada");
+  world.run_for(1s);
+  for (const Client& client : clients) {
+    const bool goes = &client == &unused || &client == &one_too_many;
+    EXPECT_EQ(client.closed, goes);
+    EXPECT_EQ(client.frames.empty(), goes);
+  }
+}
+
 TEST_F(Conduct, ARefusedConnectionMayStaySilentForAMinuteAfterItsTimeToRetry) {
   start();
   store.quorum = false;

@@ -313,6 +313,24 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       await until(view, "player.diagnostics.saved > 11");
     });
 
+    test("each of eighteen frames in the window plays in turn", async (t) => {
+      const inner = elementFor(await cluster.convoy("token", `student-${++students}`));
+      const outer = `<script>for (let count = 0; count < 18; count++) document.write(
+        '<iframe width=170 height=200 src="${addressOf("localhost", inner)}"></iframe>')</script>`;
+      const viewer = await Viewer.open(browser, addressOf("localhost", outer));
+      t.after(() => viewer.close());
+      const views = viewer.page.frames().slice(1);
+      assert.equal(views.length, 18);
+      for (const view of views) await until(view, "player.duration > 0");
+      const opened = Date.now();
+      for (const view of views) {
+        await view.evaluate("void player.play()");
+        await until(view, "painted.length > 0");
+        await view.evaluate("player.pause()");
+      }
+      assert(Date.now() < opened + 45_000, "it has waited for connections to run out");
+    });
+
     test("a frame that is scrolled away plays on with no stall", async (t) => {
       const view = await open(t, `student-${++students}`, LONG);
       await click(view, "start");
