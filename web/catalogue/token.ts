@@ -82,5 +82,9 @@ export async function findToken(): Promise<string | null> {
   if (!tab || !token) return null;
   history.replaceState(tab, "");
   serveNewTabs(tab, token);
+  // Back may bring the page whole from the browser's cache, after another student has signed in.
+  window.addEventListener("pageshow", ({ persisted }) => {
+    if (persisted && keep(null).token !== token) location.reload();
+  });
   return token;
 }

@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./cluster.js";
-import { launchBrowser } from "./viewer.js";
+import { launchBrowser, launchChromium, PATIENCE_MS } from "./viewer.js";
+
+let cluster: Cluster;
+before(async () => (cluster = await Cluster.start()));
+after(() => cluster?.stop());
 
 test("a link that opens in a new tab keeps its own tab's student", async (t) => {
-  const cluster = await Cluster.start();
-  t.after(() => cluster.stop());
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const context = await browser.newContext();
@@ -27,4 +30,31 @@ test("a link that opens in a new tab keeps its own tab's student", async (t) => 
   const stranger = await context.newPage();
   await stranger.goto(cluster.origin);
   await stranger.getByText("Open this page from your course").waitFor();
+});
+
+test("Back does not bring the last student's sign-in out of the browser's cache", async (t) => {
+  const browser = await launchChromium(["--disable-back-forward-cache"]);
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.addInitScript(`addEventListener("pageshow", ({ persisted }) => {
+    if (persisted) sessionStorage.restored = true;
+  })`);
+  // Playwright loses track of a page that comes from that cache.
+  const devtools = await page.context().newCDPSession(page);
+  const until = async (expression: string): Promise<unknown> => {
+    for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
+      const answer = await devtools.send("Runtime.evaluate", { expression }).catch(() => undefined);
+      if (answer?.result.value) return answer.result.value;
+      assert(Date.now() < deadline, `never true: ${expression}`);
+    }
+  };
+  const [ada, bob] = [await cluster.convoy("token", "ada"), await cluster.convoy("token", "bob")];
+  for (const [search, token] of Object.entries({ ada, bob })) {
+    await page.goto(`${cluster.origin}/?${search}#token=${token}`, { waitUntil: "networkidle" });
+  }
+  await until("(history.back(), true)");
+  await until(`sessionStorage.restored && location.search === "?ada"`);
+  const used = await until(`document.querySelector("#synthetic a")?.checkVisibility() &&
+    (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`);
+  assert.equal(used, bob);
 });

@@ -51,7 +51,13 @@ export function launchFirefox(): Promise<Browser> {
 
 export function launchBrowser(): Promise<Browser> {
   if (process.env.TEST_BROWSER === "firefox") return launchFirefox();
+  return launchChromium();
+}
+
+/** `ignoreDefaultArgs` are Playwright's, some of which turn off what a student's browser does. */
+export function launchChromium(ignoreDefaultArgs: string[] = []): Promise<Browser> {
   return chromium.launch({
+    ignoreDefaultArgs,
     executablePath: process.env.CHROMIUM ?? findProgram("chromium"),
     // Playwright turns off background networking, updates and telemetry.
     args: [
