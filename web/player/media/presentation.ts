@@ -113,6 +113,9 @@ export class Presentation {
     this.closed = true;
     this.painter.close();
     this.sound?.close();
+    const { canvas, captionBox } = this.stage;
+    canvas.getContext("2d")!.clearRect(0, 0, canvas.width, canvas.height);
+    captionBox.replaceChildren();
   }
 
   private async loadSound(sound: Sound): Promise<void> {

@@ -115,6 +115,7 @@ export class Controls implements Commands {
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(session);
     if (session) return this.renderLecture(session);
+    setAttribute(this.frame, "aria-label", "Player");
     setText(this.part("invitation"), "Play");
     setText(this.part("continue"), "");
   }

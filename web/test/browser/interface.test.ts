@@ -58,6 +58,26 @@ test("a load that was refused is made again with a new token", async (t) => {
   await viewer.play();
 });
 
+test("a load that is refused shows nothing of the lecture before", async (t) => {
+  const viewer = await embed(t, `lecture="${lecture}" start="10" token="${await newToken()}"`);
+  await viewer.play();
+  await viewer.page.evaluate(() => player.setAttribute("lecture", "999999"));
+  await viewer.page.getByText("This lecture isn’t available.").waitFor();
+  const lit = await viewer.page.evaluate(() => {
+    const canvas = player.shadowRoot!.querySelector("canvas")!;
+    const { data } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
+    return data.some((level, at) => at % 4 !== 3 && level > 0);
+  });
+  assert(!lit, "the old picture is still there");
+  assert.equal(await viewer.page.locator("#frame").getAttribute("aria-label"), "Player");
+});
+
+test("`hidden` hides the player", async (t) => {
+  const viewer = await embed(t, `hidden lecture="3" token="${await newToken()}"`);
+  await viewer.until(() => player.duration > 0);
+  assert.equal(await viewer.page.evaluate(() => player.offsetHeight), 0);
+});
+
 test("the next lecture has a `play` event of its own", async (t) => {
   const script = `window.plays = 0; addEventListener("play", () => plays++, true)`;
   const viewer = await embed(t, `lecture="3" token="${await newToken()}"`, script);
