@@ -28,8 +28,8 @@ export class Cluster {
     private readonly up: ChildProcess,
   ) {}
 
-  static async start(options: string[] = []): Promise<Cluster> {
-    return Cluster.startIn(await mkdtemp(join(tmpdir(), "convoy-browser-")), options);
+  static async start(options: string[] = [], edges?: number): Promise<Cluster> {
+    return Cluster.startIn(await mkdtemp(join(tmpdir(), "convoy-browser-")), options, edges);
   }
 
   static startWithSlots(slots: number): Promise<Cluster> {

@@ -313,24 +313,6 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       await until(view, "player.diagnostics.saved > 11");
     });
 
-    test("each of eighteen frames in the window plays in turn", async (t) => {
-      const inner = elementFor(await cluster.convoy("token", `student-${++students}`));
-      const outer = `<script>for (let count = 0; count < 18; count++) document.write(
-        '<iframe width=170 height=200 src="${addressOf("localhost", inner)}"></iframe>')</script>`;
-      const viewer = await Viewer.open(browser, addressOf("localhost", outer));
-      t.after(() => viewer.close());
-      const views = viewer.page.frames().slice(1);
-      assert.equal(views.length, 18);
-      for (const view of views) await until(view, "player.duration > 0");
-      const opened = Date.now();
-      for (const view of views) {
-        await view.evaluate("void player.play()");
-        await until(view, "painted.length > 0");
-        await view.evaluate("player.pause()");
-      }
-      assert(Date.now() < opened + 45_000, "it has waited for connections to run out");
-    });
-
     test("a frame that is scrolled away plays on with no stall", async (t) => {
       const view = await open(t, `student-${++students}`, LONG);
       await click(view, "start");
@@ -354,3 +336,25 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
     });
   });
 }
+
+test("each of eighteen frames in the window plays in turn, with one edge", async (t) => {
+  const small = await Cluster.start([], 1);
+  t.after(() => small.stop());
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const inner = `<script type="module" src="${small.origin}/player.js"></script>
+    <convoy-player lecture="3" token="${await small.convoy("token", "ada")}"></convoy-player>`;
+  const outer = `<script>for (let count = 0; count < 18; count++) document.write(
+        '<iframe width=170 height=200 src="${addressOf("localhost", inner)}"></iframe>')</script>`;
+  const viewer = await Viewer.open(browser, addressOf("localhost", outer));
+  const views = viewer.page.frames().slice(1);
+  assert.equal(views.length, 18);
+  for (const view of views) await until(view, "player.duration > 0");
+  const opened = Date.now();
+  for (const view of views) {
+    await view.evaluate("void player.play()");
+    await until(view, "painted.length > 0");
+    await view.evaluate("player.pause()");
+  }
+  assert(Date.now() < opened + 45_000, "it has waited for connections to run out");
+});
