@@ -21,4 +21,9 @@ Relayed links do not count in the edge's reports. So the director still drains t
 **What is left.** Saves fail for the first 1.5 s of a cut, and are sent again. With no director, a stream server's failure in that time still sends viewers back.
 If the edge's stream servers are cut off from the store too, only the drain helps: `KnownBug.AnEdgeWhoseRelaysAreCutOffTooKeepsItsViewersUnsavedWithNoDirector` is expected to fail.
 
+If the others have no room either, no node that can serve those viewers has a path to the store, so no fix is possible.
+
+With room but no director, we tried letting an edge drain itself while it reaches no shard. That emptied the edge in the expected failure. But every edge sees the same in an outage of the store, and then none of 30 newcomers
+could play: `Stranded.WithNoDirectorAndNoStoreEveryEdgeStillTakesNewcomers`. It was not kept. Only a player could find out, by asking a second edge while it plays. That is a new exchange for both players, and was not tried.
+
 **Tests.** `Stranded.AnEdgeSavesThroughStreamServersWhileThereIsNoDirector` and `…WhileTheOthersLackRoom` were the expected failures. They now also cut all three replicas, and kill a stream server.

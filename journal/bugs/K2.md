@@ -38,7 +38,9 @@ A save made since the return then has a ticket from after the backup, and the 11
 It costs two more rounds for each viewing after two replicas have restarted, as in a rolling restart, and for a ticket that is older than its edge. It asks more of the clocks: two must be right to within the time from the backup to the return.
 
 **What is left.** Backups of two unrelated stores rank by their tickets, so within 11 minutes the earlier save may win. That takes two stores that served one student at the same time, and both saves are still in their files.
-Only a time in each save would mend it. A value has no room for one, and a ticket for each save would triple the store's work.
+The two histories give the same backups, so only a time in each save would mend it, and a value has no room for one while 3915fcf must read it.
+We tried renewing the ticket at every save, which narrows it to 4 s and takes three writes for each. With a shard and its load on four cores, the 30,000 writes a second of 150,000 viewers were all acknowledged.
+At 90,000 a second, 8% and 30% of the operations failed in two runs. That leaves places unsaved in plain use, so it was not kept. In one store, too, the viewing with the later ticket would have won.
 Two wrong clocks can mislead a restore. A backup of an earlier release names no store, and does not mend one that went back. Its saves [tell only their day](pre-upgrade-save-beats-backup.md).
 
 `KnownBug.BackupsOfUnrelatedStoresRankByTheirTicketsNotTheirSaves` shows the first.

@@ -11,4 +11,13 @@ Found by an independent tester (a model). The disks went back to a save of 3915f
 
 **What is left.** With retention the day must move, or the place would expire sooner than promised, and a value has no room for a second day. `restore` then counts the backup's place as left out.
 
+We tried leaving the day with retention too, and ageing such a record by its ticket's time. That mended the restore, but a replica cannot tell a ticket that is ahead from clocks that are behind. Each choice broke a promise of retention:
+
+| A ticket that is ahead of all three clocks | What failed |
+|---|---|
+| Counts | A place outlived its period by ten years: `RetentionPeriod.ATicketFromAFastClockKeepsNoPositionLonger` |
+| Does not count | A place that was opened lately was deleted: `RetentionPeriod.AnOpeningKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlow` |
+
+So it was not kept. A place that `restore` leaves out is still in the backup.
+
 **Tests.** `Restoring.ReplacesAnEarlierReleasesSaveOfAnEarlierDayThoughTheLectureWasOpenedSince`. `KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup` shows the rest.

@@ -165,6 +165,20 @@ TEST(KnownBug, AnEdgeWhoseRelaysAreCutOffTooKeepsItsViewersUnsavedWithNoDirector
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->store.stats().failures, before), "failures");
 }
 
+// To each edge this looks the same as the cut above.
+TEST(Stranded, WithNoDirectorAndNoStoreEveryEdgeStillTakesNewcomers) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed, "late");
+  builder.add_cohort(30, 16s, 0, 600);
+  const std::size_t late = simulation.add({builder.build(), 25s, 0s});
+  simulation.run_until(7s);
+  for (DirectorNode& director : cluster.directors) cluster.kill(director);
+  for (auto& replica : cluster.replicas) cluster.kill(replica);
+  simulation.run_until(20s);
+  EXPECT_EQ(simulation.findings(late).screens_playing, 30);
+}
+
 TEST(Stranded, AnEdgeSavesThroughStreamServersWhileTheOthersLackRoom) {
   for (const std::size_t replicas : {2, 3}) {
     Simulation simulation(kSeed, {.edges = 2, .edge = {.capacity = 40}});

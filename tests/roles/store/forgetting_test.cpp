@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/file.h"
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
@@ -393,6 +394,23 @@ TEST_F(RetentionPeriod, ThreeSlowClocksAgeNoPosition) {
   store.world.run_for(70min);
   set_day(20'030);
   EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(RetentionPeriod, AnOpeningKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlow) {
+  keep_30_days(store.seeds());
+  for (const Day day : {20'025, 20'050}) {
+    set_day(day);
+    store.write(kAda, ticket_alone({epoch_of_day(day), 5}));
+  }
+  set_day(20'040);
+  EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(RetentionPeriod, ATicketFromAFastClockKeepsNoPositionLonger) {
+  keep_30_days(store.seeds());
+  store.write(kAda, ticket_alone({epoch_of_day(23'650), 5}));
+  set_day(20'031);
+  EXPECT_EQ(store.place(), std::nullopt);
 }
 
 TEST_F(RetentionPeriod, AReplicaThatHearsNoPeerGoesByItsOwnClock) {
