@@ -11,8 +11,12 @@ namespace {
 
 // Only a rival's ticket makes an attempt fail, and each of the rival's saves takes a bounded few.
 constexpr int kMostTickets = 16;
+
 // Sooner than it must be, so that a victim's save, which is in haste, seldom has to.
-constexpr Duration kRenewAfter = store::kTicketLife - 1min;
+// Spread over a minute, as a rolling restart of the store renews all tickets together.
+Duration renewal_age(std::uint64_t viewing) {
+  return store::kTicketLife - 1min - std::chrono::seconds(viewing % 60);
+}
 
 // A player keeps its highest epoch, so a new ticket must be above even a void one. One that is made
 // up must still leave room for the tickets that follow.
@@ -68,7 +72,7 @@ void PositionWriter::write(Time now) {
 void PositionWriter::judge_write(Time now, const PositionRecord& written) {
   if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
       stored_.version >= written.version) {
-    const Duration life = in_haste_ ? store::kTicketLife : kRenewAfter;
+    const Duration life = in_haste_ ? store::kTicketLife : renewal_age(viewing_);
     // Under an older one, a restore would take this for a save from before the store went back.
     const bool stale = written.version.epoch < epoch_at(now, std::max(now - life, intact_since_));
     if (stale) return take_ticket(now, &PositionWriter::judge_renewal);

@@ -457,6 +457,27 @@ TEST_F(Saving, ATicketTellsTheTimeOfItsSavesToTenMinutes) {
   EXPECT_EQ(client.told<wire::Saved>().size(), 4U);
 }
 
+TEST_F(Saving, TicketsOfOneMomentAreNotAllRenewedInOneRoundOfSaves) {
+  store.clock = 480'000h;
+  std::map<Client*, std::uint64_t> epochs;
+  for (const std::uint64_t viewing : {1001, 2002, 3003}) {
+    Client& client =
+        connect({.lecture = 7, .frame = 0, .reason = wire::PlayReason::kSeek, .viewing = viewing},
+                "student" + std::to_string(viewing));
+    world.run_for(100ms);
+    claim(client, 100);
+    epochs[&client] = client.told<wire::Saved>().at(0).epoch;
+  }
+  for (store.clock += 9min; !epochs.empty(); store.clock += 5s) {
+    ASSERT_LT(store.clock, 480'000h + 11min);
+    const std::size_t renewed = std::erase_if(epochs, [this](const auto& entry) {
+      save(*entry.first, 200);
+      return entry.first->template told<wire::Saved>().back().epoch != entry.second;
+    });
+    EXPECT_LE(renewed, 1U);
+  }
+}
+
 TEST_F(Saving, AStartCostsATicketAndEachSaveOneWrite) {
   const int& operations = store.operations[{"ana", 7}];
   Client& client = watch_and_save(100);
