@@ -1,12 +1,16 @@
-# A stream server that starts on an empty folder counts as the reserve
+# A stream server that starts on an empty folder counted as the reserve
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** new fields in deliveries and in a node's report. While an edge lacks the lectures or the platform's keys, the others take fewer newcomers
 
 An independent tester (a model) found it. It is what [a fix](unready-server-counts-as-reserve.md) left, and 3915fcf has it too. After another server's death, 12 of 46 screens stood still.
 
-**Cause.** An empty folder is no trouble, as a new cluster has one.
+**Cause.** An empty folder is no trouble, as a new cluster has one. Reading found the same mistake four more times. An edge with an empty folder or with no keys counted as the edges' reserve. The director counted an unready server's slots as free.
+An edge still offered such a server's slots to newcomers and bookings, so a full cluster answered `no_media`. A drain could leave only the empty node.
 
-**Fix.** None was tried. The server cannot know that it lacks lectures, but an edge that has some could. The server would have to tell it that its library is empty.
+**Fix.** A node says whether it has lectures, and whoever knows of some judges it. An edge passes over a server that cannot serve while another can (`Server::usable`). The director does the same for both roles (`Entry::takes_load`).
+A node of 3915fcf says nothing, which counts neither way: otherwise an upgrade of a cluster with only synthetic lectures would pass over every new node.
 
-**Test.** None in the project yet.
+Making the empty node unready was rejected. At the first ingest every edge could be unready for a moment, and a proxy would drop them all. An edge whose clock differs from the platform's still counts, as it serves victims.
+
+**Tests.** `Admitting.AServerOnABareMountPointHasNoRoomForAnybody` and the four of `ThreeNodes`.

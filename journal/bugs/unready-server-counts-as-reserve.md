@@ -8,7 +8,7 @@ Found by an independent tester (a model). One of three servers lost its library'
 
 **Cause.** An edge counted the slots of every server that answered and did not drain. Nothing told it that a server was unready.
 
-**Fix.** A server says so in its deliveries, and edges treat it like one that drains: it is no reserve, is asked last, and its streams move. If all say so, nothing changes.
-The director still counts its slots when it judges whether slots are short, which admits nobody.
+**Fix.** A server says so in its deliveries, and edges treat it like one that drains: it is no reserve, and its streams move. If all say so, nothing changes.
+[A later fix](bare-mount-counts-as-reserve.md) mended what this left.
 
 **Test.** `Admitting.AServerThatHasLostItsLibraryIsNoPartOfTheReserve` fails without the fix.

@@ -55,6 +55,7 @@ class DiskLibrary : public Library {
                                   Rendition rendition = kStandardRendition) const override;
   bool unsure_of(LectureId lecture) const override { return catalogue()->unsure_of(lecture); }
   bool lost() const override { return obstacle().has_value(); }
+  bool empty() const override { return catalogue()->lectures.empty(); }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first,
                                     Rendition rendition = kStandardRendition) override;
 

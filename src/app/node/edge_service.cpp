@@ -118,6 +118,8 @@ class EdgeService final : public Service {
                             : platform_keys_.trouble();
     condition.locks_out = !condition.trouble.empty();
     if (!condition.locks_out) condition.trouble = library_.trouble().value_or("");
+    condition.keyless = !platform_keys_.trouble().empty();
+    condition.has_lectures = !library_.empty();
   }
 
   std::uint64_t load() override { return edge_.viewers(); }

@@ -35,6 +35,7 @@ class StreamService final : public Service {
 
   void describe(Condition& condition) override {
     condition.trouble = library_.trouble().value_or("");
+    condition.has_lectures = !library_.empty();
   }
 
   std::uint64_t load() override { return server_.stats().streams; }

@@ -48,6 +48,8 @@ class Library {
   virtual bool unsure_of(LectureId /*lecture*/) const { return false; }
   // This node has lost its lectures, or has not got them yet, whatever other nodes have.
   virtual bool lost() const { return false; }
+  // It has only the synthetic lectures. That is a fault if another node has more.
+  virtual bool empty() const { return false; }
   // Requires that find(lecture, rendition) succeeds and `first` is one of its frames.
   virtual std::unique_ptr<FrameReader> open(LectureId lecture, Frame first,
                                             Rendition rendition = kStandardRendition) = 0;

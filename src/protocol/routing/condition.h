@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace convoy {
@@ -17,6 +18,9 @@ struct Condition {
   std::uint32_t shards = 0;
   std::string trouble;     // A fault in spite of which it serves. Empty if there is none.
   bool locks_out = false;  // That fault keeps students out, whatever they would watch.
+  bool keyless = false;    // It cannot check the course platform's tokens, even for victims.
+  // Whether its library has an ingested lecture. Absent if it has no library, or does not say.
+  std::optional<bool> has_lectures;
 };
 
 }  // namespace convoy

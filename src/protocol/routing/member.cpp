@@ -270,6 +270,8 @@ void Member::send(control::ToDirector& message) {
     condition.set_obstacle(config_.condition->obstacle);
     condition.set_trouble(config_.condition->trouble);
     condition.set_locks_out(config_.condition->locks_out);
+    condition.set_keyless(config_.condition->keyless);
+    if (const auto has = config_.condition->has_lectures) condition.set_has_lectures(*has);
     condition.set_shard(config_.condition->shard);
     condition.set_shards(config_.condition->shards);
   }

@@ -121,6 +121,8 @@ std::vector<std::string> Health::troubles(Time now) const {
     } else if (const Condition* condition = condition_of(now, node);
                condition != nullptr && !condition->trouble.empty()) {
       afflicted[fmt::format("Impaired ({})", condition->trouble)].push_back(name);
+    } else if (node.bare && node.passed_over) {
+      afflicted["Impaired (has none of the lectures that other nodes have)"].push_back(name);
     }
   }
   for (const auto& [trouble, names] : afflicted) {

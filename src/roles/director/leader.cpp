@@ -93,8 +93,9 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   }
   if (!message.has_report()) return true;
   const control::Condition& condition = message.condition();
-  const Condition heard{condition.obstacle(), condition.shard(), condition.shards(),
-                        condition.trouble(), condition.locks_out()};
+  Condition heard{condition.obstacle(), condition.shard(),     condition.shards(),
+                  condition.trouble(),  condition.locks_out(), condition.keyless()};
+  if (condition.has_has_lectures()) heard.has_lectures = condition.has_lectures();
   roster_.note_condition(now, peer.name, heard);
   health_.hear(now, peer.name, heard);
   return take_report(now, peer, message.report());

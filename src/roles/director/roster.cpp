@@ -133,7 +133,10 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
   entry.info = node;
   entry.alive = true;
-  if (std::exchange(entry.process, process) != process) entry.unready_since = kNever;
+  if (std::exchange(entry.process, process) != process) {
+    entry.impairment = Impairment::kNone;
+    entry.unfit_since = kNever;
+  }
   if (drain_ordered) {
     learn_order(entry, *drain_ordered, order_version);
     entry.drain_settled = true;
@@ -169,24 +172,31 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
 void Roster::note_condition(Time now, const NodeName& name, const Condition& condition) {
   Entry& entry = entries_.at(name);
   const bool ready = condition.obstacle.empty() || condition.obstacle == kDrainingObstacle;
-  entry.unready_since = ready ? kNever : std::min(entry.unready_since, now);
-  entry.impairment = condition.locks_out         ? Impairment::kLocksOut
-                     : condition.trouble.empty() ? Impairment::kNone
-                                                 : Impairment::kSome;
+  entry.has_lectures = condition.has_lectures == true;
+  entry.bare =
+      condition.has_lectures == false && std::ranges::any_of(entries_, [](const auto& named) {
+        return named.second.alive && named.second.has_lectures;
+      });
+  entry.impairment = !ready                            ? Impairment::kUnready
+                     : condition.keyless || entry.bare ? Impairment::kUnfit
+                     : condition.locks_out             ? Impairment::kLocksOut
+                     : condition.trouble.empty()       ? Impairment::kNone
+                                                       : Impairment::kSome;
+  entry.unfit_since =
+      entry.impairment < Impairment::kUnfit ? kNever : std::min(entry.unfit_since, now);
 }
 
 void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
   entries_.at(name).order_version_heard = version;
 }
 
-bool Roster::has_ready_peer(Time now, const Entry& entry) const {
-  const bool serves = entry.alive && entry.unready_since == kNever;
-  return std::ranges::any_of(entries_, [&](const auto& other) {
-    const Entry& peer = other.second;
-    return &peer != &entry && peer.info.role == entry.info.role && is_heard(now, peer) &&
-           !peer.info.draining && peer.unready_since == kNever &&
-           (!serves || peer.impairment <= entry.impairment);
-  });
+Roster::Impairment Roster::best_peer(Time now, const Entry& entry) const {
+  Impairment best = Impairment::kUnready;
+  for (const auto& [name, peer] : entries_) {
+    if (&peer == &entry || peer.info.role != entry.info.role) continue;
+    if (is_heard(now, peer) && !peer.info.draining) best = std::min(best, peer.impairment);
+  }
+  return best;
 }
 
 std::uint32_t Roster::count_heard(Time now) const {
@@ -195,6 +205,10 @@ std::uint32_t Roster::count_heard(Time now) const {
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
+  for (auto& [name, entry] : entries_) {
+    entry.passed_over =
+        entry.unfit_since <= now - kPassOverAfter && best_peer(now, entry) < entry.impairment;
+  }
   const Resources viewer = mean_viewer(entries_);
   std::vector<Holding> pool;
   for (const auto& [name, entry] : entries_) {
@@ -202,8 +216,7 @@ void Roster::review_room(Time now, double reserve_nodes) {
     const double room = room_for(viewer, entry);
     const double weight = room / entry.room;
     if (entry.alive) {
-      const bool takes_victims = !entry.info.draining && !entry.passed_over;
-      pool.push_back({entry.used * weight, takes_victims ? room : 0.0});
+      pool.push_back({entry.used * weight, entry.takes_load() ? room : 0.0});
     } else if (now - entry.last_heard < promise::kRecovery) {
       pool.push_back({.used = entry.victims * weight});
     }
@@ -220,7 +233,6 @@ void Roster::review_room(Time now, double reserve_nodes) {
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, newcomer_level_ * entry.room)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity));
-    entry.passed_over = entry.unready_since <= now - kPassOverAfter && has_ready_peer(now, entry);
     if (entry.passed_over) node.full = node.spent = true;
   }
 }
@@ -229,7 +241,7 @@ void Roster::review_slots(double reserve_nodes) {
   std::vector<Holding> pool;
   double edges = 0;
   for (const auto& [name, entry] : entries_) {
-    if (!entry.alive || entry.info.draining) continue;
+    if (!entry.takes_load()) continue;
     if (entry.info.role == NodeRole::kEdge) ++edges;
     if (entry.info.role != NodeRole::kStream) continue;
     pool.push_back({static_cast<double>(entry.used), static_cast<double>(entry.capacity())});
@@ -245,8 +257,7 @@ void Roster::review_shares() {
   std::vector<Entry*> edges;
   std::vector<Holding> holdings;
   for (auto& [name, entry] : entries_) {
-    if (entry.info.role != NodeRole::kEdge || !entry.alive || entry.info.draining) continue;
-    if (entry.passed_over) continue;
+    if (entry.info.role != NodeRole::kEdge || !entry.takes_load()) continue;
     edges.push_back(&entry);
     holdings.push_back(share::holding(entry.used, entry.capacity()));
   }
@@ -283,7 +294,11 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
     return "only edges and stream servers carry load that can be drained";
   }
   if (entry.ordered_this_term && entry.drain_ordered == drain) return std::nullopt;
-  if (drain && !has_ready_peer(now, entry)) return "no other node of its role could take its load";
+  // Its load must go to a node that is ready, and no worse off.
+  const Impairment worst =
+      entry.alive ? std::min(entry.impairment, Impairment::kUnfit) : Impairment::kUnfit;
+  if (drain && best_peer(now, entry) > worst)
+    return "no other node of its role could take its load";
   spdlog::info("an operator {} {}", drain ? "drains" : "undrains", name);
   entry.drain_ordered = drain;
   entry.ordered_this_term = true;

@@ -15,8 +15,9 @@ namespace convoy {
 // Which nodes exist, which of them are alive, and which are to be emptied.
 class Roster {
  public:
-  // Of a node that serves in spite of a fault. The gravest is last.
-  enum class Impairment : std::uint8_t { kNone, kSome, kLocksOut };
+  // The gravest is last. A node is `kUnfit` if it is ready, but lacks the keys or the lectures with
+  // which it could take over another's viewers.
+  enum class Impairment : std::uint8_t { kNone, kSome, kLocksOut, kUnfit, kUnready };
 
   struct Entry {
     NodeInfo info;  // As the map should show it.
@@ -31,9 +32,11 @@ class Roster {
     bool ordered_this_term = false;
     bool drain_settled = false;  // By the node itself, which outranks a record of the same version.
     std::uint64_t process = 0;
-    Time unready_since = kNever;
     Impairment impairment = Impairment::kNone;
-    bool passed_over = false;     // It has been unready for a while, and another edge is ready.
+    Time unfit_since = kNever;  // Or unready.
+    bool has_lectures = false;
+    bool bare = false;            // It has no lectures, and another node has.
+    bool passed_over = false;     // It has been unfit for a while, and a ready peer is better off.
     bool lost_with_most = false;  // It was given up while this director heard no edge at all.
     Time others_due{};            // See awaits_others.
     std::uint64_t shards_reached = 0;
@@ -51,6 +54,8 @@ class Roster {
     std::uint32_t surplus = 0;
 
     bool drained() const;
+    // Only then does its room count: as the reserve, as a share, or as free slots.
+    bool takes_load() const { return alive && !info.draining && !passed_over; }
     // The less of its measured room and its setting, or 0 if it has neither.
     std::uint32_t capacity() const;
   };
@@ -86,7 +91,8 @@ class Roster {
 
   // Marks the overdue as dead, and returns their links.
   std::vector<LinkId> expire(Time now);
-  // Shares the reserve out among the edges, and marks those that are full.
+  // Passes over the nodes that cannot serve, shares the reserve out among the other edges, and
+  // marks those that are full.
   void review_room(Time now, double reserve_nodes);
   // Slots are short if one second of a herd could not have a stream for each frame on every edge.
   void review_slots(double reserve_nodes);
@@ -102,8 +108,8 @@ class Roster {
 
  private:
   bool is_cut_off(Time now) const;
-  // Whether another node of its role is ready, and no worse off.
-  bool has_ready_peer(Time now, const Entry& entry) const;
+  // That of the best other node of its role which is heard and does not drain, or `kUnready`.
+  Impairment best_peer(Time now, const Entry& entry) const;
 
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;

@@ -35,7 +35,7 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       random_(seed),
       sender_(network, stats_),
       last_hop_(make_last_hop(sender_, settings.multicast)),
-      table_(network, directory, settings.planner, sender_, *last_hop_, random_, *this),
+      table_(network, directory, library, settings.planner, sender_, *last_hop_, random_, *this),
       plays_(table_, sender_, random_, *this),
       entitlements_(table_.sources().links(), settings.sign, sender_),
       recovery_(table_, plays_, entitlements_, sender_, directory),

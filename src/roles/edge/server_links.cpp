@@ -56,7 +56,7 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
 
 bool ServerLinks::has_room(const Server& server, std::uint64_t millislots, Demand demand) const {
   const std::uint64_t needed = server.used_millislots + millislots;
-  return server.answering && needed <= server.total_millislots + server.margin_millislots &&
+  return server.usable() && needed <= server.total_millislots + server.margin_millislots &&
          (demand == Demand::kOwed ||
           fits_below_reserve(millislots, server.taken_millislots(), server.total_millislots,
                              server.newcomer_level));
@@ -70,7 +70,7 @@ bool ServerLinks::has_room(std::uint64_t millislots, Demand demand) const {
 std::uint64_t ServerLinks::free_millislots() const {
   std::uint64_t free = 0;
   for (const auto& [address, server] : servers_) {
-    if (!server.answering) continue;
+    if (!server.usable()) continue;
     const std::uint64_t room = server.total_millislots + server.margin_millislots;
     free += room - std::min(server.used_millislots, room);
   }
@@ -80,7 +80,7 @@ std::uint64_t ServerLinks::free_millislots() const {
 std::uint64_t ServerLinks::millislots_for_newcomers() const {
   std::uint64_t free = 0;
   for (const auto& [address, server] : servers_) {
-    if (!server.answering) continue;
+    if (!server.usable()) continue;
     const auto room = static_cast<std::uint64_t>(server.newcomer_level * server.total_millislots);
     free += room - std::min(server.taken_millislots(), room);
   }
@@ -104,14 +104,18 @@ wire::Shortage ServerLinks::tightest() const {
 // That needs no director, and is never less than the cluster as a whole would keep.
 void ServerLinks::review_reserve(Time now) {
   std::erase_if(orphaned_, [now](const auto& entry) { return entry.second.first <= now; });
+  const bool any_ready = std::ranges::any_of(
+      servers_, [](const auto& entry) { return entry.second.answering && !entry.second.unready; });
   const bool any_stays = std::ranges::any_of(servers_, [](const auto& entry) {
     return entry.second.answering && !entry.second.retiring();
   });
   std::vector<Holding> pool;
-  for (const auto& [address, server] : servers_) {
+  for (auto& [address, server] : servers_) {
     if (!server.answering) continue;
-    pool.push_back({static_cast<double>(server.taken_millislots()),
-                    any_stays && server.retiring() ? 0.0 : server.total_millislots});
+    server.passed_over = server.unready && any_ready;
+    const bool counts = server.usable() && !(any_stays && server.retiring());
+    pool.push_back(
+        {static_cast<double>(server.taken_millislots()), counts ? server.total_millislots : 0.0});
   }
   for (const auto& [address, orphans] : orphaned_) {
     pool.push_back({.used = static_cast<double>(orphans.second)});
@@ -250,7 +254,7 @@ void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view m
   server.promised_millislots = delivery_.promised_millislots();
   server.congested = delivery_.congested();
   server.guarded = delivery_.guarded();
-  server.unready = delivery_.unready();
+  server.unready = delivery_.unready() || (delivery_.empty() && !library_.empty());
   server.tightest = static_cast<wire::Shortage>(
       std::min(delivery_.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {

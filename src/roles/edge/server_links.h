@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/core/library.h"
 #include "base/core/network.h"
 #include "base/core/random.h"
 #include "protocol/routing/edge_directory.h"
@@ -34,12 +35,14 @@ class ServerLinks : public LinkHandler {
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
     bool guarded = false;
-    bool unready = false;
+    bool unready = false;        // It has lost its library, or has none while this edge has.
+    bool passed_over = false;    // It is unready and another is not, so it has no room for anybody.
     std::set<StreamId> streams;  // Open or opening here, by their ids on this link.
     stream_link::Orders orders;
     bool urgent = false;  // The orders should not wait for the next beat.
 
     bool retiring() const { return entry.draining || !listed || unready; }
+    bool usable() const { return answering && !passed_over; }
     std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
     // Until when it is known to have both spoken and listened.
     Time in_touch() const { return std::min(heard, owes_since); }
@@ -54,8 +57,13 @@ class ServerLinks : public LinkHandler {
     virtual void before_orders(Time now, Server& server) = 0;
   };
 
-  ServerLinks(Network& network, const EdgeDirectory& directory, Random& random, Listener& listener)
-      : network_(network), directory_(directory), random_(random), listener_(listener) {}
+  ServerLinks(Network& network, const EdgeDirectory& directory, const Library& library,
+              Random& random, Listener& listener)
+      : network_(network),
+        directory_(directory),
+        library_(library),
+        random_(random),
+        listener_(listener) {}
 
   // Quiet, or deaf, for longer than a healthy server ever is, though not yet given up.
   bool suspect(Time now, const Server& server) const;
@@ -99,6 +107,7 @@ class ServerLinks : public LinkHandler {
 
   Network& network_;
   const EdgeDirectory& directory_;
+  const Library& library_;
   Random& random_;
   Listener& listener_;
   std::map<Address, Server> servers_;

@@ -48,8 +48,9 @@ class SourcePool : ServerLinks::Listener {
     bool can_wait = false;  // A refusal stops nobody who is playing.
   };
 
-  SourcePool(Network& network, const EdgeDirectory& directory, Random& random, Listener& listener)
-      : links_(network, directory, random, *this), listener_(listener) {}
+  SourcePool(Network& network, const EdgeDirectory& directory, const Library& library,
+             Random& random, Listener& listener)
+      : links_(network, directory, library, random, *this), listener_(listener) {}
 
   void open(Time now, StreamId stream, const Request& request);
   void pace(StreamId stream, const Schedule& schedule);

@@ -27,14 +27,14 @@ constexpr std::size_t kReleasedTogether = 32;
 
 }  // namespace
 
-StreamTable::StreamTable(Network& network, const EdgeDirectory& directory,
+StreamTable::StreamTable(Network& network, const EdgeDirectory& directory, const Library& library,
                          const PlannerSettings& planner, Sender& sender, LastHop& last_hop,
                          Random& random, Listener& listener)
     : planner_settings_(planner),
       sender_(sender),
       last_hop_(last_hop),
       listener_(listener),
-      sources_(network, directory, random, *this),
+      sources_(network, directory, library, random, *this),
       next_id_(1 + random_below(random, StreamId{1} << 52)) {}
 
 SharedStream& StreamTable::create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,

@@ -29,8 +29,9 @@ class StreamTable : SourcePool::Listener {
     virtual bool stalled(Time now) const = 0;
   };
 
-  StreamTable(Network& network, const EdgeDirectory& directory, const PlannerSettings& planner,
-              Sender& sender, LastHop& last_hop, Random& random, Listener& listener);
+  StreamTable(Network& network, const EdgeDirectory& directory, const Library& library,
+              const PlannerSettings& planner, Sender& sender, LastHop& last_hop, Random& random,
+              Listener& listener);
 
   // The stream has no source yet. Seat someone or add an applicant before the next poll.
   SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,

@@ -337,6 +337,7 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
     delivery_.set_clock_us(clock->count());
   delivery_.set_unready(library_.lost());
+  delivery_.set_empty(library_.empty());
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
   Bytes message = make_bytes(delivery_.SerializeAsString());

@@ -49,5 +49,57 @@ TEST(Roster, AnUnreadyEdgesRoomIsNoReserve) {
   EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
 }
 
+// Three nodes of a role, each with room for 1,000, of which the last differs from the others.
+class ThreeNodes : public ::testing::Test {
+ protected:
+  void run(NodeRole role, const Condition& others, const Condition& last, std::uint32_t used = 0) {
+    for (const LinkId link : {1, 2, 3}) {
+      roster.join(now, {.name = std::to_string(link), .role = role}, link, std::nullopt);
+      roster.note_load(now, std::to_string(link), {.used = link == 3 ? 0 : used, .room = 1000});
+    }
+    for (int beat = 0; beat < 10; ++beat) {
+      now += 500ms;
+      for (const std::string name : {"1", "2", "3"}) {
+        roster.hear(now, name, false);
+        roster.note_condition(now, name, name == "3" ? last : others);
+      }
+      roster.review_room(now, 1);
+      roster.review_slots(1);
+    }
+  }
+
+  Time now = Time{} + 1h;
+  Roster roster;
+};
+
+TEST_F(ThreeNodes, AnEdgeWithoutKeysIsNoReserveUnlessNoneHasAny) {
+  run(NodeRole::kEdge, {}, {.keyless = true});
+  EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
+  run(NodeRole::kEdge, {.keyless = true}, {.keyless = true});
+  EXPECT_NEAR(roster.newcomer_level(), 2.0 / 3, 0.001);
+  EXPECT_EQ(roster.order_drain(now, "1", true), std::nullopt);
+}
+
+TEST_F(ThreeNodes, AnEdgeWithoutLecturesIsNoReserveIfAnotherSaysThatItHasSome) {
+  for (const auto others : {std::optional<bool>(), std::optional(false)}) {
+    run(NodeRole::kEdge, {.has_lectures = others}, {.has_lectures = false});
+    EXPECT_NEAR(roster.newcomer_level(), 2.0 / 3, 0.001);
+  }
+  run(NodeRole::kEdge, {.has_lectures = true}, {.has_lectures = false});
+  EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
+}
+
+TEST_F(ThreeNodes, NoDrainLeavesOnlyAServerWithoutLectures) {
+  run(NodeRole::kStream, {.has_lectures = true}, {.has_lectures = false});
+  EXPECT_EQ(roster.order_drain(now, "1", true), std::nullopt);
+  EXPECT_NE(roster.order_drain(now, "2", true), std::nullopt);
+}
+
+TEST_F(ThreeNodes, AnUnreadyServersSlotsAreNotFree) {
+  roster.join(now, {.name = "edge", .role = NodeRole::kEdge}, 4, std::nullopt);
+  run(NodeRole::kStream, {}, {.obstacle = "cannot read the lectures"}, 500);
+  EXPECT_TRUE(roster.short_of_slots());
+}
+
 }  // namespace
 }  // namespace convoy

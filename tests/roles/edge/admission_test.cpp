@@ -223,6 +223,27 @@ TEST_F(AdmittingToASlide, AClassThatIsKeptApartStillLeavesAnEdgeThatDrains) {
   EXPECT_FALSE(clients.front().told<wire::Handover>().empty());
 }
 
+struct EmptyLibrary : BenchLibrary {
+  std::optional<LectureInfo> find(LectureId, Rendition) const override { return {}; }
+  bool empty() const override { return true; }
+};
+
+TEST_F(Admitting, AServerOnABareMountPointHasNoRoomForAnybody) {
+  EmptyLibrary empty;
+  Host& host = world.host("bare");
+  StreamServer bare(host, empty, 10);
+  host.listen_for_nodes(bare);
+  host.add_actor(bare);
+  directory.servers.push_back({"bare", "bare"});
+  start(2, 10);
+  for (Frame i = 0; i < 30; ++i) play(i * 2000);
+  world.run_for(2s);
+  EXPECT_EQ(streams_served(), 10U);
+  const Client& late = play(70'000);
+  world.run_for(1s);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).reason, RefusalReason::kNoSlot);
+}
+
 TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
   struct Lost : BenchLibrary {
     std::optional<LectureInfo> find(LectureId, Rendition) const override { return {}; }
