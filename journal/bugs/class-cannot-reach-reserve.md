@@ -1,14 +1,16 @@
-# In a large, full cluster, a class cannot reach the reserve
+# In a large, full cluster, a class could not reach the reserve
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** `refused` has a new field, `also_try`. With no director and no room anywhere, a victim makes up to three more handshakes in each round
 
 An independent tester (a model) found it. Forty edges were full, and the director died, and then the edge that held a class of 35. Up to ten of the class stood still until the run ended, although the survivors had room for 190. With the director alive, the longest gap was 2.7 to 3.0 s.
 
-**Cause.** Each of n edges keeps 1/n of the reserve, and companions all get the same two or three successors. A refusal names no edge with room, and an edge that fills up changes no route.
+**Cause.** Each of n edges keeps 1/n of the reserve, and companions all get the same two or three successors. A refusal named no edge with room, and an edge that fills up changes no route.
 
-**Tried.** `Router::route_for_page` added one more edge to each band, ranked by the student's own hash. The test below then passed. With a class of 30, on lectures 2001 to 2008, broken promises fell from 36 in eight runs to 1, and runs with any from eight to one. It was not kept: a student whose own edge is a full successor, or the dead edge, still has nowhere to go. It was tried neither with random seeds nor with the web player, which has four choices and may not reach a fifth.
+**Fix.** An edge that refuses a victim names another that its map does not show as spent, picked by a hash of the connection and the request. Both players ask up to three of those after the route's edges, and before one that they suspect, whose silence would use up the round.
+Routes are unchanged, so companions still meet while there is room. A page that still runs 3915fcf's player ignores the field.
 
-**Most promising.** Leave routes alone, so that companions still meet. When every edge of its route has refused owed demand with `edge_full`, and not `everywhere`, a player goes on at once through all the other edges, in a random order of its own. Nearly every edge has room, so one more try is usually enough. Both players need the list: the web player can fetch `/v1/map` as in `Api.findEdges`, and `EdgeChooser` needs it from its host. Each such viewer opens a stream, which the stream servers' reserve must cover.
+**What failed.** One more edge in each band of a page's route, ranked by the student's hash, left one run in eight with a broken promise: that edge could be a full successor, or the dead one.
+Having players fetch the whole map was dropped on paper. It adds a request in the middle of a failure, and the refusing edge has the map already.
 
-**Test.** `KnownBug.AClassCannotReachTheReserveOfALargeFullCluster` in `tests/simulation/overload_test.cpp`. A first version started the class at frame 0 and showed nothing, probably because an unplaced lecture starts on many edges.
+**Tests.** `Overload.AClassReachesTheReserveOfALargeFullClusterWithNoDirector`, which was a `KnownBug`, and three scenarios in `tests/scenarios/refusals.txt`. A first version started the class at frame 0 and showed nothing, probably because an unplaced lecture starts on many edges.

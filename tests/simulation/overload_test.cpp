@@ -99,7 +99,7 @@ TEST(KnownBug, AReserveOfOneSlotLetsAScreenStall) {
 }
 
 // Every edge keeps a small part of the reserve, and a class's route names a few of them.
-TEST(KnownBug, AClassCannotReachTheReserveOfALargeFullCluster) {
+TEST(Overload, AClassReachesTheReserveOfALargeFullClusterWithNoDirector) {
   constexpr int kEdges = 40;
   constexpr int kEdgeHolds = 40;
   constexpr std::size_t kFrameBytes = 1000;
@@ -122,8 +122,7 @@ TEST(KnownBug, AClassCannotReachTheReserveOfALargeFullCluster) {
   simulation.run_until(20s);
   cluster.kill(shared);
   simulation.finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(students), IsEmpty()),
-                          "no frame for");
+  EXPECT_THAT(simulation.broken_promises(students), IsEmpty());
 }
 
 TEST(Overload, AClassThatChangesSpeedWithVideoInHandNeedsOneStream) {

@@ -37,7 +37,7 @@ class ScriptedEdge {
 }
 
 class Stage implements Environment {
-  private readonly edges = { a: new ScriptedEdge(), b: new ScriptedEdge() };
+  private readonly edges = { a: new ScriptedEdge(), b: new ScriptedEdge(), c: new ScriptedEdge() };
   private readonly pending: (() => void)[] = [];
   private readonly shown: { frame: number; at: number }[] = [];
   private viewing?: Viewing;
@@ -68,7 +68,7 @@ class Stage implements Environment {
   perform(line: string): void {
     const [word = "", ...rest] = line.split(" ");
     const value = Number(rest[0]);
-    if (word === "a" || word === "b") return this.direct(this.edges[word], rest);
+    if (word === "a" || word === "b" || word === "c") return this.direct(this.edges[word], rest);
     if (word === "play") this.play(value);
     else if (word === "seek") this.viewing!.seek(value);
     else if (word === "speed") this.viewing!.setSpeed(value);
@@ -95,7 +95,8 @@ class Stage implements Environment {
       case "refuses": {
         const reason = first as RefusalReason;
         const [retry_ms, everywhere] = [Number(rest[0] ?? 1000), rest[1] === "everywhere"];
-        return this.say(edge, { type: "refused", request, reason, retry_ms, everywhere });
+        const also_try = everywhere ? undefined : rest[1];
+        return this.say(edge, { type: "refused", request, reason, retry_ms, everywhere, also_try });
       }
       case "idles":
         for (let left = Number(first); left > 0; left -= 1000) {

@@ -54,6 +54,8 @@ class EdgeDirectory {
                                         double /*position*/) const {
     return std::nullopt;
   }
+  // One of the other edges that have not spent their part of the reserve, picked by `hash`.
+  virtual std::optional<Address> spare_edge(std::uint64_t /*hash*/) const { return std::nullopt; }
   // If this edge holds far more than its share of the viewers, how many it should hand over.
   virtual std::size_t surplus() const { return 0; }
   // With this many viewers it is too crowded to take a seek from another edge's viewer, who has a

@@ -102,6 +102,14 @@ std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_fr
       router_.refuge(config_.self.name, cluster_clock(now), group, lecture_frames, position));
 }
 
+std::optional<Address> Member::spare_edge(std::uint64_t hash) const {
+  std::vector<const NodeInfo*> spare;
+  for (const NodeInfo& edge : router_.edges()) {
+    if (edge.name != config_.self.name && !edge.spent) spare.push_back(&edge);
+  }
+  return address_of(spare.empty() ? nullptr : spare[hash % spare.size()]);
+}
+
 bool Member::others_have_room() const {
   // A map that nobody keeps up says nothing about the others.
   return !joined_ || std::ranges::any_of(router_.edges(), [this](const NodeInfo& edge) {

@@ -85,6 +85,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     return router_.is_stray(config_.self.name, cluster_clock(now), group, lecture_frames, position,
                             suspected);
   }
+  std::optional<Address> spare_edge(std::uint64_t hash) const override;
   bool others_have_room() const override;
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }

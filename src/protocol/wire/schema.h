@@ -129,6 +129,7 @@ void fields(auto& io, Is<Refused> auto& refused) {
   io.required("retry_ms", refused.retry);
   io.optional("short_of", refused.short_of);
   io.optional("everywhere", refused.everywhere);
+  io.optional("also_try", refused.also_try);
 }
 
 void fields(auto& io, Is<Saved> auto& saved) {

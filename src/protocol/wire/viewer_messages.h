@@ -153,6 +153,7 @@ struct Refused {
   Duration retry{};
   Shortage short_of = Shortage::kNone;
   bool everywhere = false;  // The whole cluster is full, so no other edge is worth asking.
+  Address also_try;         // For a victim: an edge that may have room if the route's have none.
 };
 
 struct Ended {};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/routing/hashing.h"
+
 namespace convoy {
 namespace {
 
@@ -254,8 +256,12 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   const bool everywhere = reason == RefusalReason::kEdgeFull && short_of != Shortage::kNone &&
                           !placed_elsewhere && request.demand == Demand::kNew &&
                           !directory_.others_have_room();
-  sender_.tell(now, viewer,
-               wire::Refused{request.play.request, reason, retry, short_of, everywhere});
+  wire::Refused refused{request.play.request, reason, retry, short_of, everywhere};
+  // Every edge keeps a small part of the reserve, and companions' routes all name the same few.
+  if (victim && reason == RefusalReason::kEdgeFull && !viewer.fed()) {
+    refused.also_try = directory_.spare_edge(mix(viewer.round, request.play.request)).value_or("");
+  }
+  sender_.tell(now, viewer, refused);
 }
 
 void Connections::stop_waiting(Viewer& viewer) {

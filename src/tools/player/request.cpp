@@ -1,8 +1,13 @@
 #include "tools/player/request.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace convoy::player {
+namespace {
+// Each costs a handshake in every round, also when no edge has room.
+constexpr std::size_t kMostExtras = 3;
+}  // namespace
 
 Request::Request(Context& context, Time now, const wire::Play& play, std::vector<Address> edges,
                  bool urgent)
@@ -36,6 +41,14 @@ void Request::on_edge_full(Time now, const wire::Refused& refused) {
   if (play_.reason == wire::PlayReason::kRecover) {
     refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + timing::kHedge);
   }
+}
+
+void Request::also_try(Time now, const Address& edge, const EdgeChooser& chooser) {
+  const auto suspect = [&](const Address& each) { return chooser.suspects(now, each); };
+  if (extras_.size() == kMostExtras || suspect(edge) || std::ranges::count(edges_, edge) != 0)
+    return;
+  extras_.push_back(edge);
+  edges_.insert(std::ranges::find_if(edges_ | std::views::drop(next_edge_), suspect), edge);
 }
 
 std::vector<Address> Request::silent_edges(Time asked_by) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,6 +36,10 @@ class Request {
   // leads there.
   void advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser);
   void on_edge_full(Time now, const wire::Refused& refused);
+  // For an edge that a refusal names. The first few are asked after the route's, but before
+  // suspects.
+  void also_try(Time now, const Address& edge, const EdgeChooser& chooser);
+  bool is_on_route(const Address& edge) const { return std::ranges::count(extras_, edge) == 0; }
   void ask_no_others() { edges_.resize(next_edge_); }
   // A handover of a stream names a time, and a handshake in a crowd may take any time. So it is
   // sent by this call, once its link is open.
@@ -59,6 +64,7 @@ class Request {
   Context& context_;
   wire::Play play_;
   std::vector<Address> edges_;
+  std::vector<Address> extras_;
   Time answer_by_;
   Time refuse_at_;
   std::optional<wire::Refused> edge_full_;

@@ -70,7 +70,11 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
     kept_.close_all();
     request_->ask_no_others();
   }
-  if (auto refuser = request_->release(link); refuser && asking()) kept_.keep(std::move(refuser));
+  auto refuser = request_->release(link);
+  if (asking()) {
+    if (refuser && request_->is_on_route(refuser->address())) kept_.keep(std::move(refuser));
+    if (!refused.also_try.empty()) request_->also_try(now, refused.also_try, chooser_);
+  }
   // An edge whose clock is slow does not find a lecture that has just been released.
   const bool others_may_admit =
       refused.reason == wire::RefusalReason::kNotFound ||

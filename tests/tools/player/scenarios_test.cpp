@@ -39,6 +39,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
   void perform(std::istream& line) {
     const auto word = take<std::string>(line);
     if (word == "a" || word == "b") return direct(word == "a" ? a : b, line);
+    if (word == "c" && c_) return direct(*c_, line);
     if (word == "play") return player->play(now(), 7, take<Frame>(line));
     if (word == "seek") return player->seek(now(), take<Frame>(line));
     if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
@@ -88,11 +89,15 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       progress_[&edge].due = kNever;
       edge.admit();
     } else if (verb == "refuses") {
-      say(edge, {{"type", "refused"},
-                 {"request", edge.plays.back().request},
-                 {"reason", take<std::string>(line)},
-                 {"retry_ms", take<int>(line, 1000)},
-                 {"everywhere", take<std::string>(line) == "everywhere"}});
+      nlohmann::json refused{{"type", "refused"},
+                             {"request", edge.plays.back().request},
+                             {"reason", take<std::string>(line)},
+                             {"retry_ms", take<int>(line, 1000)}};
+      const auto last = take<std::string>(line);
+      refused["everywhere"] = last == "everywhere";
+      if (!last.empty() && last != "everywhere") refused["also_try"] = last;
+      if (last == "c" && !c_) c_.emplace(world, "c");
+      say(edge, refused);
     } else if (verb == "idles") {
       for (int left = take<int>(line); left > 0; left -= 1000) {
         edge.say(wire::Beat{});
@@ -176,6 +181,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
   }
 
   std::map<ScriptedEdge*, Progress> progress_;
+  std::optional<ScriptedEdge> c_;  // Made when a refusal first names it.
   std::size_t marked_ = 1;
 };
 

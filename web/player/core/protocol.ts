@@ -116,6 +116,8 @@ export type EdgeMessage =
       short_of?: string;
       /** The whole cluster is full, so no other edge is worth asking. */
       everywhere?: boolean;
+      /** For a victim: an edge that may have room if the route's have none. */
+      also_try?: string;
     }
   | { type: "saved"; sequence: number; position: number; epoch: number }
   | ({ type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" } & Stored)

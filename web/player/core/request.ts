@@ -9,6 +9,8 @@ import { ANSWER_BY_MS, GIVE_UP_MS, HEDGE_MS, SILENCE_MS } from "./timing.js";
 // The range of `within_ms` in the protocol.
 const USUAL_WITHIN_MS = 300;
 export const LEAST_WITHIN_MS = 50;
+// Each costs a handshake in every round, also when no edge has room.
+const MOST_EXTRAS = 3;
 
 interface Attempt {
   link: Link;
@@ -25,6 +27,8 @@ export class Request {
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
   private attempts: Attempt[] = [];
+  private readonly route: string[];
+  private readonly extras = new Set<string>();
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
   private readonly answerBy: number;
@@ -40,6 +44,7 @@ export class Request {
     private readonly edges: string[],
     private readonly urgent: boolean,
   ) {
+    this.route = [...edges];
     this.answerBy = urgent ? environment.now() + ANSWER_BY_MS : Infinity;
     this.refuseAt = urgent ? this.answerBy : environment.now() + SILENCE_MS + USUAL_WITHIN_MS;
   }
@@ -104,6 +109,19 @@ export class Request {
 
   get timed(): boolean {
     return this.play.reason === "handover" && this.play.feed === true;
+  }
+
+  /** For an edge that a refusal names. The first few go after the route's, but before suspects. */
+  alsoTry(edge: string, routes: Routes): void {
+    const listed = this.extras.has(edge) || this.isOnRoute(edge);
+    if (this.extras.size === MOST_EXTRAS || routes.suspects(edge) || listed) return;
+    this.extras.add(edge);
+    const suspect = this.edges.findIndex((each) => routes.suspects(each));
+    this.edges.splice(suspect < 0 ? this.edges.length : suspect, 0, edge);
+  }
+
+  isOnRoute(edge: string): boolean {
+    return this.route.includes(edge);
   }
 
   askNoOthers(): void {

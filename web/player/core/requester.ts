@@ -124,8 +124,9 @@ export class Requester {
       this.kept.closeAll();
       this.request.askNoOthers();
     }
-    if (!this.asking) this.request.giveUpOn(link);
+    if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
+    if (this.asking && refused.also_try) this.request.alsoTry(refused.also_try, this.routes);
     // An edge whose clock is slow does not find a lecture that has just been released.
     const othersMayAdmit =
       refused.reason === "not_found" || (refused.reason === "edge_full" && !refused.everywhere);
