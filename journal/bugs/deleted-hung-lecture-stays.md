@@ -1,12 +1,12 @@
-# A lecture whose description hung stays unreadable after it is deleted
+# A lecture whose description hung stayed unreadable after it was deleted
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, in trying [the fix](lagging-reread-undoes-change.md) that caused it. 3915fcf does not have it. A search with no match gets 503 until the read returns or the node restarts.
+An independent tester (a model) found it, in trying earlier fixes. `convoy status` kept naming the lecture, and its play got `edge_full` for `not_found`.
 
-**Cause.** `CatalogueScanner::list` keeps the stamp of an entry that the listing lacks, so the reader never looks again.
+**Cause.** An entry that the listing lacked kept its listed stamp. That matched the hung read, so the file was never looked for again.
 
-**Fix.** None yet. The earlier fix stays, as the bug that it mended opened closed lectures.
+**Fix.** A listing that lacks a lecture clears its listed stamp.
 
-**Test.** None in the project yet.
+**Test.** `CatalogueScannerTest.ALectureThatIsDeletedWhileItsDescriptionHangsIsGone`. The script and its control exit 0.

@@ -1,12 +1,12 @@
-# Restoring a bucket closes each lecture that was edited since for 32 s
+# Restoring a bucket closed each lecture edited since the backup for 32 s
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a restore that changes courses, release or files still closes that lecture for half a minute
 
-An independent tester (a model) found it, in trying [the fix](lagging-reread-undoes-change.md) that caused it. 3915fcf does not have it. `older-read-closes-lecture` has the same cause: a read that lags by two edits closes the lecture for as long as it lags.
+An independent tester (a model) found it, in trying earlier fixes. After an edit of the title was undone from a backup, 32 of 40 plays were refused.
 
-**Cause.** An answer that goes back leaves the entry marked as outdated, so the description in hand is withheld. Refusing may be right, as the node knows of a newer one, but the manual says otherwise.
+**Cause.** The listing marked the lecture as outdated, and the older answer was put aside without clearing that.
 
-**Fix.** None yet. The earlier fix stays, as the bug that it mended opened closed lectures.
+**Fix.** The description in hand stays in use if the listing alone told of the change, the read has the listed stamp, and both descriptions have the same courses, release and files. Otherwise refusing is the only safe answer: a restore and a lag look alike, and either description may be the one that closes the lecture.
 
-**Test.** None in the project yet.
+**Test.** `LaggingStoreTest.ARestoreKeepsALectureOpenIfBothDescriptionsDo`. `ARestoreOfAClosedDescriptionClosesTheLectureAtOnce` guards the other side. The script and its control exit 0.

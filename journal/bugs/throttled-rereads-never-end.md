@@ -1,12 +1,12 @@
-# After a start, a node asks a throttling store without end
+# A node asked a throttling store for the same descriptions with no end
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a repeated read that fails raises no alarm while others are answered
 
-An independent tester (a model) found it, in trying [the fix](lagging-reread-undoes-change.md) that caused it. 3915fcf does not have it. With 50 requests a second allowed, it made 190, called the library unreadable, and refused 4 of 30 cold starts.
+An independent tester (a model) found it, in trying earlier fixes. After a start, with 200 lectures in the log and 50 requests a second allowed, an idle node sent 190 a second and called the library unreadable.
 
-**Cause.** The log's 200 lectures are read as one batch, and one refusal discards every answer. The tester suggests keeping those that came, and taking no failed suspicion for an outage.
+**Cause.** One failed read threw away every answer of its batch, so all were asked for again in each scan.
 
-**Fix.** None yet. The earlier fix stays, as the bug that it mended opened closed lectures.
+**Fix.** The answers that came are kept. A failure is an outage only if the batch is of known changes, or got no answer. A cap on reads in each scan was weighed, but would delay edits in a store that lags. So the bursts remain, but end: in the script 2 of 30 cold starts were still refused, a minute after the start.
 
-**Test.** None in the project yet.
+**Test.** `LaggingStoreTest.ThrottledRereadsAreNoOutageAndComeToAnEnd`. The script and its control exit 0.

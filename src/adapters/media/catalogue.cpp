@@ -43,6 +43,11 @@ bool Catalogue::unsure_of(LectureId id) const {
          (trouble || !listed || unreadable.contains(id));
 }
 
+void CatalogueScanner::Entry::outdate(const std::optional<std::string>& listed) {
+  only_sign = !outdated || only_sign == listed ? listed : std::nullopt;
+  outdated = true;
+}
+
 std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
   try {
     const std::string mark = storage_.change_mark();
@@ -70,7 +75,8 @@ void CatalogueScanner::follow(const std::string& mark) {
   const Storage::Changes changes = storage_.changed_between(mark_, mark);
   suspect_watched();
   for (const LectureId id : changes.made) {
-    entries_[id].outdated = touched_ = true;
+    entries_[id].outdate();
+    touched_ = true;
     watch(id);
   }
   for (const LectureId id : changes.earlier) watch(id);
@@ -130,14 +136,19 @@ void CatalogueScanner::list() {
     if (!listed_ && !all_removed({claimed.begin(), claimed.end()})) return;
   }
   for (auto& [id, entry] : entries_) {
-    if (!stamps.contains(id)) entry.outdated = touched_ = true;
+    if (stamps.contains(id)) continue;
+    entry.listed_stamp.clear();  // A read that hangs on the file that was there no longer counts.
+    entry.outdate();
+    touched_ = true;
   }
   for (const auto& [id, stamp] : stamps) {
     const auto [place, is_new] = entries_.try_emplace(id);
     Entry& entry = place->second;
     if (is_new) entry = {from_summary(summary, id, stamp), stamp};
     entry.listed_stamp = stamp;
-    if (!entry.lecture || entry.stamp != stamp) entry.outdated = touched_ = true;
+    if (entry.lecture && entry.stamp == stamp) continue;
+    entry.outdate(stamp);
+    touched_ = true;
   }
   listed_ = true;
 }
@@ -149,15 +160,20 @@ bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
 
 bool CatalogueScanner::read(const std::set<LectureId>& ids) {
   Storage::Stamps wanted;
+  bool known_change = false;
   for (const LectureId id : ids) {
+    known_change |= entries_.contains(id) && entries_.at(id).outdated;
     wanted[id] = entries_.contains(id) ? entries_.at(id).listed_stamp : "";
   }
   bool answered = false;
-  for (Reading& reading : reader_.read(std::move(wanted))) {
+  DescriptionReader::Answers answers = reader_.read(std::move(wanted));
+  for (Reading& reading : answers.readings) {
     ++reads_;
     answered |= !reading.problem;
     take(std::move(reading));
   }
+  // A store that throttles gives some in each scan, and the others stay suspected.
+  if (answers.outage && (known_change || !answered)) throw std::runtime_error(*answers.outage);
   return answered;
 }
 
@@ -165,6 +181,7 @@ void CatalogueScanner::take(Reading reading) {
   const LectureId id = reading.id;
   if (goes_back(reading) && ++older_answers_[id] <= kScansToSettle) {
     suspected_.insert(id);
+    keep_open_if_restored(reading);
     return;
   }
   suspected_.erase(id);
@@ -181,7 +198,7 @@ void CatalogueScanner::take(Reading reading) {
   const std::string stamp = reading.stamp.value_or(entry.listed_stamp);
   if (reading.problem) {
     if (!entry.outdated && entry.lecture && stamp == entry.stamp) return;
-    entry.outdated = true;
+    entry.outdate();
     if (latest_->unreadable.contains(id)) return;
     spdlog::error("cannot read the description of lecture {}: {}", id, *reading.problem);
   } else {
@@ -208,6 +225,21 @@ bool CatalogueScanner::goes_back(const Reading& reading) const {
   // Without an entry, neither the log nor a listing has said that it is there.
   return removed_.contains(reading.id) ||
          (entry == entries_.end() && storage_.confirms_removal(reading.id));
+}
+
+// The listing and the read show the same older description, so either that or the one in hand is
+// right. Any other sign of a change may be of an edit that closed the lecture.
+void CatalogueScanner::keep_open_if_restored(const Reading& older) {
+  const auto place = entries_.find(older.id);
+  if (place == entries_.end() || !place->second.lecture || !older.lecture) return;
+  Entry& entry = place->second;
+  if (!entry.outdated || !entry.only_sign || entry.only_sign != older.stamp) return;
+  if (entry.lecture->courses == older.lecture->courses &&
+      entry.lecture->release == older.lecture->release &&
+      entry.lecture->files() == older.lecture->files()) {
+    entry.outdated = false;
+    touched_ = true;
+  }
 }
 
 void CatalogueScanner::publish(std::optional<std::string> trouble) {

@@ -48,6 +48,10 @@ class CatalogueScanner {
     std::string stamp;                       // That one's.
     std::string listed_stamp;
     bool outdated = false;  // It is known to have changed, and has not been read since.
+    // If all that tells of that change is a listed stamp, that stamp.
+    std::optional<std::string> only_sign;
+
+    void outdate(const std::optional<std::string>& listed = std::nullopt);
   };
 
   void follow(const std::string& mark);
@@ -55,10 +59,12 @@ class CatalogueScanner {
   bool all_removed(std::set<LectureId> ids) const;
   void watch(LectureId id);
   void suspect_watched();
-  // Whether the storage gave any answer but damage.
+  // Whether the storage gave any answer but damage. Throws if it is away, or fails on one that is
+  // outdated. The answers that came are kept.
   bool read(const std::set<LectureId>& ids);
   void take(Reading reading);
   bool goes_back(const Reading& reading) const;
+  void keep_open_if_restored(const Reading& older);
   void publish(std::optional<std::string> trouble);
 
   const Storage& storage_;

@@ -94,7 +94,7 @@ DescriptionReader::DescriptionReader(const Storage& storage) : storage_(storage)
 
 DescriptionReader::~DescriptionReader() = default;
 
-std::vector<Reading> DescriptionReader::read(Storage::Stamps wanted) {
+DescriptionReader::Answers DescriptionReader::read(Storage::Stamps wanted) {
   std::vector<Reading> readings;
   // Reads that hang may take all of a batch's threads, so the next takes what that has not begun.
   for (;;) {
@@ -109,14 +109,20 @@ std::vector<Reading> DescriptionReader::read(Storage::Stamps wanted) {
       }
     }
     if (hung >= kMostHung) throw std::runtime_error("it does not answer");
-    if (wanted.empty()) return readings;
+    if (wanted.empty()) return {.readings = std::move(readings)};
     Batch& batch = batches_.emplace_back(storage_, wanted);
-    // Requests to a store have time limits of their own.
-    storage_.remote() ? batch.wait() : batch.wait_while_reads_return();
+    std::optional<std::string> outage;
+    try {
+      // Requests to a store have time limits of their own.
+      storage_.remote() ? batch.wait() : batch.wait_while_reads_return();
+    } catch (const s3::Unavailable& error) {
+      outage = error.what();
+    }
     for (Reading& reading : batch.close()) {
       wanted.erase(reading.id);
       readings.push_back(std::move(reading));
     }
+    if (outage) return {std::move(readings), std::move(outage)};
   }
 }
 

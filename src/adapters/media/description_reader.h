@@ -20,13 +20,17 @@ class DescriptionReader {
     bool removed = false;  // The storage confirms that it is gone.
   };
 
+  struct Answers {
+    std::vector<Reading> readings;
+    std::optional<std::string> outage;  // Why the storage did not give the rest.
+  };
+
   explicit DescriptionReader(const Storage& storage);
   // Waits for reads that hang.
   ~DescriptionReader();
 
-  // Those with these ids, and as far as is known these stamps. Blocks. Throws if the storage is
-  // away, or too many hang.
-  std::vector<Reading> read(Storage::Stamps wanted);
+  // Those with these ids, and as far as is known these stamps. Blocks. Throws if too many hang.
+  Answers read(Storage::Stamps wanted);
 
  private:
   class Batch;

@@ -284,6 +284,20 @@ TEST_F(CatalogueScannerTest, TellsAnEmptyMountPointFromALibraryWhoseLecturesWere
   EXPECT_FALSE(CatalogueScanner(folder).scan()->unsure_of(id));
 }
 
+TEST_F(CatalogueScannerTest, ALectureThatIsDeletedWhileItsDescriptionHangsIsGone) {
+  const fs::path pipe = scratch / "pipe";
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  const LectureId hung = publish(1);
+  publish(1);
+  fs::remove(folder.path_of(hung) / "lecture.json");
+  fs::create_hard_link(pipe, folder.path_of(hung) / "lecture.json");
+  CatalogueScanner scanner(folder);
+  EXPECT_TRUE(scanner.scan()->unsure_of(hung));
+  fs::remove_all(folder.path_of(hung));
+  EXPECT_FALSE(soon(scanner)->unsure_of(hung));
+  const File release(pipe, O_RDWR);
+}
+
 TEST_F(CatalogueScannerTest, MoreHungDescriptionsThanThreadsHideNoSoundOne) {
   const fs::path pipe = scratch / "pipe";
   ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);

@@ -1,5 +1,10 @@
 // The scanner against a store whose every answer the test chooses.
 
+#include <gtest/gtest-spi.h>
+
+#include <atomic>
+#include <limits>
+
 #include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/change_log.h"
@@ -31,9 +36,10 @@ class ScriptedStore : public Bucket {
   }
 
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override {
-    if (away) throw s3::Unavailable("no answer");
+    if (away || allowance-- <= 0) throw s3::Unavailable("no answer");
     if (!given.contains(id)) throw NoSuchLecture(id, name());
     Lecture lecture{.id = id, .title = std::to_string(given.at(id))};
+    if (closed == given.at(id)) lecture.release = std::numeric_limits<std::int32_t>::max();
     if (damaged) throw Damaged("a bad block", lecture.title);
     while (lecture.edits.size() < given.at(id)) lecture.edits.push_back(lecture.edits.size());
     return {lecture, lecture.title};
@@ -48,6 +54,8 @@ class ScriptedStore : public Bucket {
   Versions listed;
   Versions given;
   std::set<LectureId> gone;
+  std::optional<std::uint32_t> closed;  // The version that is not released.
+  mutable std::atomic<int> allowance = std::numeric_limits<int>::max();  // Of reads.
   bool away = false;
   bool damaged = false;
 
@@ -85,6 +93,63 @@ TEST_F(LaggingStoreTest, AnOlderAnswerUndoesNoChangeUnlessItLasts) {
   for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "1");
   store.given[kId] = 0;
   EXPECT_EQ(title_after(kAMinute), "0") << "it was restored by hand";
+}
+
+TEST_F(LaggingStoreTest, ARestoreKeepsALectureOpenIfBothDescriptionsDo) {
+  const ChangeLog backup = store.log;
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(kAMinute), "1");
+  store.log = backup;
+  store.listed[kId] = store.given[kId] = 0;
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_NE(title_after(1), "none");
+  EXPECT_EQ(title_after(1), "0");
+}
+
+TEST_F(LaggingStoreTest, ARestoreOfAClosedDescriptionClosesTheLectureAtOnce) {
+  store.closed = 0;
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(kAMinute), "1");
+  store.listed[kId] = store.given[kId] = 0;
+  scanner.distrust_mark();
+  EXPECT_EQ(title_after(1), "none");
+}
+
+TEST_F(LaggingStoreTest, AReadThatLagsByTwoEditsOpensNoLectureThatTheSecondClosed) {
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(kAMinute), "1");
+  store.closed = 2;
+  store.write(kId, 2);
+  store.listed[kId] = store.given[kId] = 0;
+  EXPECT_EQ(title_after(1), "none");
+  scanner.distrust_mark();
+  EXPECT_EQ(title_after(5), "none");
+  store.listed[kId] = store.given[kId] = 2;
+  EXPECT_EQ(title_after(1), "2");
+}
+
+using KnownBugOfALaggingStore = LaggingStoreTest;
+
+// The node gets the same answers as in the test above.
+TEST_F(KnownBugOfALaggingStore, AReadThatLagsByTwoHarmlessEditsClosesTheLecture) {
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(kAMinute), "1");
+  store.write(kId, 2);
+  store.listed[kId] = store.given[kId] = 0;
+  const std::string title = title_after(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, "1"), "none");
+}
+
+TEST_F(LaggingStoreTest, ThrottledRereadsAreNoOutageAndComeToAnEnd) {
+  constexpr int kAllowance = 50;
+  for (LectureId id = kId; id < kId + 200; ++id) store.write(id, 0);
+  scanner.scan();
+  store.given[kId + 199] = 1;
+  for (int scan = 0; scan < kAMinute; ++scan) {
+    store.allowance = kAllowance;
+    ASSERT_FALSE(scanner.scan()->trouble);
+  }
+  EXPECT_EQ(store.allowance, kAllowance);
+  EXPECT_EQ(scanner.scan()->lectures.at(kId + 199)->title, "1");
 }
 
 TEST_F(LaggingStoreTest, AnOlderAnswerBringsNoRemovedLectureBack) {
