@@ -7,6 +7,6 @@ It was a tester's lead, from reading, and a test confirmed it. The player shows 
 
 **Cause.** The export knew eight names.
 
-**Fix.** It asks libxml2, which knows HTML 4's 253. Names that only HTML 5 has stay as they were typed.
+**Fix.** It asks libxml2, which knows HTML 4's 253. [A later fix](named-characters-left-raw.md) added those of HTML 5.
 
 **Test.** `ExportTest.WritesANamedCharacterAsThePlayerShowsIt`, which failed without the fix.

@@ -1,6 +1,6 @@
 find_package(absl REQUIRED)
 find_package(ICU REQUIRED COMPONENTS uc)
-find_package(LibXml2 REQUIRED)
+find_library(GUMBO gumbo REQUIRED)
 convoy_library(ingest convoy_core convoy_csv convoy_media absl::time ICU::uc
-               LibXml2::LibXml2 nlohmann_json::nlohmann_json)
+               ${GUMBO} nlohmann_json::nlohmann_json)
 target_compile_definitions(convoy_ingest PRIVATE XXH_INLINE_ALL)

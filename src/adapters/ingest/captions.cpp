@@ -6,6 +6,7 @@
 #include <boost/regex.hpp>
 #include <cmath>
 
+#include "adapters/ingest/character_reference.h"
 #include "adapters/ingest/text.h"
 #include "base/core/file.h"
 
@@ -46,7 +47,7 @@ const regex kBareOrder(
 const regex kStyleInSmallLetters(R"(r(?!default$)[a-z].*)");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
-    R"(|<\d[\d:]+\.\d{3}>|&(?:[A-Za-z]{2,8}\d{0,2}|#\d+|#x[0-9A-Fa-f]+);)|(</?[BIU]>)|(<)|(>)|(&))");
+    R"(|<\d[\d:]+\.\d{3}>|&(?:#\d+|#[xX][0-9A-Fa-f]+);)|(&[A-Za-z0-9]+;)|(</?[BIU]>)|[<>&])");
 
 [[noreturn]] void fail(std::size_t line, std::string_view problem) {
   throw std::runtime_error(fmt::format("line {}: {}", line + 1, problem));
@@ -88,12 +89,19 @@ std::string unless_styling(const boost::smatch& match, bool styled_file) {
 }
 
 // Any sign that is not WebVTT's own markup is the author's text, as in "x < 3" or "vector<int>".
+std::string escaped_unless_markup(const boost::smatch& match) {
+  std::string found = match.str();
+  if (match[1].matched || (match[2].matched && !referenced_text(found).empty())) return found;
+  if (match[3].matched) return boost::to_lower_copy(found);
+  return found == "<" ? "&lt;" : found == ">" ? "&gt;" : "&amp;" + found.substr(1);
+}
+
 std::string as_cue_text(const std::string& line, bool styled_file) {
   const auto text_of = [&](const boost::smatch& match) {
     return unless_styling(match, styled_file);
   };
   return boost::regex_replace(boost::regex_replace(line, kFontOrGroup, text_of), kMarkupOrSign,
-                              R"((?1$1)(?2\L$2\E)(?3&lt;)(?4&gt;)(?5&amp;))", boost::format_all);
+                              escaped_unless_markup);
 }
 
 // A file's habits settle what a line alone does not.

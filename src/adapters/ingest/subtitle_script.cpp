@@ -1,13 +1,12 @@
 #include "adapters/ingest/subtitle_script.h"
 
 #include <fmt/format.h>
-#include <libxml/HTMLparser.h>
 
-#include <boost/locale/encoding_utf.hpp>
 #include <boost/regex.hpp>
-#include <charconv>
 #include <map>
 #include <set>
+
+#include "adapters/ingest/character_reference.h"
 
 namespace convoy::media {
 namespace {
@@ -19,28 +18,15 @@ constexpr const char* kHead =
     "Style: Default,Arial,16,&Hffffff,2\n\n[Events]\n"
     "Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text\n";
 
-// Empty if it is not known.
-std::string character_named(const std::string& name) {
-  std::uint32_t code = 0;
-  if (name.starts_with('#')) {
-    const bool hexadecimal = name.starts_with("#x");
-    std::from_chars(name.data() + (hexadecimal ? 2 : 1), name.data() + name.size(), code,
-                    hexadecimal ? 16 : 10);
-  } else if (const auto* entity =
-                 htmlEntityLookup(reinterpret_cast<const xmlChar*>(name.c_str()))) {
-    code = entity->value;
-  }
-  return code < ' ' ? "" : boost::locale::conv::utf_to_utf<char>(std::u32string(1, code));
-}
-
 // The format has no escapes, so an order that does nothing parts a sign from what follows it.
 std::string script_text(const std::string& cue_text) {
-  static const boost::regex special(R"(<(/?)([biu])(?:\.[^<>]*)?>|<[^<>]*>|&(#?\w+);|[\\{\n])");
+  static const boost::regex special(R"(<(/?)([biu])(?:\.[^<>]*)?>|<[^<>]*>|(&#?\w+;)|[\\{\n])");
   return boost::regex_replace(cue_text, special, [](const boost::smatch& found) -> std::string {
     if (found[2].matched)
       return fmt::format("{{\\{}{:d}}}", found[2].str(), found[1].length() == 0);
-    std::string text = found[3].matched ? character_named(found[3]) : "";
-    if (text.empty()) {
+    std::string text = found[3].matched ? referenced_text(found[3]) : "";
+    if (text.empty() ||
+        (static_cast<unsigned char>(text[0]) < ' ' && text != "\n" && text != "\t")) {
       text = found.str();
       if (text.starts_with('<')) return "";
     }

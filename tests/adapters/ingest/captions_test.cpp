@@ -102,6 +102,11 @@ TEST_F(CaptionsTest, ACharactersNameMayEndInDigits) {
   EXPECT_EQ(text_of("x&sup2; &frac12;"), "x&sup2; &frac12;");
 }
 
+TEST_F(CaptionsTest, OnlyWhatHtmlHasAsAWholeNameIsACharacter) {
+  EXPECT_EQ(text_of("&rightarrow; &blk14; &#X41;"), "&rightarrow; &blk14; &#X41;");
+  EXPECT_EQ(text_of("p = &param; q = &next;"), "p = &amp;param; q = &amp;next;");
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},

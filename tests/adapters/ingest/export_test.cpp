@@ -1,7 +1,5 @@
 #include "adapters/ingest/export.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "adapters/ingest/fixture.h"
 #include "adapters/media/syncs.h"
 
@@ -99,17 +97,14 @@ TEST_F(ExportTest, WritesANamedCharacterAsThePlayerShowsIt) {
   EXPECT_THAT(read_file(file), HasSubstr("Café α < '1' R&Dx;"));
 }
 
-using KnownBugOfExport = ExportTest;
-
-TEST_F(KnownBugOfExport, ANameThatOnlyHtml5HasStaysAsItWasTyped) {
-  write_file(scratch / "a.vtt", "WEBVTT\n\n00:00.500 --> 00:01.500\nx &leq; 1\n");
+TEST_F(ExportTest, KnowsEveryKindOfNameThatHtmlHas) {
+  write_file(scratch / "a.vtt",
+             "WEBVTT\n\n00:00.500 --> 00:01.500\nx &leq; 1 &lstrok; &LeftRightArrow; &fjlig; "
+             "&semi; it&#146;s &lbrace;a&rbrace; p = &param;\n");
   const fs::path source = make("a.wav", "-f lavfi -i sine=d=3");
   export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.vtt"}}}).lecture.id,
              file);
-  const std::string exported = read_file(file);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exported.find("x ≤ 1") == std::string::npos)
-                              << "the name stays",
-                          "the name stays");
+  EXPECT_THAT(read_file(file), HasSubstr("x ≤ 1 ł ↔ fj ; it’s {a} p = &param;"));
 }
 
 TEST_F(ExportTest, TheFileAndThenItsNameAreOnTheDiskWhenItReturns) {
