@@ -7,6 +7,6 @@ An independent tester (a model) found it, in trying earlier fixes. After a clean
 
 **Cause.** The folder was listed again only when it had to be made.
 
-**Fix.** It is also listed when its first file is missing. Other files that are deleted alone come back only at the next start.
+**Fix.** It is also listed when its first file is missing. [A later fix](kept-recording-stays-lost.md) looks for every file.
 
 **Test.** `CachedLibraryTest.WhatARestartNeedsIsKeptAgainAfterTheCacheIsDeleted`.

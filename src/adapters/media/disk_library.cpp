@@ -88,7 +88,7 @@ class DiskLibrary::State : public BlockSource {
 
   void adopt(const std::shared_ptr<const Catalogue>& latest) {
     catalogue = kept_ ? std::make_shared<const Catalogue>(with_kept_recordings(*latest)) : latest;
-    if (kept_ && !latest->trouble) kept_->keep(*catalogue.load());
+    if (kept_ && latest->listed) kept_->keep(*catalogue.load());
   }
 
   // A stream server decides nothing by a description, and refuses a recording that is not the one

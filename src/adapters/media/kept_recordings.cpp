@@ -2,40 +2,50 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace convoy::media {
+namespace {
 
 namespace fs = std::filesystem;
 
+std::set<std::string> names_in(const fs::path& folder) {
+  std::set<std::string> names;
+  std::error_code failure;
+  for (fs::directory_iterator file(folder, failure), end; file != end; file.increment(failure)) {
+    names.insert(file->path().filename());
+  }
+  return names;
+}
+
+}  // namespace
+
 void KeptRecordings::keep(const Catalogue& catalogue) {
+  std::map<std::string, const Recording*> wanted;
+  names_.clear();
+  for (const auto& [id, lecture] : catalogue.lectures) {
+    const std::string name = fmt::format("{}-{:08x}", id, lecture->recording.standard().salt);
+    wanted[name] = &lecture->recording;
+    names_.insert(name);
+  }
   try {
-    if (fs::create_directories(folder_) || !names_ || lost()) {
-      std::set<std::string> found;
-      for (const auto& file : fs::directory_iterator(folder_)) found.insert(file.path().filename());
-      names_ = std::move(found);
+    fs::create_directories(folder_);
+    for (const std::string& name : names_in(folder_)) {
+      if (wanted.erase(name) == 0) fs::remove(folder_ / name);
     }
-    std::map<std::string, const Recording*> wanted;
-    for (const auto& [id, lecture] : catalogue.lectures) {
-      const Recording& recording = lecture->recording;
-      wanted[fmt::format("{}-{:08x}", id, recording.standard().salt)] = &recording;
-    }
-    std::erase_if(*names_, [&](const std::string& name) {
-      return !wanted.contains(name) && fs::remove(folder_ / name);
-    });
     for (const auto& [name, recording] : wanted) {
-      if (names_->contains(name)) continue;
       write_file(folder_ / "new", encode({.recording = *recording}));
       fs::rename(folder_ / "new", folder_ / name);
-      names_->insert(name);
     }
+    failing_ = false;
   } catch (const std::exception& error) {
+    if (std::exchange(failing_, true)) return;
     spdlog::warn("a start without the store may lack lectures: {}", error.what());
   }
 }
 
-bool KeptRecordings::lost() const {
-  std::error_code failure;
-  return names_ && !names_->empty() && !fs::exists(folder_ / *names_->begin(), failure);
-}
+bool KeptRecordings::lost() const { return !std::ranges::includes(names_in(folder_), names_); }
 
 Catalogue KeptRecordings::recall() const {
   Catalogue catalogue;

@@ -13,12 +13,13 @@ class KeptRecordings {
 
   void keep(const Catalogue& catalogue);
   Catalogue recall() const;
-  // It has been deleted since it was kept.
+  // Some of it has been deleted since, or could not be written.
   bool lost() const;
 
  private:
   const std::filesystem::path folder_;
-  std::optional<std::set<std::string>> names_;  // Of the files, once they have been listed.
+  std::set<std::string> names_;  // Of the files that should be there.
+  bool failing_ = false;
 };
 
 }  // namespace convoy::media

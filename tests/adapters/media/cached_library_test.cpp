@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include <fmt/format.h>
+
 #include "adapters/media/cached_source.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/media/kept_recordings.h"
@@ -266,6 +268,32 @@ TEST_F(CachedLibraryTest, WhatARestartNeedsIsKeptAgainAfterTheCacheIsDeleted) {
   ASSERT_TRUE(eventually(is_kept));
   fs::remove(*fs::directory_iterator(kept));
   EXPECT_TRUE(eventually(is_kept));
+}
+
+TEST_F(CachedLibraryTest, AnyOneKeptRecordingComesBackEvenDuringAnOutage) {
+  const std::array ids{add(1), add(1), add(1)};
+  start();
+  const fs::path kept = scratch / "cache+recordings";
+  const auto all_kept = [&] { return KeptRecordings(kept).recall().lectures.size() == ids.size(); };
+  for (const bool outage : {false, true}) {
+    store->absent = outage;
+    ASSERT_TRUE(eventually([&] { return library->trouble().has_value() == outage; }));
+    for (const LectureId id : ids) {
+      ASSERT_TRUE(eventually(all_kept));
+      ASSERT_TRUE(fs::remove(kept / fmt::format("{0}-{0:08x}", id)));
+    }
+    ASSERT_TRUE(eventually(all_kept));
+  }
+}
+
+TEST_F(CachedLibraryTest, RecordingsThatCouldNotBeKeptAreOnceTheDiskWorks) {
+  add(1);
+  const fs::path kept = scratch / "cache+recordings";
+  write_file(kept, "in the way");
+  start();
+  std::this_thread::sleep_for(300ms);  // Its first listings are over.
+  fs::remove(kept);
+  EXPECT_TRUE(eventually([&] { return KeptRecordings(kept).recall().listed; }));
 }
 
 }  // namespace
