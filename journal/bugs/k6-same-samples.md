@@ -1,7 +1,7 @@
 # K6: a list took an edited recording for its original
 
-**State:** fixed
-**Cost:** speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list
+**State:** partly fixed
+**Cost:** speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time
 
 It was a known limit, and an independent tester (a model) showed it. A WAV file with five seconds muted was `shared` with its
 original.
@@ -14,5 +14,10 @@ nothing twice, but it is no ground for sharing. If two different files of a list
 **Test.** `LectureListTest.RecordingsThatDifferInOneByteAreTwo` and `ALectureKnownOnlyBySamplesIsPresentButNotShared`. Both
 failed before the fix. The script and its control exit 0.
 
-What cannot be mended: a lecture that an older release added has only samples on record, so an edit in place that misses them
-all still reads as `present`. `KnownBug.AnEditThatMissesTheSamplesOfAnOlderLectureGoesUnnoticed` shows that.
+**Older lectures.** One that an older release added has only samples on record, so an edit in place that missed them read as `present`. Now the row fails if its file is newer than the lecture's files.
+A file that was only copied fails too, and the error says how to vouch for it. `EditedOlderLecture.ItsRowFailsUntilTheLectureIsReplaced` failed without that, and `tests/library` has the same in a bucket.
+
+**What is left.** An edit that misses the samples and whose time is no later than the lecture's files: it was made before the ingest, kept its time, or came before the library was copied. No record tells such a file from the original.
+Converting it again and comparing was tried: seven conversions of one file by three versions gave seven different pictures, also with one program on the same cores. Only the sound repeats.
+Failing every such row would be safe, but would break each list of an older release until every lecture is converted again, and no edit that changes a file's size is affected.
+`KnownBug.AnEditThatKeepsTheSamplesAndTimeOfAnOlderLecturesFileGoesUnnoticed` shows that.

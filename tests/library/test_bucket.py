@@ -4,6 +4,7 @@ import calendar
 import concurrent.futures
 import copy
 import json
+import os
 import re
 import shutil
 import signal
@@ -36,22 +37,26 @@ def first(pattern, *faults):
     return fault
 
 
+def rewrite(description, **changes):
+    file = json.loads(description.read_text())
+    file["lecture"] |= changes
+    text = json.dumps(file["lecture"], sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    description.write_text(json.dumps({**file, "checksum": zlib.crc32(text.encode())}))
+
+
 def large_folder(folder):
     """A copy of FORMAT_1 with 40 MB of frames."""
     shutil.copytree(FORMAT_1, folder)
     lecture = folder / "lectures/100000"
-    file = json.loads((lecture / "lecture.json").read_text())
-    fields, frames, offsets = file["lecture"], bytearray(), []
-    fields["frames"] = 1000
-    for number in range(fields["frames"]):
+    salt = json.loads((lecture / "lecture.json").read_text())["lecture"]["salt"]
+    count, frames, offsets = 1000, bytearray(), []
+    for number in range(count):
         if number % 25 == 0:
             offsets.append(len(frames))
         payload = number.to_bytes(8) * 5000
-        checksum = zlib.crc32(struct.pack("<II", fields["salt"], number) + payload)
+        checksum = zlib.crc32(struct.pack("<II", salt, number) + payload)
         frames += struct.pack("<II", len(payload), checksum) + payload
-    fields["bytes"] = len(frames)
-    text = json.dumps(fields, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
-    (lecture / "lecture.json").write_text(json.dumps({**file, "checksum": zlib.crc32(text.encode())}))
+    rewrite(lecture / "lecture.json", frames=count, bytes=len(frames))
     (lecture / "frames").write_bytes(frames)
     (lecture / "index").write_bytes(b"".join(offset.to_bytes(8, "little") for offset in [*offsets, len(frames)]))
     return folder
@@ -329,6 +334,20 @@ class BucketTest(unittest.TestCase):
                     self.cluster.run("lectures", "export", lecture, self.folder / f"{name}-{lecture}.mp4")
                 self.assertEqual(self.cluster.run("lectures", "copy", folder).stdout, "")
                 self.cluster.run("lectures", "edit", 100000, "--title", "Edited")
+
+    def test_a_file_that_is_newer_than_a_lecture_known_by_samples_fails_its_row(self):
+        source, old, rows = self.recording("talk", 140), self.folder / "old", self.folder / "list.csv"
+        self.cluster.run("ingest", source, "--media", old)
+        description = old / "lectures/100000/lecture.json"
+        samples = json.loads(description.read_text())["lecture"]["origin"].rpartition("-")[0]
+        rewrite(description, origin=samples, sources=[samples])
+        self.cluster.run("lectures", "copy", old)
+        rows.write_text(f"file\n{source.name}\n")
+        self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
+        os.utime(source, (time.time() + 5,) * 2)
+        refusal = json.loads(self.cluster.run("ingest", "--list", rows, "--json", check=False).stdout)["error"]
+        subprocess.run([*re.search("`(touch .*) FILE`", refusal)[1].split(), source], check=True)
+        self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
 
     def test_an_option_of_the_listing_is_refused_by_other_commands(self):
         self.cluster.run("lectures", "copy", COURSES)

@@ -64,6 +64,19 @@ std::runtime_error doubt(const std::string& reason, LectureId id) {
       reason, id));
 }
 
+// Samples miss most edits that keep a file's size, but its time tells of them.
+void refuse_later_file(const Storage& storage, const fs::path& path, const Fingerprint& file,
+                       const Lecture& lecture) {
+  if (std::ranges::any_of(lecture.sources, [&](auto& source) { return file.is(source); })) return;
+  const auto made = storage.written(lecture.id, lecture.recording.standard().index_file());
+  if (std::chrono::file_clock::to_sys(fs::last_write_time(path)) <= made) return;
+  throw std::runtime_error(fmt::format(
+      "the file is newer than lecture {0}, of whose source only samples are known, so it may have "
+      "been edited; `convoy lectures replace {0} FILE` gives the lecture this file, and if it was "
+      "only copied, `touch -d {1} FILE` says so",
+      lecture.id, time_text(std::chrono::system_clock::to_time_t(made))));
+}
+
 bool has_captions(const Storage& storage, const Lecture& lecture, const CaptionFile& captions) {
   const auto track =
       std::ranges::find(lecture.captions, captions.language, &CaptionTrack::language);
@@ -225,6 +238,7 @@ class ListRun {
           "watching, and add the other file by itself",
           lecture.id));
     }
+    refuse_later_file(storage_, request.file, file, lecture);
     return {Kind::kPresent, {lecture, differences(storage_, request, lecture)}};
   }
 

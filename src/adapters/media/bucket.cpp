@@ -210,6 +210,12 @@ std::string Bucket::read(LectureId id, const std::string& file, std::uint64_t of
   return *std::move(bytes);
 }
 
+std::chrono::system_clock::time_point Bucket::written(LectureId id, const std::string& file) const {
+  const auto second = reader_.modified(file_key(id, file));
+  if (!second) throw missing(file_key(id, file));
+  return std::chrono::system_clock::from_time_t(*second + 1);
+}
+
 LectureId Bucket::claim_id() const {
   LectureId id = kFirstIngestedLecture;
   // A bucket that is being restored may lack some claims.

@@ -103,6 +103,11 @@ std::string MediaFolder::read(LectureId id, const std::string& file, std::uint64
   return File(path_of(id) / file, O_RDONLY).read(offset, size);
 }
 
+std::chrono::system_clock::time_point MediaFolder::written(LectureId id,
+                                                           const std::string& file) const {
+  return std::chrono::file_clock::to_sys(fs::last_write_time(path_of(id) / file));
+}
+
 LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const {
   const fs::path whole = draft.path() / "whole";
   fs::create_directory(whole);

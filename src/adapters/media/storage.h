@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -97,6 +98,9 @@ class Storage {
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;
+  // When the file came to this storage, or up to a second later.
+  virtual std::chrono::system_clock::time_point written(LectureId id,
+                                                        const std::string& file) const = 0;
 
   // An id that no lecture has ever had, and that nobody else will get.
   virtual LectureId claim_id() const = 0;

@@ -228,18 +228,40 @@ TEST_F(LectureListTest, ALectureKnownOnlyBySamplesIsPresentButNotShared) {
   EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("STAFF"));
 }
 
-using KnownBug = LectureListTest;
+// The lecture has only samples of a.wav, and the file has since been edited where they miss it.
+class EditedOlderLecture : public LectureListTest {
+ protected:
+  EditedOlderLecture() {
+    std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
+    run(list);
+    folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
+      std::string& digest = lecture.sources.at(0);
+      digest.resize(digest.find('-') + 17);
+    });
+    recorded = fs::last_write_time(file);
+    bytes[100'000] ^= 1;
+    write_file(file, bytes);
+  }
 
-TEST_F(KnownBug, AnEditThatMissesTheSamplesOfAnOlderLectureGoesUnnoticed) {
-  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
-  run("file,course\na.wav,STAFF");
-  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
-    std::string& digest = lecture.sources.at(0);
-    digest.resize(digest.find('-') + 17);
-  });
-  bytes[100'000] ^= 1;
-  write_file(scratch / "a.wav", bytes);
-  const Kinds kinds = run("file,course\na.wav,STAFF");
+  const std::string list = "file,course\na.wav,STAFF";
+  const fs::path file = scratch / "a.wav";
+  fs::file_time_type recorded;
+};
+
+TEST_F(EditedOlderLecture, ItsRowFailsUntilTheLectureIsReplaced) {
+  EXPECT_EQ(run(list), Kinds{Kind::kFailed});
+  EXPECT_THAT(error, HasSubstr("convoy lectures replace 100000"));
+  amend(folder, 100'000, {.file = file});
+  fs::last_write_time(file, fs::file_time_type::clock::now() + std::chrono::hours(1));
+  EXPECT_EQ(run(list), Kinds{Kind::kPresent});
+  EXPECT_THAT(folder.list(), ElementsAre(100'000));
+}
+
+using KnownBug = EditedOlderLecture;
+
+TEST_F(KnownBug, AnEditThatKeepsTheSamplesAndTimeOfAnOlderLecturesFileGoesUnnoticed) {
+  fs::last_write_time(file, recorded);
+  const Kinds kinds = run(list);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(kinds, Kinds{Kind::kPresent}) << "it passes for the old one",
                           "it passes for the old one");
 }
