@@ -333,6 +333,10 @@ class BucketTest(unittest.TestCase):
                 for lecture in self.ids():
                     self.cluster.run("lectures", "export", lecture, self.folder / f"{name}-{lecture}.mp4")
                 self.assertEqual(self.cluster.run("lectures", "copy", folder).stdout, "")
+                before = self.cluster.json("lectures")
+                self.cluster.run("lectures", "measure")
+                self.assertEqual(self.cluster.json("lectures"), before)
+                self.assertEqual(self.cluster.run("lectures", "measure").stdout, "")
                 self.cluster.run("lectures", "edit", 100000, "--title", "Edited")
 
     def test_a_file_that_is_newer_than_a_lecture_known_by_samples_fails_its_row(self):

@@ -13,7 +13,7 @@ using little_endian::put;
 using little_endian::take;
 
 constexpr std::size_t kRecordHeaderBytes = 8;
-constexpr std::size_t kPeakBlocks = 10;
+constexpr std::size_t kPeakBlocks = kPeakSeconds * kFramesPerSecond / kBlockFrames;
 
 // Covers the frame's number too, so a sound record that a damaged index points at is refused.
 std::uint32_t checksum(std::uint32_t salt, Frame frame, std::string_view payload) {

@@ -63,6 +63,30 @@ bool is_plain_name(const std::string& name) {
          boost::all(name, boost::is_alnum() || boost::is_any_of(".-"));
 }
 
+// The encoder's buffer in the releases that recorded no largest frame: a second at the rendition's
+// ceiling. No picture is larger.
+std::uint64_t old_buffer_bytes(const Recording& recording, Rendition rendition) {
+  constexpr std::uint64_t kSharp = 320'000;
+  constexpr std::uint64_t kStandard = 160'000;
+  constexpr std::uint64_t kMiddle = 70'000;
+  constexpr std::uint64_t kLowest = 25'000;
+  constexpr int kLowestSide = 480;
+  const auto side = [](const StoredRendition& one) { return std::max(one.width, one.height); };
+  const int own = side(recording.renditions.at(rendition));
+  const int standard = side(recording.standard());
+  if (rendition == kStandardRendition) return kStandard;
+  if (own > standard) return kSharp;
+  return own < standard && own <= kLowestSide ? kLowest : kMiddle;
+}
+
+// Where the description does not say, the most that it can be.
+std::uint32_t largest_frame(const Recording& recording, Rendition rendition) {
+  const StoredRendition& stored = recording.renditions.at(rendition);
+  if (!stored.unmeasured()) return stored.largest_frame_bytes;
+  const std::uint64_t busiest = std::uint64_t{stored.peak_bits_per_second} * kPeakSeconds / 8;
+  return std::min({old_buffer_bytes(recording, rendition), busiest, stored.bytes});
+}
+
 }  // namespace
 
 bool Lecture::released() const { return std::time(nullptr) >= release; }
@@ -82,7 +106,7 @@ LectureInfo Lecture::info(Rendition rendition) const {
   return {.frames = recording.frames,
           .key_interval = recording.key_interval,
           .millislots = static_cast<std::uint32_t>(std::max(share, 1.0)),
-          .largest_frame_bytes = recording.renditions.at(rendition).largest_frame_bytes,
+          .largest_frame_bytes = largest_frame(recording, rendition),
           .renditions = static_cast<Rendition>(recording.renditions.size()),
           .released = released(),
           .recording = recording.standard().salt,

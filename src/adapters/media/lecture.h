@@ -15,6 +15,7 @@ inline constexpr int kFormatVersion = 2;
 inline constexpr const char* kFormat1Captions = "captions.vtt";
 inline constexpr double kSlotBitsPerSecond = 1'500'000;
 inline constexpr std::size_t kMaxRenditions = 8;
+inline constexpr std::size_t kPeakSeconds = 10;
 
 struct StoredRendition {
   std::string prefix;  // Of its two files' names.
@@ -27,6 +28,7 @@ struct StoredRendition {
   int height = 0;
   std::uint32_t largest_frame_bytes = 0;  // 0 in a description that does not say.
 
+  bool unmeasured() const { return largest_frame_bytes == 0 && !picture_codec.empty(); }
   std::string frames_file() const { return prefix + "frames"; }
   std::string index_file() const { return prefix + "index"; }
 };

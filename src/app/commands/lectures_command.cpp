@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <iostream>
 
@@ -6,6 +7,7 @@
 #include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
+#include "adapters/media/largest_frames.h"
 #include "adapters/media/search.h"
 #include "adapters/media/summary.h"
 #include "app/cli/command.h"
@@ -49,13 +51,33 @@ int list_lectures(const Storage& storage, const Options& options) {
   return catalogue->unreadable.empty() ? 0 : 2;
 }
 
+void print_changed(const Lecture& lecture, const Options& options) {
+  if (options.json) return print_json(describe(lecture));
+  std::cout << table_row(lecture) << std::flush;
+}
+
+int measure_lectures(const Storage& storage, const Options& options) {
+  const auto catalogue = CatalogueScanner(storage).scan();
+  if (catalogue->trouble) return 2;
+  bool all = catalogue->unreadable.empty();
+  for (const auto& [id, lecture] : catalogue->lectures) {
+    try {
+      if (record_largest_frames(storage, *lecture)) print_changed(*lecture, options);
+    } catch (const s3::Unavailable&) {
+      throw;
+    } catch (const std::exception& error) {
+      spdlog::error("cannot measure lecture {}: {}", id, error.what());
+      all = false;
+    }
+  }
+  return all ? 0 : 2;
+}
+
 void copy_lectures(const Storage& storage, const Options& options) {
   const auto* bucket = dynamic_cast<const Bucket*>(&storage);
   if (bucket == nullptr) throw std::runtime_error("set library.bucket to the store to copy to");
-  bucket->copy_from(MediaFolder(options.from), [&](const Lecture& lecture) {
-    if (options.json) return print_json(describe(lecture));
-    std::cout << table_row(lecture) << std::flush;
-  });
+  bucket->copy_from(MediaFolder(options.from),
+                    [&](const Lecture& lecture) { print_changed(lecture, options); });
 }
 
 Command::Action define_lectures(CLI::App& app) {
@@ -80,6 +102,8 @@ Command::Action define_lectures(CLI::App& app) {
   save->add_option("file", options->to, "A new file")->required();
   CLI::App* copy = app.add_subcommand("copy", "Copy a media folder's lectures to the bucket");
   copy->add_option("folder", options->from)->required()->check(CLI::ExistingDirectory);
+  CLI::App* measure =
+      app.add_subcommand("measure", "Record the largest frames of lectures that lack them");
   add_recording_options(*replace, request)->required();
   for (CLI::App* command : {edit, replace}) {
     add_description_options(*command, request);
@@ -120,6 +144,8 @@ Command::Action define_lectures(CLI::App& app) {
       std::cerr << fmt::format("Wrote lecture {} to {}.\n", options->id, options->to);
     } else if (copy->parsed()) {
       copy_lectures(*storage, *options);
+    } else if (measure->parsed()) {
+      return measure_lectures(*storage, *options);
     } else {
       return list_lectures(*storage, *options);
     }

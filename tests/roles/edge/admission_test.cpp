@@ -188,6 +188,14 @@ TEST_F(AdmittingToASlide, AClassGetsNoLargerThanTheLinkCarriesAtEachKeyFrame) {
   EXPECT_LT(worst_drift(), 0.05);
 }
 
+TEST_F(AdmittingToASlide, AClassOnASlideOfAnOlderLectureKeepsTheRate) {
+  for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kOlderSlide, .frame = 0});
+  world.run_for(15s);
+  EXPECT_GE(edge->stats().fed_viewers, 4U);
+  for (const Client& client : clients) EXPECT_LT(client.longest_gap(), 1s);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
 TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyIntoSmallClasses) {
   start_all(140ms);
   world.run_for(90s);
@@ -284,15 +292,6 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
 }
 
 using KnownBugOfASlide = AdmittingToASlide;
-
-TEST_F(KnownBugOfASlide, AClassOnASlideOfAnOlderLectureOverfillsALinkAtEveryKeyFrame) {
-  for (int i = 0; i < 100; ++i) connect({.lecture = BenchLibrary::kOlderSlide, .frame = 0});
-  world.run_for(15s);
-  Duration longest{};
-  for (const Client& client : clients) longest = std::max(longest, client.longest_gap());
-  ASSERT_FALSE(clients.front().frames.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 1s), "longest");
-}
 
 TEST_F(KnownBugOfASlide, AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame) {
   for (Frame i = 0; i < 100; ++i)

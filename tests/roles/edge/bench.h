@@ -211,7 +211,7 @@ class BenchLibrary : public SyntheticLibrary {
   static constexpr std::size_t kLargeFrameBytes = 5000;
   // A still slide, whose bytes are nearly all in its key frames. It has a small rendition too.
   static constexpr LectureId kSlide = 11'998;
-  // The same, with a description that does not give its largest frame.
+  // The same, known only by the largest frame that it could have.
   static constexpr LectureId kOlderSlide = 11'997;
   // A figure that moves before a still background.
   static constexpr LectureId kTalk = 11'996;
@@ -223,7 +223,7 @@ class BenchLibrary : public SyntheticLibrary {
     if (info && is_slide(lecture)) {
       info->key_interval = Slide::kKeyInterval;
       const Slide slide(lecture, 0, rendition);
-      info->largest_frame_bytes = lecture == kOlderSlide ? 0 : slide.key_bytes;
+      info->largest_frame_bytes = lecture == kOlderSlide ? 160'000 : slide.key_bytes;
       info->frame_bytes = slide.key_bytes / Slide::kKeyInterval + slide.other_bytes;
     }
     return info;
