@@ -4,9 +4,11 @@
 
 #include <array>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "adapters/ingest/timeline.h"
+#include "base/core/file.h"
 
 namespace convoy::media {
 namespace {
@@ -106,6 +108,14 @@ Spans one_sided(const std::vector<Second>& seconds) {
   return spans;
 }
 
+// An expression of FFmpeg's. It halves the spans, as FFmpeg refuses a sum of a hundred terms.
+std::string during(std::span<const Span> spans) {
+  if (spans.size() == 1) return fmt::format("between(t,{},{})", spans[0].begin, spans[0].end);
+  const std::size_t half = spans.size() / 2;
+  return fmt::format("if(lt(t,{}),{},{})", spans[half].begin, during(spans.first(half)),
+                     during(spans.subspan(half)));
+}
+
 // Filters that end in a comma.
 std::string repairs(const std::vector<Second>& seconds, Warnings& warnings) {
   const Loudness sum = overall(seconds, kSum);
@@ -122,9 +132,7 @@ std::string repairs(const std::vector<Second>& seconds, Warnings& warnings) {
     warnings.push_back(fmt::format("its sound is on one channel alone {}, and is put on both there",
                                    describe_spans(dead)));
   }
-  filters += "stereotools=mode=lr>l+r:level_out=2:enable='0";
-  for (const Span& span : dead) filters += fmt::format("+between(t,{},{})", span.begin, span.end);
-  return filters + "',";
+  return filters + fmt::format("stereotools=mode=lr>l+r:level_out=2:enable='{}',", during(dead));
 }
 
 }  // namespace
@@ -137,8 +145,12 @@ void encode_sound(const fs::path& decoded, Frame frames, const fs::path& output,
   const std::string filters = fmt::format(
       "{},{}apad,asetpts=N/SR/TB,atrim=start_sample={}:end_sample={},asetpts=N/SR/TB", kInStep,
       repairs(seconds, warnings), kOpusDelaySamples, frames * kSamplesPerFrame);
+  // They may be longer than an argument can be.
+  const fs::path script = output.parent_path() / "sound.filters";
+  write_file(script, filters);
   Arguments arguments = input(decoded);
-  append(arguments, {"-af", filters, "-c:a", "libopus", "-b:a", "64k", "-frame_duration", "40"});
+  append(arguments, {"-filter_script:a", output_name(script)});
+  append(arguments, {"-c:a", "libopus", "-b:a", "64k", "-frame_duration", "40"});
   append(arguments, {"-f", "mp4", output_name(output)});
   ffmpeg(arguments, frames, part_of(progress, kListeningShare, 1));
 }

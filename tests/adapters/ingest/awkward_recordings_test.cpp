@@ -281,6 +281,18 @@ TEST_F(AwkwardRecordingTest, ADeadChannelGetsTheOthersVoice) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+TEST_F(AwkwardRecordingTest, AChannelMayDieOverAHundredTimes) {
+  constexpr std::size_t kTimes = 105;
+  // A beep on the left 5 s into each 12 s, and one on both sides at their end.
+  const fs::path round =
+      make("round.wav",
+           "-f lavfi -i aevalsrc='0.5*sin(6000*t)*(between(t,5,5.2)+between(t,11.3,11.5))|"
+           "0.5*sin(6000*t)*between(t,11.3,11.5)':s=8000:d=12");
+  convert(make("two.wav", fmt::format("-af aloop={}:96000", kTimes - 1), round));
+  EXPECT_EQ(beeps_through("pan=mono|c0=c1").size(), 2 * kTimes);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("in 104 more places")));
+}
+
 TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsNamed) {
   write_file(scratch / "a.srt", "1\n00:00:01,000 --> 00:00:02,000\nBonjour\n");
   const Lecture lecture =
