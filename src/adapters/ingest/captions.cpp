@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
 
 #include "adapters/ingest/character_reference.h"
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/timed_text.h"
 #include "base/core/file.h"
 
 // FFmpeg reads these two formats too, but stops without a word at the first cue that it does not
@@ -151,13 +153,43 @@ bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cu
          (cues.empty() || (!cues.back().text.empty() && (alone || next == at + 1)));
 }
 
-// FFmpeg's decoder of SubRip would take "<int>" for markup, and drop it.
-Cues converted(Arguments arguments, const fs::path& scratch, bool subrip = false) {
+Cues with_text_in_order(Cues cues) {
+  std::erase_if(cues, [](const Cue& cue) { return cue.text.empty(); });
+  if (cues.empty()) throw std::runtime_error("it has no cue with times and text");
+  std::ranges::stable_sort(cues, {}, &Cue::begin_ms);
+  return cues;
+}
+
+// FFmpeg's decoders give ASS, which has no way to tell these signs from its orders. So they pass
+// through as code points that no text has.
+constexpr std::array<std::pair<const char*, const char*>, 3> kStandIns{
+    {{"\\", "\uFDD0"}, {"{", "\uFDD1"}, {"}", "\uFDD2"}}};
+// ASS and MPL2, in which some of those signs are orders.
+const regex kHasOrders(R"(\[Script Info\]|^\[\d+\]\[\d*\])");
+
+// Decoding would also take "<int>" for markup, so what is read here anyway is copied.
+Cues converted(Arguments arguments, const fs::path& scratch, const std::string& codec = "") {
   const fs::path output = scratch / "converted.txt";
-  append(arguments, {"-c:s", subrip ? "copy" : "webvtt", "-f", subrip ? "srt" : "webvtt"});
-  arguments.push_back(output_name(output));
+  const bool subrip = codec == "subrip" || codec == "text";
+  append(arguments, {"-c:s", subrip || codec == "webvtt" ? "copy" : "webvtt"});
+  append(arguments, {"-f", subrip ? "srt" : "webvtt", output_name(output)});
   ffmpeg(arguments);
-  return parse_captions(read_text(output, kMaxCaptionBytes));
+  std::string text = read_text(output, kMaxCaptionBytes);
+  for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, stand_in, sign);
+  // A last cue that has no end, as in SAMI, gets one after over a thousand hours.
+  return parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 24:"));
+}
+
+// For cues whose text has not come through parse_captions.
+Cues made_strict(Cues cues) {
+  for (Cue& cue : cues) {
+    std::vector<std::string> lines;
+    boost::split(lines, cue.text, boost::is_any_of("\r\n"));
+    for (std::string& line : lines) line = as_cue_text(boost::trim_copy(line), false);
+    std::erase(lines, "");
+    cue.text = boost::join(lines, "\n");
+  }
+  return with_text_in_order(std::move(cues));
 }
 
 std::string time_text(std::int64_t ms) {
@@ -200,16 +232,16 @@ Cues parse_captions(const std::string& text) {
       if (!words.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + words;
     }
   }
-  std::erase_if(cues, [](const Cue& cue) { return cue.text.empty(); });
-  if (cues.empty()) throw std::runtime_error("it has no cue with times and text");
-  std::ranges::stable_sort(cues, {}, &Cue::begin_ms);
-  return cues;
+  return with_text_in_order(std::move(cues));
 }
 
 Cues read_captions(const fs::path& file, const fs::path& scratch) {
-  const std::string text = read_text(file, kMaxCaptionBytes);
+  std::string text = read_text(file, kMaxCaptionBytes);
   if (boost::regex_search(text, regex(R"(\d\s*((-|–|—)+ ?>|→)\s*\d|^WEBVTT)"))) {
     return parse_captions(text);
+  }
+  if (!boost::regex_search(text, kHasOrders)) {
+    for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, sign, stand_in);
   }
   write_file(scratch / "captions.txt", text);
   try {
@@ -221,9 +253,10 @@ Cues read_captions(const fs::path& file, const fs::path& scratch) {
 }
 
 Cues extract_captions(const Source& source, const Track& track, const fs::path& scratch) {
+  if (track.codec == "mov_text") return made_strict(read_timed_text(source, track, scratch));
   Arguments arguments = source.input();
   append(arguments, {"-map", fmt::format("0:{}", track.stream)});
-  return converted(std::move(arguments), scratch, track.codec == "subrip");
+  return converted(std::move(arguments), scratch, track.codec);
 }
 
 void check_captions(const Cues& cues, Frame frames, const std::string& language,

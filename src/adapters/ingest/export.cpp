@@ -106,6 +106,16 @@ void unpack(const Storage& storage, const Lecture& lecture, const fs::path& pict
   }
 }
 
+// One that outlasts the recording would make the file as long as itself.
+Cues cues_of(const Storage& storage, const Lecture& lecture, const CaptionTrack& track) {
+  const std::int64_t end_ms = std::int64_t{lecture.recording.frames} * 1000 / kFramesPerSecond;
+  Cues cues = parse_captions(storage.read(lecture.id, track.file));
+  for (Cue& cue : cues) {
+    if (cue.begin_ms < end_ms) cue.end_ms = std::min(cue.end_ms, end_ms);
+  }
+  return cues;
+}
+
 void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& output) {
   const fs::path folder = output.parent_path();
   unpack(storage, lecture, folder / "picture.h264", folder / "sound.opus");
@@ -122,8 +132,7 @@ void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& o
   }
   if (lecture.recording.sound) add("ogg", folder / "sound.opus");
   for (int number = 0; const CaptionTrack& track : lecture.captions) {
-    write_file(folder / track.file,
-               to_subtitle_script(parse_captions(storage.read(lecture.id, track.file))));
+    write_file(folder / track.file, to_subtitle_script(cues_of(storage, lecture, track)));
     add("ass", folder / track.file);
     // MP4 knows only languages of three letters, so the track's name keeps the whole tag.
     const std::string of_track = fmt::format("-metadata:s:s:{}", number++);

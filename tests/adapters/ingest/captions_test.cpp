@@ -1,5 +1,6 @@
 #include "adapters/ingest/captions.h"
 
+#include "adapters/ingest/export.h"
 #include "adapters/ingest/fixture.h"
 
 namespace convoy::media {
@@ -105,6 +106,42 @@ TEST_F(CaptionsTest, ACharactersNameMayEndInDigits) {
 TEST_F(CaptionsTest, OnlyWhatHtmlHasAsAWholeNameIsACharacter) {
   EXPECT_EQ(text_of("&rightarrow; &blk14; &#X41;"), "&rightarrow; &blk14; &#X41;");
   EXPECT_EQ(text_of("p = &param; q = &next;"), "p = &amp;param; q = &amp;next;");
+}
+
+TEST_F(CaptionsTest, ASubtitleTrackKeepsEverySignAndItsStyles) {
+  write_file(scratch / "a.vtt", R"(WEBVTT
+
+00:00:00.250 --> 00:00:01.000
+\nabla \frac{a}{b} in C:\New
+a &lt;b&gt; &amp;amp; c
+
+00:00:01.500 --> 00:00:02.750
+Olá ñ <i>José</i> and <b>you</b>
+)");
+  const fs::path sound = make("a.wav", "-f lavfi -i sine=d=3");
+  const Ingested first = ingest(folder, {.file = sound, .captions = {{scratch / "a.vtt"}}});
+  export_mp4(folder, first.lecture.id, scratch / "a.mp4");
+  const std::string copy = "-i " + sound.string() + " -c:s copy";
+  for (const fs::path& file : {scratch / "a.mp4", make("a.webm", copy, scratch / "a.vtt")}) {
+    const Lecture lecture = add(file);
+    const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
+    const Cues given = read_captions(scratch / "a.vtt", scratch);
+    ASSERT_EQ(cues.size(), given.size()) << file;
+    for (std::size_t at = 0; at < cues.size(); ++at) {
+      EXPECT_EQ(cues[at].text, given[at].text) << file;
+      EXPECT_NEAR(cues[at].begin_ms, given[at].begin_ms, 20) << file;
+      EXPECT_NEAR(cues[at].end_ms, given[at].end_ms, 20) << file;
+    }
+  }
+}
+
+TEST_F(CaptionsTest, FormatsThatFfmpegReadsKeepBackslashesAndBraces) {
+  const std::string words = R"(\nabla \frac{a}{b})";
+  for (const std::string& file :
+       {"0:00:01.000,0:00:02.000\n" + words + "\n", "[00:01.00]" + words + "\n[00:02.00]Next\n",
+        "<SAMI><BODY><SYNC Start=1000><P>" + words + "<SYNC Start=2000><P>Next</BODY></SAMI>\n"}) {
+    EXPECT_THAT(stored(file), HasSubstr('\n' + words + '\n')) << file;
+  }
 }
 
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {

@@ -52,6 +52,14 @@ TEST_F(ExportTest, KeepsTheTimeOfACaptionAfterALongSilence) {
               HasSubstr("00:36:00,000 --> 00:36:01,000\nStop"));
 }
 
+TEST_F(ExportTest, ACueWithNoEndLastsAsLongAsTheLecture) {
+  write_file(scratch / "a.smi", "<SAMI><BODY><SYNC Start=1000><P>Goodbye</BODY></SAMI>\n");
+  const fs::path source = make("a.wav", "-f lavfi -i sine=d=3");
+  export_mp4(folder, ingest(folder, {.file = source, .captions = {{scratch / "a.smi"}}}).lecture.id,
+             file);
+  EXPECT_NEAR(std::stod(tracks("format=duration").at(0)), 3, 0.1);
+}
+
 TEST_F(ExportTest, TakesTheLargestPictureAndOlderLectures) {
   const fs::path old = OLD_LECTURES;
   export_mp4(MediaFolder(old / "format-1"), 100'000, file);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "adapters/ingest/captions.h"
+
+namespace convoy::media {
+
+// The cues of an MP4 file's text track, with bold, italics and underlining. FFmpeg's decoder would
+// take the author's backslashes and braces for orders. `scratch` is a folder to work in.
+Cues read_timed_text(const Source& source, const Track& track,
+                     const std::filesystem::path& scratch);
+
+}  // namespace convoy::media
