@@ -72,6 +72,24 @@ function pageEdges(): Map<string, string[]> {
   return (page[Symbol.for("convoy.edges")] ??= new Map<string, string[]>());
 }
 
+/** Ends a request that has made no progress for `TIMEOUT_MS`. */
+class Deadline {
+  private readonly controller = new AbortController();
+  readonly signal = this.controller.signal;
+  private latest?: AbortSignal;
+
+  constructor() {
+    this.renew();
+  }
+
+  renew(): void {
+    const timeout = (this.latest = AbortSignal.timeout(TIMEOUT_MS));
+    timeout.onabort = () => timeout === this.latest && this.controller.abort();
+  }
+}
+
+const deadlines = new WeakMap<Response, Deadline>();
+
 /** The HTTP side of the edges, and the token that it and the sockets need. It serves one student. */
 export class Api {
   /** Why the token was last refused, in words for the student. */
@@ -172,8 +190,16 @@ export class Api {
     return start;
   }
 
+  /** A file may take any time, as long as it keeps coming. */
   async blob(path: string, cache: RequestCache = "default"): Promise<Blob> {
-    return (await this.get(path, cache)).blob();
+    const response = await this.get(path, cache);
+    const reader = response.body!.getReader();
+    const parts: Uint8Array[] = [];
+    for (let part; !(part = await reader.read()).done;) {
+      parts.push(part.value);
+      deadlines.get(response)!.renew();
+    }
+    return new Blob(parts, { type: response.headers.get("Content-Type") ?? "" });
   }
 
   openSocket(edge: string, first?: string): WebSocket {
@@ -258,11 +284,13 @@ export class Api {
 
   private async fetchFrom(host: string, path: string, cache: RequestCache): Promise<Response> {
     const { token } = this;
+    const deadline = new Deadline();
     const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
       headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: deadline.signal,
       cache,
     });
+    deadlines.set(response, deadline);
     // Its key may have been retired since.
     if (response.status === 401 && token === this.provenToken) this.provenToken = undefined;
     return response;
