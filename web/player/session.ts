@@ -243,10 +243,11 @@ export class Session implements Environment {
   /** Takes the saved position back from another tab or device. */
   saveHere(began = this.now()): void {
     this.otherPlace.insist(began);
-    this.beginViewing();
+    if (this.paused) this.play(began);
+    else this.act((viewing) => viewing.claimPlace());
   }
 
-  private beginViewing(actedAt?: number): void {
+  private beginViewing(actedAt: number): void {
     const { lecture, position, options } = this;
     const frame = this.viewing?.id ? position : this.chosenFrame();
     const { speed, limits } = options;

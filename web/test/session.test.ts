@@ -247,6 +247,19 @@ test("a student who chooses to save here is not asked again", async (t) => {
   assert(!session.paused && page.stored < 2000);
 });
 
+test("saving here needs no room in the cluster", async (t) => {
+  const page = new Page(t);
+  const session = await page.watch(1000);
+  saveElsewhere(page, 50_000);
+  await page.run(7000);
+  page.a.refusal = page.b.refusal = "no_slot";
+  const { position } = session;
+  session.saveHere();
+  await page.run(4000);
+  assert(session.position > position + 90, "the picture has stopped");
+  assert(page.stored! >= position && page.stored! <= session.position);
+});
+
 test("dials count as taking turns when the edges are behind one proxy", async (t) => {
   const page = new Page(t);
   page.route = routeTo("site/edges/a", "site/edges/b");

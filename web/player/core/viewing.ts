@@ -273,6 +273,12 @@ export class Viewing implements FeedListener {
     this.move(this.position, speed, !this.paused);
   }
 
+  /** Takes the position back from another device, and leaves the frames as they are. */
+  claimPlace(): void {
+    this.saver.press();
+    this.savePlace();
+  }
+
   /** For a page that may be about to vanish. */
   savePlace(): void {
     this.place.save(this.position);
