@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/net/event_loop.h"
 #include "base/config/config.h"
 
 namespace convoy::node {
@@ -11,8 +12,10 @@ struct Cores {
 
 Cores find_cores();
 
-// `edge.threads`, or else the edge's share of the machine: edges that the config lists under one
-// host name divide its cores. `edge` has its defaults filled in.
-std::size_t edge_threads(const Config& config, const NodeConfig& edge, Cores cores);
+// Fits the loop's threads to the edge's share of the machine, unless `edge.threads` names those for
+// sockets. Edges that the config lists under one host name divide its cores, since all of them
+// shake hands at once when one fails. `edge` has its defaults filled in.
+net::LoopOptions with_edge_threads(net::LoopOptions options, const Config& config,
+                                   const NodeConfig& edge, Cores cores);
 
 }  // namespace convoy::node

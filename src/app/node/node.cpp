@@ -32,10 +32,13 @@ auth::KeyFolder keys_of(const Config& config) {
   return {config.keys.folder};
 }
 
-std::size_t socket_threads(const Config& config, const NodeConfig& node) {
-  if (node.role != "edge") return 0;
-  const std::size_t threads = edge_threads(config, with_defaults(node), find_cores());
-  return threads > 1 ? threads : 0;
+net::LoopOptions loop_options(const Config& config, const NodeConfig& node) {
+  net::LoopOptions options{
+      .cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
+      .encrypt_node_links = config.cluster.encrypt};
+  if (node.role != "edge") return options;
+  options.gather_time = kEdgeGatherTime;
+  return with_edge_threads(std::move(options), config, with_defaults(node), find_cores());
 }
 
 double seconds_in(const timeval& time) {
@@ -79,10 +82,7 @@ MemberConfig Context::membership(NodeRole role) const {
 
 Node::Node(const std::string& name, const Config& config, const NodeConfig& addresses,
            MakeService make_service)
-    : loop_({.cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
-             .encrypt_node_links = config.cluster.encrypt,
-             .socket_threads = socket_threads(config, addresses),
-             .gather_time = addresses.role == "edge" ? kEdgeGatherTime : 0ms}),
+    : loop_(loop_options(config, addresses)),
       tokens_(keys_of(config).token_keys()),
       context_{name, config, with_defaults(addresses), loop_, tokens_, condition_},
       admin_tls_(make_node_tls(config, context_.addresses)),
