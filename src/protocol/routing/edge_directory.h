@@ -54,7 +54,7 @@ class EdgeDirectory {
                                         double /*position*/) const {
     return std::nullopt;
   }
-  // One of the other edges that have not spent their part of the reserve, picked by `hash`.
+  // One of the other edges, picked by `hash`. The map cannot say which of them has a place left.
   virtual std::optional<Address> spare_edge(std::uint64_t /*hash*/) const { return std::nullopt; }
   // If this edge holds far more than its share of the viewers, how many it should hand over.
   virtual std::size_t surplus() const { return 0; }

@@ -105,7 +105,7 @@ std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_fr
 std::optional<Address> Member::spare_edge(std::uint64_t hash) const {
   std::vector<const NodeInfo*> spare;
   for (const NodeInfo& edge : router_.edges()) {
-    if (edge.name != config_.self.name && !edge.spent) spare.push_back(&edge);
+    if (edge.name != config_.self.name) spare.push_back(&edge);
   }
   return address_of(spare.empty() ? nullptr : spare[hash % spare.size()]);
 }
