@@ -123,6 +123,7 @@ void SharedStream::unseat(Viewer& viewer) {
 
 void SharedStream::make_member(Viewer& viewer, Frame next) {
   viewer.seat.waits_for_.reset();
+  viewer.patience.until_ = {};
   viewer.seat.behind_at_ = next;
   viewer.seat.member_index_ = members_.size();
   members_.push_back(&viewer);

@@ -101,9 +101,10 @@ struct Viewer {
 
    private:
     friend class Plays;
+    friend class SharedStream;
     friend Viewer;
     std::optional<Frame> parked_at_;
-    Time until_;
+    Time until_;  // It ends with the first frame.
     // The shared stream that an action has just taken the viewer off.
     StreamId left_ = 0;
     Time may_return_until_;
