@@ -389,7 +389,8 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
     if (saver_.lacks_quorum()) return go_back_alone(now);
     gated_ = true;
     screen_.hold();
-    save(now, screen_.position());
+    // The place that an interruption has named lies beyond the held frames, and must stand.
+    if (saver_.unsettled() <= screen_.position() || !held) save(now, screen_.position());
   }
   // A player with no time-shift keeps no video, and so no cushion.
   const Duration cushion = buffer_.capacity() > 0 ? context_.path.cushion() : 0s;

@@ -113,13 +113,14 @@ export class Place {
     if (this.shownAny) this.saver.want(position);
   }
 
-  /** After a failure, frames from `end` on have come. */
-  gateIfStalled(end: number): void {
+  /** After a failure, frames from `end` on have come. The edge `held` them if they are not new. */
+  gateIfStalled(end: number, held = false): void {
     const { running, position } = this.playhead;
     if (!this.shownAny || !running || position < end || this.settled) return;
     this.gated = true;
     this.playhead.hold();
-    this.save(position);
+    // The place that an interruption has named lies beyond the held frames, and must stand.
+    if ((this.saver.unsettled ?? 0) <= position || !held) this.save(position);
   }
 
   /** Leaves a screen alone that has not passed `frame`. True if it went back. */
