@@ -192,6 +192,7 @@ struct Viewer {
     Time last_heard_;
     Time asks_by_;                   // One that was never admitted is closed after this.
     std::optional<Demand> waiting_;  // It was refused for want of room, and may ask again.
+    bool declined_ = false;          // A seek, as this edge was crowded.
     FloodGuard plays_;
     FloodGuard messages_;
   };

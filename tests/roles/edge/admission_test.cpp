@@ -51,6 +51,23 @@ TEST_F(Admitting, AnEdgeAtItsCeilingTurnsAwayNewPlaysButNotVictims) {
   EXPECT_EQ(victim.frames.at(0).frame, 9U);
 }
 
+TEST_F(Admitting, ACrowdedEdgeTakesTheSeekOfOneWhoHasFoundNoOther) {
+  start();
+  directory.crowd = 1;
+  play(0);
+  world.run_for(1s);
+  wire::Play resume = recovery(900, pass_at(900, "ann"));
+  resume.reason = PlayReason::kSeek;
+  Client& client = connect(resume, "ann");
+  world.run_for(1s);
+  EXPECT_TRUE(client.frames.empty());
+  EXPECT_LT(client.told<wire::Refused>().at(0).retry, 1s);
+  ++resume.request;
+  client.send(resume);
+  world.run_for(1s);
+  EXPECT_FALSE(client.frames.empty());
+}
+
 TEST_F(Admitting, OneWhoNeverHeardThatTheyWereLetGoDoesNotPassThoseWhoWait) {
   constexpr int kClass = 3000;
   constexpr double kRate = kClass * 10e3;

@@ -84,7 +84,9 @@ struct FakeDirectory : EdgeDirectory {
   double newcomer_level() const override { return level; }
   bool knows_clock() const override { return has_heard_director; }
   bool others_have_room() const override { return room_elsewhere; }
+  std::size_t crowded_from() const override { return crowd; }
 
+  std::size_t crowd = SIZE_MAX;
   bool room_elsewhere = true;
   bool has_heard_director = true;
   double reserve = 1;
