@@ -149,6 +149,24 @@ TEST(Crashes, AnEdgeThatWakesOverwritesNoNewerPosition) {
   EXPECT_EQ(simulation.findings(audience).continues, 1);
 }
 
+TEST(Drains, PassOverAnEdgeThatViewersCannotReach) {
+  Simulation simulation(kSeed, {.edges = 3});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(60, 1s, 2s, 0);
+  const std::size_t audience = simulation.add({builder.build(), 40s});
+  simulation.run_until(5s);
+  cluster.cut(simulation.machine_of(audience).address(), cluster.edges[2].name(), cluster.edges[2]);
+  simulation.run_until(15s);
+  ASSERT_GT(cluster.edges[0]->edge.viewers(), 10U);
+  bool restarted = false;
+  cluster.restart_gently(cluster.edges[0], [&restarted] { restarted = true; });
+  simulation.run_until(30s);
+  EXPECT_TRUE(restarted);
+  cluster.repair(cluster.edges[2]);
+  finish_with_no_harm_to(simulation, {audience});
+}
+
 TEST(Drains, RestartingEveryEdgeAndServerInTurnBreaksNothing) {
   Simulation simulation(kSeed, {.slots = 200});
   Cluster& cluster = simulation.cluster();

@@ -49,9 +49,10 @@ class EdgeDirectory {
   // The edge where a stream at `position` belongs, if that is another and has room for it.
   virtual std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                              double position) const = 0;
-  // An edge that could take such a stream, if this one must get rid of it.
+  // An edge that could take such a stream, if this one must get rid of it and so many offers
+  // have failed.
   virtual std::optional<Address> refuge(Time /*now*/, GroupKey /*group*/, Frame /*lecture_frames*/,
-                                        double /*position*/) const {
+                                        double /*position*/, std::size_t /*failed*/) const {
     return std::nullopt;
   }
   // One of the other edges, picked by `hash`. The map cannot say which of them has a place left.

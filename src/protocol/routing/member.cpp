@@ -89,7 +89,7 @@ wire::Route Member::route(Time now, GroupKey group, Frame lecture_frames) const 
 
 std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lecture_frames,
                                            double position) const {
-  if (draining()) return refuge(now, group, lecture_frames, position);
+  if (draining()) return refuge(now, group, lecture_frames, position, 0);
   // A map that nobody keeps up may name dead edges, or disagree with the other edges' maps.
   if (!joined_) return std::nullopt;
   return address_of(
@@ -97,9 +97,9 @@ std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lectu
 }
 
 std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_frames,
-                                      double position) const {
-  return address_of(
-      router_.refuge(config_.self.name, cluster_clock(now), group, lecture_frames, position));
+                                      double position, std::size_t failed) const {
+  return address_of(router_.refuge(config_.self.name, cluster_clock(now), group, lecture_frames,
+                                   position, failed));
 }
 
 std::optional<Address> Member::spare_edge(std::uint64_t hash) const {

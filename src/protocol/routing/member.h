@@ -73,8 +73,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                      double position) const override;
-  std::optional<Address> refuge(Time now, GroupKey group, Frame lecture_frames,
-                                double position) const override;
+  std::optional<Address> refuge(Time now, GroupKey group, Frame lecture_frames, double position,
+                                std::size_t failed) const override;
   std::size_t surplus() const override { return surplus_; }
   std::size_t crowded_from() const override {
     return joined_ && crowded_from_ > 0 ? crowded_from_ : SIZE_MAX;

@@ -296,22 +296,24 @@ const NodeInfo* Router::better_edge(const NodeName& here, Duration clock, GroupK
 }
 
 const NodeInfo* Router::refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
-                               double position) const {
+                               double position, std::size_t failed) const {
   if (edges_.empty()) return nullptr;
   const auto& on_route = band_at(clock, group, frames, position).edges;
+  std::vector<const NodeInfo*> found;
   // The reserve is used only when no edge has other room.
   for (const auto taken : {&NodeInfo::full, &NodeInfo::spent}) {
-    const auto first_with_room = [&](const std::vector<std::size_t>& choices) -> const NodeInfo* {
+    const auto finds_enough = [&](const std::vector<std::size_t>& choices) {
       for (const auto choice : choices) {
         const NodeInfo& edge = edges_[choice];
-        if (edge.name != here && !(edge.*taken) && !edge.draining) return &edge;
+        if (edge.name == here || edge.*taken || edge.draining) continue;
+        if (std::ranges::count(found, &edge) == 0) found.push_back(&edge);
+        if (found.size() > failed) return true;
       }
-      return nullptr;
+      return false;
     };
-    if (const NodeInfo* edge = first_with_room(on_route)) return edge;
-    if (const NodeInfo* edge = first_with_room(ranking(group.lecture, edges_.size()))) return edge;
+    if (finds_enough(on_route) || finds_enough(ranking(group.lecture, edges_.size()))) break;
   }
-  return nullptr;
+  return found.empty() ? nullptr : found[failed % found.size()];
 }
 
 }  // namespace convoy

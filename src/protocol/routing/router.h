@@ -46,9 +46,10 @@ class Router {
   // in another's band.
   const NodeInfo* better_edge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
                               double position) const;
-  // Where `here` should hand a stream if it must get rid of it, or null if no edge has room.
+  // Where `here` should hand a stream if it must get rid of it, or null if no edge has room. Each
+  // offer that has `failed` leads to the next choice, as viewers may be unable to use an edge.
   const NodeInfo* refuge(const NodeName& here, Duration clock, GroupKey group, Frame frames,
-                         double position) const;
+                         double position, std::size_t failed = 0) const;
 
   // A band as viewers use it, with absent and draining edges left out.
   struct LiveBand {

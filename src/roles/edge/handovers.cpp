@@ -34,8 +34,8 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
                                  .moved_here = stream.start_time > stream.created,
                                  .stray = strays_.contains(id)});
     if (count == 0) continue;
-    const std::optional<Address> edge = directory_.better_edge(now, group, stream.lecture().frames,
-                                                               stream.schedule().position(now));
+    const std::optional<Address> edge = next_edge(
+        now, group, stream.lecture().frames, stream.schedule().position(now), failures_of(stream));
     if (!edge || ends_too_soon(now, stream)) continue;
     mover_.on_offer(count);
     --offers_left;
@@ -43,6 +43,20 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
           {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
   }
   return next_round_ = now + Mover::kRound;
+}
+
+std::size_t Handovers::failures_of(const SharedStream& stream) const {
+  const auto found = failures_.find(stream.id());
+  return found == failures_.end() ? 0 : found->second;
+}
+
+// Only a drain must get its viewers away, wherever to.
+std::optional<Address> Handovers::next_edge(Time now, GroupKey group, Frame frames, double position,
+                                            std::size_t failed) const {
+  const auto other = failed > 0 && directory_.draining()
+                         ? directory_.refuge(now, group, frames, position, failed)
+                         : std::nullopt;
+  return other ? other : directory_.better_edge(now, group, frames, position);
 }
 
 void Handovers::find_strays(Time now) {
@@ -67,10 +81,14 @@ void Handovers::settle_offers(Time now) {
     const auto& [id, offer] = entry;
     if (now - offer.made < Mover::kOfferLife) return false;
     const SharedStream* stream = table_.find(id);
+    const std::size_t left =
+        offer.members - std::min(offer.members, stream ? stream->members().size() : 0);
     offered += offer.offered;
-    went += offer.members - std::min(offer.members, stream ? stream->members().size() : 0);
+    went += left;
+    if (2 * left < offer.offered) ++failures_[id];
     return true;
   });
+  std::erase_if(failures_, [&](const auto& entry) { return table_.find(entry.first) == nullptr; });
   if (offered > 0) mover_.on_outcome(now, 2 * went >= offered);
 }
 
@@ -96,8 +114,9 @@ bool Handovers::may_offer(Time now, const SharedStream& stream) const {
 bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers) {
   if (!stream.running()) return false;
   if (ends_too_soon(now, stream)) return true;
-  const std::optional<Address> edge = directory_.refuge(
-      now, stream.group().routed(), stream.lecture().frames, stream.schedule().position(now));
+  const std::optional<Address> edge =
+      directory_.refuge(now, stream.group().routed(), stream.lecture().frames,
+                        stream.schedule().position(now), failures_of(stream));
   if (edge) offer(now, stream, viewers, *edge);
   return edge.has_value();
 }
@@ -121,9 +140,10 @@ void Handovers::move_on(Time now, Viewer& viewer) {
   // A patient viewer gets a stream of their own now, and leaves with it.
   if (viewer.fed()) return plays_.end_patience(now, viewer);
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
-  const std::optional<Address> edge = directory_.better_edge(
-      now, viewer.group->routed(), viewer.lecture.frames, viewer.acknowledged);
+  const std::optional<Address> edge = next_edge(now, viewer.group->routed(), viewer.lecture.frames,
+                                                viewer.acknowledged, viewer.told.idle_offers_);
   if (!edge) return;
+  ++viewer.told.idle_offers_;
   viewer.told.next_idle_offer_ = now + kIdleOfferEvery;
   ++sender_.stats().handovers_offered;
   sender_.tell(now, viewer, wire::Handover{.edge = *edge});

@@ -28,6 +28,9 @@ class Handovers {
     std::size_t offered = 0;
   };
 
+  std::size_t failures_of(const SharedStream& stream) const;
+  std::optional<Address> next_edge(Time now, GroupKey group, Frame frames, double position,
+                                   std::size_t failed) const;
   void find_strays(Time now);
   void settle_offers(Time now);
   std::size_t most_new_offers() const;
@@ -41,6 +44,7 @@ class Handovers {
   const EdgeDirectory& directory_;
   Mover mover_;
   std::map<StreamId, Offer> offers_;
+  std::map<StreamId, std::size_t> failures_;  // Offers that most of their viewers did not take up.
   std::set<StreamId> strays_;
   Time next_round_;
 };

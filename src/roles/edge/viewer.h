@@ -146,6 +146,7 @@ struct Viewer {
     std::string server_;
     std::optional<std::pair<SpeedPercent, std::uint64_t>> route_;
     Time next_idle_offer_;
+    std::size_t idle_offers_ = 0;
   };
 
   class Listening {
