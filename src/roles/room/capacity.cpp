@@ -17,6 +17,10 @@ constexpr Duration kTest = 1min;
 // varies with a machine's neighbours. It may be all of the first share, and is gone by the second.
 constexpr double kIdleShare = 0.25;
 constexpr double kTellingShare = 0.4;
+// Spans a key frame's burst, and forgets another program soon after it has ended.
+constexpr Duration kRecent = 3s;
+// Keeps the room a number, however much another program takes.
+constexpr double kLeastRoom = 0.05;
 
 double fading(Duration elapsed) { return std::exp(-to_seconds(elapsed) / to_seconds(kMemory)); }
 
@@ -27,7 +31,8 @@ void SlowSum::add(double value, Duration elapsed) {
 }
 
 double Capacity::load(double work, Demand demand, double spare) const {
-  const double room = demand == Demand::kOwed ? (1 + usable_) / 2 : usable_;
+  const double room =
+      demand == Demand::kOwed ? (1 + usable_) / 2 : std::max(usable_ - others_share_, kLeastRoom);
   return std::max(price_ * (work + spare) / room, overload(work));
 }
 
@@ -41,6 +46,16 @@ void Capacity::lower(double offered, double carried, Duration believed) {
       kTest + std::min(confirmed_ ? Duration::max() : believed, kCeilingDoubles - kTest);
 }
 
+bool Capacity::is_own(Duration elapsed, const Reading& reading) {
+  const double weight = 1 - std::exp(-to_seconds(elapsed) / to_seconds(kRecent));
+  recent_work_ = std::lerp(recent_work_, reading.done, weight);
+  recent_share_ = std::lerp(recent_share_, reading.share, weight);
+  const bool others =
+      std::isfinite(reading.most_price) && recent_share_ > reading.most_price * recent_work_;
+  others_share_ = others ? std::max(recent_share_ - price_ * recent_work_, 0.0) : 0;
+  return !others;
+}
+
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
   ceiling_ = ceiling_lasts_ > 0s
@@ -48,8 +63,9 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
                                         to_seconds(being_tested() ? kTest / 2 : kCeilingDoubles))
                  : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
-  work_.add(reading.done * reading.done, elapsed);
-  share_.add(reading.done * reading.share, elapsed);
+  const double weight = is_own(elapsed, reading) ? reading.done : 0;
+  work_.add(weight * reading.done, elapsed);
+  share_.add(weight * reading.share, elapsed);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();

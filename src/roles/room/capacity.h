@@ -25,12 +25,15 @@ class Capacity {
     double share = 0;       // and the share of the resource that this took.
     double list_price = 0;  // The share that a unit of work takes on paper.
     double least_price = 0;
+    // Work never costs more. The rest of a share that says otherwise is another program's.
+    double most_price = std::numeric_limits<double>::infinity();
   };
 
   // `usable` is the share of the resource that can be filled with nobody noticing.
   explicit Capacity(double usable) : usable_(usable) {}
 
   // The share of its room that `work` takes. Owed demand may also use half of the margin.
+  // It also ignores what other programs take, as a bulk transfer gives way.
   // `spare` is kept free beside it, except below a ceiling, which was found with none.
   double load(double work, Demand demand, double spare = 0) const;
   // By what was found in trouble alone. Above 1, work must go.
@@ -46,7 +49,13 @@ class Capacity {
   void lower(double offered, double carried, Duration believed);
 
  private:
+  // False if the reading says nothing of what work costs.
+  bool is_own(Duration elapsed, const Reading& reading);
+
   double usable_;
+  double recent_work_ = 0;
+  double recent_share_ = 0;
+  double others_share_ = 0;
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();

@@ -14,6 +14,9 @@ namespace {
 constexpr double kUsableProcessor = 0.8;
 // The rest absorbs bursts and handshakes.
 constexpr double kUsableLink = 0.85;
+// The interface also counts other programs' bytes. No headers or repeats make one byte more than
+// this.
+constexpr double kMostBytesForOne = 2;
 // What a link has left when owed demand has taken all that it may.
 constexpr double kLeastSpareLink = 0.05;
 
@@ -139,7 +142,8 @@ void Room::calibrate(double spared_processor) {
   processor_.calibrate(elapsed,
                        {done.processor, usage_.processor + spared_processor * per_core, per_core});
   // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
-  link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte});
+  link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte,
+                            kMostBytesForOne * per_byte});
 }
 
 void Room::expect_victims(Time now) {

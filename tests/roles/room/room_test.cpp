@@ -71,6 +71,30 @@ Room::Load load_while_less_is_sent(double spared_processor) {
   return room.load(carried.flowing, Demand::kNew);
 }
 
+TEST(Room, KeepsAnotherProgramsTrafficFromNewcomersOnlyWhileItLasts) {
+  constexpr double kRate = 1e6;
+  Paths paths(0);
+  FixedGauges gauges;
+  Room room(paths, &gauges, {});
+  Room::Carried carried{.flowing = {.bytes = 0.02 * kRate, .frames = kFramesPerSecond}};
+  const auto run = [&](Duration length, double others) {
+    gauges.usage = {.bytes_per_second = carried.flowing.bytes + others * kRate,
+                    .link_bytes_per_second = kRate};
+    for (const Time end = paths.now + length; paths.now < end; ++carried.frames) {
+      paths.step();
+      room.look(paths.now, carried);
+    }
+  };
+  const Work half{.bytes = kRate / 2};
+  run(10s, 0);
+  const double before = room.load(half, Demand::kNew).link;
+  run(20s, 0.6);
+  EXPECT_GT(room.load(half, Demand::kNew).link, 1);
+  EXPECT_LT(room.load(half, Demand::kOwed).link, before);
+  run(15s, 0);
+  EXPECT_NEAR(room.load(half, Demand::kNew).link, before, 0.01);
+}
+
 TEST(Room, TakesAStillSlideForNoWiderLink) {
   EXPECT_NEAR(load_while_less_is_sent(0).link, 0.5 / 0.85, 0.01);
 }
