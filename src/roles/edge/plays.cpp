@@ -249,7 +249,8 @@ void Plays::send_off(Time now, Viewer& viewer, const wire::Detached& word) {
 
 void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   const Duration patience = viewer.patience.until_ - now;
-  if (SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except)) {
+  SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except);
+  if (passing != nullptr && !table_.should_split(*passing)) {
     return table_.seat(now, viewer, *passing, frame);
   }
   if (patience <= 0s) return open_for(now, viewer, frame);
@@ -278,7 +279,8 @@ void Plays::open_for(Time now, Viewer& viewer, Frame frame) {
   table_.seat(now, viewer, stream, frame);
   // The stream would pass these before their next look.
   const auto end = parked_.lower_bound({group, frame + frames_in(kCompanionReach, group.speed)});
-  for (auto next = parked_.lower_bound({group, frame}); next != end;) {
+  for (auto next = parked_.lower_bound({group, frame});
+       next != end && !table_.should_split(stream);) {
     Viewer& companion = *(next++)->second.viewer;
     if (*companion.patience.parked_at_ - frame <=
         frames_in(companion.patience.until_ - now, group.speed)) {

@@ -323,6 +323,12 @@ bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
          (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
 }
 
+bool StreamTable::should_split(const SharedStream& stream) const {
+  return is_full_class(stream.lecture(), stream.audience_size(), sender_.link_rate()) &&
+         stream_link::millislots_for(stream.lecture(), stream.group().speed) <=
+             sources_.links().millislots_for_newcomers();
+}
+
 bool StreamTable::keep_apart(Time now, SharedStream& stream) {
   const bool full = is_full_class(stream.lecture(), stream.audience_size(), sender_.link_rate());
   if (full) hold_steady(now, stream, now + kSettlingTime);

@@ -41,6 +41,8 @@ class StreamTable : SourcePool::Listener {
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);
+  // Its key frames fill the link, and there is a slot to spare for those who would join it.
+  bool should_split(const SharedStream& stream) const;
   const std::map<StreamId, SharedStream>& streams() const { return streams_; }
 
   void seat(Time now, Viewer& viewer, SharedStream& stream, Frame first);
