@@ -37,6 +37,28 @@ TEST_F(Failure, AKilledServerIsReplacedBeforeTheHeldFramesRunOut) {
   EXPECT_EQ(edge->stats().streams, 1U);
 }
 
+// A merge may leave a viewer waiting for a few frames, like one who has video in hand.
+class FailureInAMerge : public Failure, public ::testing::WithParamInterface<Frame> {};
+
+TEST_P(FailureInAMerge, InterruptsOneWhoCameWithPatience) {
+  start();
+  for (const Frame first : {1000 + GetParam(), Frame{1025}}) {
+    play(first);
+    world.run_for(100ms);
+    connect({.lecture = 7, .frame = first + 6, .patience = 10min});
+    world.run_for(900ms);
+  }
+  while (edge->stats().merges == 0 && clients.front().next() < 3000) world.run_for(1ms);
+  ASSERT_EQ(edge->stats().merges, 1U);
+  world.run_for(3ms);
+  server_of(clients.front()).kill();
+  world.run_for(3s);
+  for (const Client& client : clients) EXPECT_GT(client.frames.back().at, world.now() - 1s);
+  for (const Client& client : clients) EXPECT_EQ(client.told<wire::Interrupted>().size(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(FramesApart, FailureInAMerge, ::testing::Range<Frame>(10, 20));
+
 TEST_F(Failure, AFrozenServerCostsUnderASecondEvenWithASilentCompanion) {
   merge_viewers(20);
   clients.back().answers_interruptions = false;
