@@ -1,14 +1,17 @@
-# A class on a slide that leaves its buffers together escapes the booking of key frames
+# A class on a slide that leaves its buffers together escaped the booking of key frames
 
-**State:** open
+**State:** fixed while slots are free
 
-**Cost:** None
+**Cost:** Such a class takes more streams where the link's rate is known
 
 Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s and chose speed 1.25, on a stated 50 Mbit/s. About half lost the pace, by up to 7.8%. 3915fcf has it too.
 
-**Cause.** A request with patience is admitted before the moment of its key frames is known. `Plays::open_for` then seats all who are parked within 2 s on one stream, and nothing splits a class.
+**Cause.** A request with patience is admitted before the moment of its key frames is known. `Plays::open_for` then seated all who were parked within 2 s on one stream, and nothing splits a class.
 
-**Not fixed.** No fix was tried. By reading, a cap on that class is not enough: companions are promised one slot between them, so the rest would need slots that nobody kept, and by then they cannot be refused.
-The promise would have to count a slot for each full class, and their streams would have to start apart.
+**Fix.** A stream takes waiting viewers only until it is a full class. Where more are waiting than that, none starts early for another's sake, so their key frames fall as far apart as their screens are.
 
-**Test.** `KnownBugOfASlide.AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame` is expected to fail.
+**What failed.** The cap alone. Each look still opened the rearmost viewer's stream early, which bunched the key frames, and the edge shed 30 of 100. The old test passed all the same, as it did not count who was left.
+
+**Left.** Companions are promised one slot between them. So with no slot free for newcomers they still share one stream, as a stall would be worse. Screens whose key frames come to coincide by a change of speed are not moved apart.
+
+**Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`.

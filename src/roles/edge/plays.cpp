@@ -250,7 +250,7 @@ void Plays::send_off(Time now, Viewer& viewer, const wire::Detached& word) {
 void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   const Duration patience = viewer.patience.until_ - now;
   SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except);
-  if (passing != nullptr && !table_.should_split(*passing)) {
+  if (passing != nullptr && !is_full(*passing)) {
     return table_.seat(now, viewer, *passing, frame);
   }
   if (patience <= 0s) return open_for(now, viewer, frame);
@@ -262,6 +262,10 @@ void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   const std::uint64_t millislots = note_promise(viewer);
   booked_millislots_ += millislots;
   table_.sources().set_promised(table_.sources().promised_millislots() + millislots);
+}
+
+bool Plays::is_full(const SharedStream& stream) const {
+  return table_.should_split(stream.lecture(), stream.group().speed, stream.audience_size());
 }
 
 Plays::Spot Plays::spot_of(const Viewer& viewer) {
@@ -279,8 +283,7 @@ void Plays::open_for(Time now, Viewer& viewer, Frame frame) {
   table_.seat(now, viewer, stream, frame);
   // The stream would pass these before their next look.
   const auto end = parked_.lower_bound({group, frame + frames_in(kCompanionReach, group.speed)});
-  for (auto next = parked_.lower_bound({group, frame});
-       next != end && !table_.should_split(stream);) {
+  for (auto next = parked_.lower_bound({group, frame}); next != end && !is_full(stream);) {
     Viewer& companion = *(next++)->second.viewer;
     if (*companion.patience.parked_at_ - frame <=
         frames_in(companion.patience.until_ - now, group.speed)) {
@@ -302,8 +305,14 @@ void Plays::look_again(Time now, Viewer& viewer) {
   if (!viewer.patience.parked_at_ || patience >= kCompanionReach) return;
   // Companions who would each need a stream in a moment share one, from the rearmost's frame.
   const Frame reach = std::min(frame, frames_in(patience, viewer.group->speed));
-  Viewer& rearmost = *parked_.lower_bound({*viewer.group, frame - reach})->second.viewer;
-  if (&rearmost != &viewer) open_for(now, rearmost, unpark(rearmost));
+  const auto first = parked_.lower_bound({*viewer.group, frame - reach});
+  Viewer& rearmost = *first->second.viewer;
+  if (&rearmost == &viewer) return;
+  // Too many for one stream each start at their own time, which keeps their key frames apart.
+  const auto end =
+      parked_.lower_bound({*viewer.group, frame + frames_in(kCompanionReach, viewer.group->speed)});
+  if (table_.should_split(viewer.lecture, viewer.group->speed, std::distance(first, end))) return;
+  open_for(now, rearmost, unpark(rearmost));
 }
 
 void Plays::count_promises(Time now) {

@@ -323,10 +323,10 @@ bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
          (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
 }
 
-bool StreamTable::should_split(const SharedStream& stream) const {
-  return is_full_class(stream.lecture(), stream.audience_size(), sender_.link_rate()) &&
-         stream_link::millislots_for(stream.lecture(), stream.group().speed) <=
-             sources_.links().millislots_for_newcomers();
+bool StreamTable::should_split(const LectureInfo& lecture, SpeedPercent speed,
+                               std::size_t viewers) const {
+  return is_full_class(lecture, viewers, sender_.link_rate()) &&
+         stream_link::millislots_for(lecture, speed) <= sources_.links().millislots_for_newcomers();
 }
 
 bool StreamTable::keep_apart(Time now, SharedStream& stream) {

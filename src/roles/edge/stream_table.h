@@ -41,8 +41,8 @@ class StreamTable : SourcePool::Listener {
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);
-  // Its key frames fill the link, and there is a slot to spare for those who would join it.
-  bool should_split(const SharedStream& stream) const;
+  // The key frames of so many fill the link, and there is a slot to spare for any more.
+  bool should_split(const LectureInfo& lecture, SpeedPercent speed, std::size_t viewers) const;
   const std::map<StreamId, SharedStream>& streams() const { return streams_; }
 
   void seat(Time now, Viewer& viewer, SharedStream& stream, Frame first);

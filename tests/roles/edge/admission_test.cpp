@@ -221,6 +221,14 @@ TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyInto
   EXPECT_LT(worst_drift(), 0.05);
 }
 
+TEST_F(AdmittingToASlide, AClassThatLeavesItsBuffersTogetherGetsSeveralStreams) {
+  for (Frame i = 0; i < 100; ++i)
+    connect({.lecture = BenchLibrary::kSlide, .frame = 500 + i / 2, .patience = 8s, .book = true});
+  world.run_for(30s);
+  EXPECT_EQ(edge->stats().fed_viewers, 100U);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
 TEST_F(AdmittingToASlide, AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit) {
   for (int i = 0; i < 90; ++i)
     connect({.lecture = BenchLibrary::kSlide, .frame = 0, .rendition = 1});
@@ -309,15 +317,6 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
 }
 
 using KnownBugOfASlide = AdmittingToASlide;
-
-TEST_F(KnownBugOfASlide, AClassThatLeavesItsBuffersTogetherOverfillsALinkAtEveryKeyFrame) {
-  for (Frame i = 0; i < 100; ++i)
-    connect({.lecture = BenchLibrary::kSlide, .frame = 500 + i / 2, .patience = 8s, .book = true});
-  world.run_for(30s);
-  const double worst = worst_drift();
-  ASSERT_FALSE(clients.front().frames.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 0.05), "worst");
-}
 
 // On a real network such a class loses the pace, which the simulated link does not show.
 TEST_F(KnownBugOfASlide, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame) {
