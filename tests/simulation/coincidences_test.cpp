@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 // Two faults that meet on one viewer.
@@ -56,6 +58,25 @@ TEST(Coincidences, AVictimOfTwoEdgesAndTheQuorumGoesOnInTime) {
       EXPECT_GT(simulation.findings(audience).rewinds, 0);
     }
   }
+}
+
+// The other edge has come back with no director to list it.
+TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
+  Simulation simulation(kSeed, {.edges = 2});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_cohort(1, 12100ms, 0, 0);
+  const std::size_t audience = simulation.add({builder.build(), 20s});
+  simulation.at(3s, [&] { cluster.kill(cluster.edges[0]); });
+  simulation.at(7s, [&] {
+    for (DirectorNode& director : cluster.directors) cluster.kill(director);
+    cluster.repair(cluster.edges[0]);
+  });
+  simulation.at(12s, [&] { cluster.cut("*", cluster.edges[1].name(), cluster.edges[1]); });
+  simulation.at(13100ms, [&] { cluster.repair(cluster.edges[1]); });
+  simulation.finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()),
+                          "start at");
 }
 
 }  // namespace
