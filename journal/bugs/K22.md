@@ -9,4 +9,5 @@ All six seeds that failed at 3915fcf are mended: [713866](seed-713866.md), [7081
 [711061](seed-711061.md), [703366](seed-703366.md), [700876](seed-700876.md) and [719281](seed-719281.md).
 A sweep of 3,000 fresh seeds at 5b8c30e found one more, [106592](seed-106592.md), which is mended too.
 At 3c86032, the 6,400 seeds from 120,000 all passed, and [1582](seed-1582.md) failed. At f829736, seeds 0 to 6,399 pass.
+At about 4289cdd, 3 of the 20,000 seeds from 300,000 failed, and 2 of their 400 shortage seeds. [305122](seed-305122.md), [305371](seed-305371.md) and [319400](seed-319400.md), which has the cause of 313003, are mended. [318333](seed-318333.md) is open.
 The two earlier fixes that only a seed tests still have no scenario.

@@ -163,6 +163,13 @@ TEST(Shortage, RandomSeedsKeepThePromises) {
   }
 }
 
+// These cores are far slower than the list says, which an edge learns only as it fills.
+TEST(Shortage, ARushOnSlowCoresLeavesTheReserve) {
+  Crowded crowded(kEdgeCore, 2, 6);
+  crowded.cluster.kill(crowded.busiest(NodeRole::kEdge));
+  finish_with_no_harm_to(crowded.simulation, {crowded.early, crowded.late});
+}
+
 // Each seek makes the server send a new stream's whole lead at once.
 TEST(Shortage, ScrubbersDoNotOverfillAServersStatedLink) {
   Simulation simulation(

@@ -24,6 +24,9 @@ constexpr Duration kForgetAfter = 24h;
 // Longer than a node that has just started takes to report that it is ready.
 constexpr Duration kPassOverAfter = 3s;
 
+// Beyond the level of equal edges.
+constexpr double kLevelRisesPerSecond = 0.01;
+
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
 
@@ -222,8 +225,15 @@ void Roster::review_room(Time now, double reserve_nodes) {
     }
   }
   // An edge that has only just started has not stated its room yet, and may be the only one left.
-  const bool known = std::ranges::any_of(pool, [](const Holding& edge) { return edge.room > 0; });
-  newcomer_level_ = known ? convoy::newcomer_level(pool, reserve_nodes) : 1;
+  const std::vector<Holding> equals(
+      std::ranges::count_if(pool, [](const Holding& edge) { return edge.room > 0; }), {.room = 1});
+  // One that has not yet measured its room may look far larger than its equals for a moment.
+  const double risen =
+      newcomer_level_ + kLevelRisesPerSecond * to_seconds(now - std::exchange(last_review_, now));
+  newcomer_level_ = equals.empty()
+                        ? 1
+                        : std::min(convoy::newcomer_level(pool, reserve_nodes),
+                                   std::max(convoy::newcomer_level(equals, reserve_nodes), risen));
   for (auto& [name, entry] : entries_) {
     NodeInfo& node = entry.info;
     if (node.role != NodeRole::kEdge) continue;

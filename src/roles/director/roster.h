@@ -114,6 +114,7 @@ class Roster {
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;
   bool short_of_slots_ = false;
+  Time last_review_{};
   Time last_check_{};
   Time cut_off_since_ = kNever;
   Time hold_until_{};  // Nobody is declared dead before then.

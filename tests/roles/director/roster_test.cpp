@@ -49,6 +49,22 @@ TEST(Roster, AnUnreadyEdgesRoomIsNoReserve) {
   EXPECT_NEAR(roster.newcomer_level(), 0.5, 0.001);
 }
 
+TEST(Roster, AnEdgeThatLooksFarLargerForAMomentDoesNotOpenTheReserve) {
+  Time now = Time{} + 1h;
+  Roster roster;
+  roster.join(now, {.name = "a"}, 1, std::nullopt);
+  roster.join(now, {.name = "b"}, 2, std::nullopt);
+  const auto level_after = [&](Duration length, std::uint32_t room_of_b) {
+    roster.note_load(now, "a", {.room = 3000});
+    roster.note_load(now, "b", {.room = room_of_b});
+    for (const Time end = now + length; now < end; now += 100ms) roster.review_room(now, 1);
+    return roster.newcomer_level();
+  };
+  EXPECT_NEAR(level_after(1s, 3000), 0.5, 0.001);
+  EXPECT_LT(level_after(2s, 80), 0.53);
+  EXPECT_GT(level_after(1min, 80), 0.89);
+}
+
 // Three nodes of a role, each with room for 1,000, of which the last differs from the others.
 class ThreeNodes : public ::testing::Test {
  protected:
