@@ -176,8 +176,9 @@ class Stage implements Environment {
       message.hold?.forEach((frame, at) => edge.told.set(frame, message.hold_ms![at]!));
     }
     if (message.type === "hurry") edge.hurry = message.ms;
-    if (message.type !== "save" || !edge.hears) return;
+    if (message.type !== "save") return;
     edge.saved = message.position;
+    if (!edge.hears) return;
     this.say(edge, {
       type: "saved",
       sequence: message.sequence,

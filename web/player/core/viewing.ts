@@ -448,7 +448,8 @@ export class Viewing implements FeedListener {
     const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
     this.framesAt = this.environment.now();
     const held = this.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
-    if ((this.interrupted && !held) || afterSilence) this.place.gateIfStalled(this.buffer.end, held);
+    if ((this.interrupted && !held) || afterSilence)
+      this.place.gateIfStalled(this.buffer.end, held);
     const atOnce =
       !this.patient && (leadIn ?? frames).first === this.buffer.keyBefore(frames.first);
     this.patient = false;
