@@ -13,5 +13,6 @@ Letting the last to arrive win would have been simpler. But a withdrawn dial tha
 
 **What is left.** Each further edge gives one more stream. It would have to know that the first edge still serves the viewer, and its being out of reach is just the case that a pass is for.
 A count in the store or the director would make victims depend on a quorum or on that node, which they must not. A count on each stream server would bound it by servers instead of edges, which is no better. Neither was built.
+Honouring a pass elsewhere only once its edge has left the map was tried in the simulator. Victims ask before the map changes, and with no director it never does. Five scenarios of a full cluster failed, and 13 of 20 shortage seeds.
 
 **Test.** The four tests of `ShowingAPassAgain` fail without the fix. The first draft took the pass from a connection that was being fed, which then earned a new one: `ToLoseItEarnsNoSecondOne` shows that. `KnownBug.APassIsOwedAStreamOnEveryEdge` is expected to fail.
