@@ -126,7 +126,10 @@ void LayoutKeeper::save(std::function<void(bool)> done) {
     // What is left from an earlier seat would outrank all that has been restored since.
     const std::optional<Seat> before = saved_layout_.seat_of(self_);
     const bool kept_seat = before && saved_layout_.at(*before) == newest_layout_.at(*seat_);
-    if (saved_layout_.known() && !kept_seat) discard = {{slot_boundary(0), slot_boundary(kSlots)}};
+    if (saved_layout_.known() && !kept_seat) {
+      discard = {{slot_boundary(0), slot_boundary(kSlots)}};
+      state_.clear_first_day_kept();
+    }
   }
   ++saves_under_way_;
   disk_.save_state(state_.SerializeAsString(), std::move(discard),

@@ -363,6 +363,26 @@ TEST_F(RetentionPeriod, ANodeThatIsSeatedAgainBringsNoOldPeriodBack) {
   }
 }
 
+TEST_F(RetentionPeriod, NorDoTwoThatJoinANewShardThoughOneHasTheOldConfig) {
+  ASSERT_EQ(store.write_many(20), 20);
+  const auto backup = store.back_up();
+  for (const Address name : {"d", "e", "f"}) store.node(name);
+  set_day(20'010);
+  keep(3, {"a0", "b0", "c0"});
+  store.run<LayoutChange>(Replacement{"b0", "d"}, 1);
+  store.run<LayoutChange>(Replacement{"c0", "e"}, 2);
+  keep(300, {"a0", "d", "e"});
+  store.restore(backup);
+  ASSERT_EQ(store.read_many(20), 20);
+  for (const Address name : {"b0", "f"}) {
+    store.node(name).retention_days = 300;
+    store.node(name).start();
+  }
+  store.run<LayoutChange>(std::vector<Address>{"b0", "c0", "f"}, 3);
+  store.world.run_for(5s);
+  EXPECT_EQ(store.read_many(20), 20);
+}
+
 TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {
   keep_30_days(store.seeds());
   Frame position = 0;
