@@ -11,3 +11,5 @@ An independent tester (a model) found it, in trying the latest fixes. Viewers of
 With two servers one must carry two links. So a relay that closes is now replaced at the next retry of a save, not a second later. One that freezes still costs that second.
 
 **Tests.** `Relays.SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded` and `Relays.OneThatCrashesWithTwoLinksIsReplacedAtOnce`.
+
+A reader suspected that they would pile up again in a second cut, as the list of relays that were asked is never cleared. `Relays.SpreadOutInASecondCutTooThoughItReachesOneReplicaAfterAnother` did not show that: the list counts only for a silent link.

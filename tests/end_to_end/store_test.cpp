@@ -195,12 +195,16 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
     cluster_.inject(edge, SIGKILL);
   for (const std::string& name : stores) destroy(name);
   cluster_.launch(stores);
-  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "erase", "17"}).exit_code, 2)
-      << "the config may only lack its [platform]";
+  const auto unsure = convoy({"positions", "--config", cluster_.config_file(), "erase", "17"});
+  EXPECT_EQ(unsure.exit_code, 2) << "the config may only lack its [platform]";
+  EXPECT_THAT(unsure.errors, ::testing::HasSubstr("or --issuer none"));
   operate({"positions", "erase", "17", "--issuer", "none"});
   operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
               ::testing::HasSubstr("frame 1111"));
+  operate({"positions", "restore", backup, "--issuer", "none"});
+  EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "none"}),
+              ::testing::HasSubstr("no saved position"));
 }
 
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {

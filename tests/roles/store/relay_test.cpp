@@ -84,6 +84,25 @@ TEST(Relays, SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded) {
   }
 }
 
+TEST(Relays, SpreadOutInASecondCutTooThoughItReachesOneReplicaAfterAnother) {
+  Relayed cluster(3);
+  cluster.cut_off("client");
+  cluster.world.run_for(4s);
+  cluster.world.heal_all();
+  cluster.world.run_for(4s);
+  for (const Address& replica : cluster.seeds()) {
+    cluster.world.cut("client", replica);
+    cluster.world.run_for(600ms);
+  }
+  cluster.world.run_for(4s);
+  for (Server& frozen : cluster.servers) {
+    frozen.host.freeze();
+    EXPECT_LT(cluster.time_to_save(), 50ms);
+    frozen.host.wake();
+    cluster.world.run_for(100ms);
+  }
+}
+
 TEST(Relays, OneThatCannotRelayDoesNotDelayTheMoveFromOneThatCrashes) {
   for (const int crashed : {0, 1}) {
     for (const Duration wait : {8100ms, 8600ms, 9100ms}) {
