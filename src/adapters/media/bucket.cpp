@@ -111,7 +111,7 @@ std::string Bucket::change_mark() const {
   // Asking why takes time, so a node first reports an outage.
   const bool ask_why = log_failed_.exchange(true) || &reader_ != &hasty_;
   try {
-    const auto log = ask_why ? get(reader_, kLogKey) : reader_.get(kLogKey);
+    const auto log = ask_why ? get(reader_, kLogKey) : reader_.poll(kLogKey);
     log_failed_ = false;
     return log ? log->bytes : "";
   } catch (const Damaged& damage) {

@@ -89,6 +89,7 @@ struct Client::Request {
   std::optional<std::string_view> body;
   const char* result = nullptr;  // The element of XML without which status 200 is no success.
   bool just_written = false;     // A store that lacks the object is lagging.
+  bool polled = false;
 };
 
 struct Client::Response {
@@ -160,8 +161,9 @@ Client::~Client() = default;
 
 Client::Response Client::send(const Request& request) const {
   using Clock = std::chrono::steady_clock;
+  const Clock::time_point begun = Clock::now();
   Response response = send_dated(request);
-  const Clock::time_point give_up = Clock::now() + patience_;
+  const Clock::time_point give_up = (request.polled ? begun : Clock::now()) + patience_;
   for (auto wait = kFirstBackOff; response.worth_repeating(request); wait *= 2) {
     if (Clock::now() + wait > give_up) throw Unanswered(response.problem());
     if (wait > std::chrono::seconds(1)) spdlog::warn("{}; trying again", response.problem());
@@ -242,7 +244,15 @@ Client::Response Client::send_once(const Request& request) const {
 }
 
 std::optional<Object> Client::get(const std::string& key) const {
-  Response response = send({.target = key});
+  return object_for({.target = key});
+}
+
+std::optional<Object> Client::poll(const std::string& key) const {
+  return object_for({.target = key, .polled = true});
+}
+
+std::optional<Object> Client::object_for(const Request& request) const {
+  Response response = send(request);
   if (response.no_such_key()) return std::nullopt;
   return std::move(response.expect_success().object);
 }

@@ -49,6 +49,9 @@ class Client {
   const std::string& url() const { return settings_.bucket_url; }
 
   std::optional<Object> get(const std::string& key) const;
+  // The same, for a caller that asks again by itself. The first attempt's time counts against the
+  // patience, so a store that is silent is known to be after one.
+  std::optional<Object> poll(const std::string& key) const;
   // Fewer bytes, or none, where the object ends sooner.
   std::optional<std::string> get(const std::string& key, std::uint64_t offset,
                                  std::size_t size) const;
@@ -74,6 +77,7 @@ class Client {
   Response send(const Request& request) const;
   Response send_dated(const Request& request) const;
   Response send_once(const Request& request) const;
+  std::optional<Object> object_for(const Request& request) const;
   std::optional<Object> get_after_write(const std::string& key) const;
   void upload_large(const std::string& key, const std::filesystem::path& file) const;
   void upload_parts(const std::string& key, const std::string& upload,
