@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 using little_endian::put;
 
-// In frames. The times that FFmpeg prints are rounded.
+// In frames.
 constexpr double kSoundSlack = 5;
 
 // Opus in Ogg (RFC 3533 and 7845), a packet to a page: the simplest form in which FFmpeg reads it.
@@ -153,25 +153,24 @@ void require_new(const fs::path& file) {
   if (fs::exists(file)) throw std::runtime_error(fmt::format("{:?} exists already", file.string()));
 }
 
-// The operator may remove the lecture next.
-void check_whole(const Lecture& lecture, const fs::path& file) {
+}  // namespace
+
+void check_exported(const Lecture& lecture, const fs::path& file) {
   const Recording& recording = lecture.recording;
   Frame pictures = 0;
-  double sound_seconds = 0;
-  ffprobe(file, {"-of", "compact=p=0", "-show_entries", "packet=codec_type,duration_time"},
+  double samples = 0;  // MP4 counts its sound in these. Seconds would be rounded.
+  ffprobe(file, {"-of", "compact=p=0", "-show_entries", "packet=codec_type,duration"},
           [&](std::string_view line) {
             if (line.starts_with("codec_type=video")) ++pictures;
             if (line.starts_with("codec_type=audio")) {
-              sound_seconds += number_after(line, "duration_time=").value_or(0);
+              samples += number_after(line, "duration=").value_or(0);
             }
           });
   if ((!recording.standard().picture_codec.empty() && pictures != recording.frames) ||
-      (recording.sound && sound_seconds * kFramesPerSecond < recording.frames - kSoundSlack)) {
+      (recording.sound && samples / kSamplesPerFrame < recording.frames - kSoundSlack)) {
     throw std::runtime_error("the file that FFmpeg wrote is not whole");
   }
 }
-
-}  // namespace
 
 void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
   require_new(file);
@@ -182,7 +181,7 @@ void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
     const fs::path whole = folder / "whole.mp4";
     write_mp4(storage, lecture, whole);
     File(whole, O_RDONLY).sync();
-    check_whole(lecture, whole);
+    check_exported(lecture, whole);  // The operator may remove the lecture next.
     require_new(file);
     fs::rename(whole, file);
     File(fs::absolute(file).parent_path(), O_RDONLY).sync();

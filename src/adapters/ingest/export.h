@@ -9,4 +9,7 @@ namespace convoy::media {
 // damaged, and then leaves nothing.
 void export_mp4(const Storage& storage, LectureId id, const std::filesystem::path& file);
 
+// Throws unless the MP4 file has every picture of the lecture, and all its sound.
+void check_exported(const Lecture& lecture, const std::filesystem::path& file);
+
 }  // namespace convoy::media

@@ -60,6 +60,20 @@ TEST_F(ExportTest, ACueWithNoEndLastsAsLongAsTheLecture) {
   EXPECT_NEAR(std::stod(tracks("format=duration").at(0)), 3, 0.1);
 }
 
+TEST_F(ExportTest, HoursOfSoundAreCountedExactly) {
+  constexpr Frame kFrames = 4 * 3600 * kFramesPerSecond;
+  const fs::path part = make("part.aac", "-f lavfi -i anullsrc=r=48000 -frames:a 75");
+  std::string sound;
+  for (const std::string bytes = read_file(part); sound.size() < 9100 * bytes.size();)
+    sound += bytes;
+  write_file(part, sound);
+  const fs::path hours = make("hours.mp4", "-c copy -frames:a 675000", part);
+  Lecture lecture{.recording = {.frames = kFrames, .sound = true, .renditions = {{}}}};
+  EXPECT_NO_THROW(check_exported(lecture, hours));
+  lecture.recording.frames += kFramesPerSecond;
+  EXPECT_THROW(check_exported(lecture, hours), std::runtime_error);
+}
+
 TEST_F(ExportTest, TakesTheLargestPictureAndOlderLectures) {
   const fs::path old = OLD_LECTURES;
   export_mp4(MediaFolder(old / "format-1"), 100'000, file);
