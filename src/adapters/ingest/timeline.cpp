@@ -14,6 +14,8 @@ namespace {
 
 // Packets this near count as one span: their times are rounded, and their lengths often guessed.
 constexpr double kSeam = 0.1;
+// An encoder's hidden frames, and pictures that a recorder got at once, share a time too.
+constexpr double kLongestBurst = 0.3;
 // FFmpeg's flags for a packet that decodes alone, and for one that an edit has cut out.
 constexpr int kKey = 1;
 constexpr int kDiscarded = 4;
@@ -86,7 +88,13 @@ void Timeline::read_line(std::string_view line) {
   const Span span{std::max(begin, 0.0), begin + seconds(3)};
   if ((flags & kKey) != 0 && !stream.first_key) stream.first_key = span.begin;
   if (span.end <= 0 || (flags & kDiscarded) != 0) return;
-  if (seconds(1) <= stream.latest) stream.overlap += seconds(3);
+  if (seconds(1) > stream.latest) {
+    stream.repeating.reset();
+  } else if (!stream.repeating) {
+    stream.repeating = 0;
+  } else if (*stream.repeating += seconds(3); *stream.repeating > kLongestBurst) {
+    stream.overlap += seconds(3);
+  }
   stream.latest = seconds(1);
   stream.content += seconds(3);
   if (!stream.spans.empty() && std::abs(span.begin - stream.spans.back().end) < kSeam) {

@@ -36,7 +36,7 @@ class Timeline {
 
   // Streams are counted as the output has them. One with no packets has no spans.
   Spans spans(int stream) const;
-  // How much of the stream came with a time that an earlier packet had used.
+  // How much of the stream came with a time that an earlier packet had used, but for short bursts.
   double overlap(int stream) const;
   // The sum of its packets' lengths.
   double content(int stream) const;
@@ -49,6 +49,7 @@ class Timeline {
     Spans spans;
     double latest = std::numeric_limits<double>::lowest();
     double overlap = 0;
+    std::optional<double> repeating;  // For how long, if the latest packet repeated a time.
     double content = 0;
     std::optional<double> first_key;
   };

@@ -293,6 +293,20 @@ TEST_F(AwkwardRecordingTest, AChannelMayDieOverAHundredTimes) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("in 104 more places")));
 }
 
+TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
+  Timeline timeline;
+  timeline.read_line("#tb 0: 1/1000");
+  const auto packet = [&](int ms) {
+    timeline.read_line(fmt::format("0, {0}, {0}, 40, 9, 0x0", ms));
+  };
+  for (int frame = 0; frame < 3000; ++frame) {
+    for (int copy = 0; copy < (frame % 10 == 0 ? 3 : 1); ++copy) packet(40 * frame);
+  }
+  EXPECT_EQ(timeline.overlap(0), 0);
+  for (int frame = 0; frame < 100; ++frame) packet(40 * 2999);
+  EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
+}
+
 TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsNamed) {
   write_file(scratch / "a.srt", "1\n00:00:01,000 --> 00:00:02,000\nBonjour\n");
   const Lecture lecture =
