@@ -60,6 +60,7 @@ Scan scan_packets(Source& source) {
   Timeline timeline;
   ProgramResult result = ffmpeg(arguments, [&](auto line) { timeline.read_line(line); });
   if (source.picture) source.picture_spans = timeline.spans(0);
+  if (source.picture) source.picture_beginnings = timeline.beginnings(0);
   if (source.sound) source.sound_spans = timeline.spans(source.picture ? 1 : 0);
   source.first_key_seconds = source.picture ? timeline.first_key(0) : 0;
   return {std::move(result), std::max(timeline.overlap(0), timeline.overlap(1))};

@@ -20,6 +20,7 @@ struct Source {
   double longest_gap_seconds = 0;
   // Where each track has packets, on the lecture's clock.
   Spans picture_spans;
+  Spans picture_beginnings;
   Spans sound_spans;
   double first_key_seconds = 0;  // No picture can be relied on before then.
   Frame frames = 0;              // To the end of the longer one.

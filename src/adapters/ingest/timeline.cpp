@@ -20,6 +20,14 @@ constexpr double kLongestBurst = 0.3;
 constexpr int kKey = 1;
 constexpr int kDiscarded = 4;
 
+void extend(Spans& spans, const Span& span) {
+  if (!spans.empty() && std::abs(span.begin - spans.back().end) < kSeam) {
+    spans.back().end = std::max(spans.back().end, span.end);
+  } else {
+    spans.push_back(span);
+  }
+}
+
 }  // namespace
 
 Spans missing_from(const Spans& wanted, const Spans& present, double shortest) {
@@ -97,11 +105,12 @@ void Timeline::read_line(std::string_view line) {
   }
   stream.latest = seconds(1);
   stream.content += seconds(3);
-  if (!stream.spans.empty() && std::abs(span.begin - stream.spans.back().end) < kSeam) {
-    stream.spans.back().end = std::max(stream.spans.back().end, span.end);
-  } else {
-    stream.spans.push_back(span);
-  }
+  extend(stream.spans, span);
+  extend(stream.beginnings, {span.begin, std::min(span.end, span.begin + kBeginningSeconds)});
+}
+
+Spans Timeline::beginnings(int stream) const {
+  return streams_.contains(stream) ? joined(streams_.at(stream).beginnings) : Spans{};
 }
 
 Spans Timeline::spans(int stream) const {

@@ -32,10 +32,14 @@ std::string clock_text(double seconds);
 // When each stream of a file has something, read from the lines of FFmpeg's `framecrc` format.
 class Timeline {
  public:
+  static constexpr double kBeginningSeconds = 1;
+
   void read_line(std::string_view line);
 
   // Streams are counted as the output has them. One with no packets has no spans.
   Spans spans(int stream) const;
+  // The same, with no more of each packet than its beginning.
+  Spans beginnings(int stream) const;
   // How much of the stream came with a time that an earlier packet had used, but for short bursts.
   double overlap(int stream) const;
   // The sum of its packets' lengths.
@@ -47,6 +51,7 @@ class Timeline {
   struct Stream {
     double seconds_per_tick = 0;
     Spans spans;
+    Spans beginnings;
     double latest = std::numeric_limits<double>::lowest();
     double overlap = 0;
     std::optional<double> repeating;  // For how long, if the latest packet repeated a time.

@@ -133,7 +133,7 @@ Spans held_like(Spans decoded, const Spans& packets) {
   for (Span& span : decoded) {
     const auto same = std::ranges::upper_bound(packets, span.begin, {}, &Span::end);
     if (same != packets.end() && same->begin <= span.end) {
-      span.end = std::max(span.end, std::min(same->end, span.end + 1));
+      span.end = std::max(span.end, std::min(same->end, span.end + Timeline::kBeginningSeconds));
     }
   }
   return joined(std::move(decoded));
@@ -190,9 +190,9 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     const int stream = source.picture->stream;
     damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
                boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
-    explained |=
-        report_loss("picture", source.picture_spans,
-                    held_like(timeline_in(picture_times).spans(0), source.picture_spans), warnings);
+    explained |= report_loss(
+        "picture", source.picture_beginnings,
+        held_like(timeline_in(picture_times).spans(0), source.picture_beginnings), warnings);
   }
   if (source.sound) {
     const Timeline decoded = timeline_in(sound_times);

@@ -307,6 +307,16 @@ TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
   EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
 }
 
+TEST_F(AwkwardRecordingTest, SlidesThatAreStoredOnlyWhenTheyChangeAreNotTakenForLost) {
+  const fs::path capture =
+      make("a.mp4",
+           "-f lavfi -i testsrc2=s=96x54:r=30:d=61 -vf select='lt(mod(t,15),0.1)' "
+           "-fps_mode vfr");
+  convert(make("a.mkv", "-c copy", capture));
+  EXPECT_GE(seconds, 60);
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
 TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsNamed) {
   write_file(scratch / "a.srt", "1\n00:00:01,000 --> 00:00:02,000\nBonjour\n");
   const Lecture lecture =
