@@ -28,6 +28,19 @@ Size shown_size(const json& stream) {
   return size;
 }
 
+// FFmpeg guesses a layout for up to eight channels. More are a recorder's inputs, taken in pairs.
+std::string mix_for(const json& stream) {
+  constexpr int kMostGuessed = 8;
+  const int channels = stream.value("channels", 0);
+  if (channels <= kMostGuessed || stream.value("channel_layout", "unknown") != "unknown") return "";
+  std::string mix = "pan=stereo";
+  for (const int side : {0, 1}) {
+    mix += fmt::format("|c{0}<c{0}", side);
+    for (int input = side + 2; input < channels; input += 2) mix += fmt::format("+c{}", input);
+  }
+  return mix;
+}
+
 Track read_track(const json& stream) {
   const std::string field_order = stream.value("field_order", "unknown");
   return {.stream = stream.at("index"),
@@ -35,6 +48,7 @@ Track read_track(const json& stream) {
           .codec = stream.value("codec_name", ""),
           .language = stream.value("tags", json::object()).value("language", "und"),
           .seconds = number_after(stream.value("duration", ""), ""),
+          .mix = mix_for(stream),
           .shown = shown_size(stream),
           .interlaced = field_order != "progressive" && field_order != "unknown",
           .matrix = stream.value("color_space", "unknown"),
@@ -68,8 +82,10 @@ void warn_of_others(const std::vector<Track>& tracks, const Track& chosen, std::
 std::vector<Loudness> loudness_of_stretches(const fs::path& file, const Track& track) {
   Arguments arguments{"-v", "level+info", "-max_error_rate", "1"};
   append(arguments, input_arguments(file));
-  append(arguments, {"-map", fmt::format("0:{}", track.stream), "-af",
-                     "aformat=channel_layouts=stereo,volumedetect", "-f", "null", "-"});
+  append(arguments,
+         {"-map", fmt::format("0:{}", track.stream), "-af",
+          (track.mix.empty() ? "aformat=channel_layouts=stereo" : track.mix) + ",volumedetect",
+          "-f", "null", "-"});
   const std::string messages = ffmpeg(arguments).messages;
   std::vector<Loudness> stretches;
   for (std::size_t at = 0; (at = messages.find("mean_volume: ", at)) != std::string::npos; ++at) {
@@ -98,7 +114,8 @@ Headers read_headers(const fs::path& file) {
       file,
       {"-of", "json", "-show_entries",
        "format=format_name,start_time,duration:stream=index,codec_type,codec_name,duration,width,"
-       "height,sample_aspect_ratio,channels,color_space,color_transfer,color_primaries,field_order:"
+       "height,sample_aspect_ratio,channels,channel_layout,color_space,color_transfer,"
+       "color_primaries,field_order:"
        "stream_tags=language:stream_side_data=rotation:"
        "stream_disposition=attached_pic,default"},
       [&](std::string_view line) { text += line; });
@@ -163,8 +180,15 @@ int changes_of_format(const fs::path& file, const Track& sound) {
   return static_cast<int>(loudness_of_stretches(file, sound).size()) - 1;
 }
 
+Arguments sound_options(const Track& sound) {
+  Arguments arguments{"-map", fmt::format("0:{}", sound.stream)};
+  if (!sound.mix.empty()) append(arguments, {"-af", sound.mix});
+  return arguments;
+}
+
 Arguments decoded_sound_options(const Track& sound) {
-  Arguments arguments{"-map", fmt::format("0:{}", sound.stream), "-ar", "48000", "-ac", "2"};
+  Arguments arguments = sound_options(sound);
+  append(arguments, {"-ar", "48000", "-ac", "2"});
   // A recorder's fourth input of six passes for the bass channel, which a mix would leave out.
   append(arguments, {"-lfe_mix_level", "0.7", "-sample_fmt", "s16"});
   append(arguments, {"-c:a", "flac", "-compression_level", "0", "-frame_size", "480"});

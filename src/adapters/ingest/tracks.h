@@ -26,6 +26,7 @@ struct Track {
   std::string codec;
   std::string language;
   std::optional<double> seconds;
+  std::string mix;  // A filter that makes stereo of sound for which FFmpeg has no rule.
   // The rest is for pictures.
   Size shown;  // Upright, with square pixels.
   bool interlaced = false;
@@ -68,6 +69,8 @@ struct Loudness {
 // How often its sample rate or its channels change on the way. Decodes it all.
 int changes_of_format(const std::filesystem::path& file, const Track& sound);
 
+// For an output of FFmpeg's: the track, in channels that it can mix.
+std::vector<std::string> sound_options(const Track& sound);
 // For an output of FFmpeg's: the track as FLAC, in stereo at 48 kHz.
 std::vector<std::string> decoded_sound_options(const Track& sound);
 

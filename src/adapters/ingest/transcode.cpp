@@ -178,8 +178,8 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     // so those that count samples must wait for a second pass.
     append(arguments, decoded_sound_options(*source.sound));
     append(arguments, {"-f", "matroska", output_name(decoded_sound)});
-    append(arguments, {"-map", fmt::format("0:{}", source.sound->stream), "-ac", "1", "-c:a",
-                       "pcm_u8", "-f", "framecrc", output_name(sound_times)});
+    append(arguments, sound_options(*source.sound));
+    append(arguments, {"-ac", "1", "-c:a", "pcm_u8", "-f", "framecrc", output_name(sound_times)});
   }
   const double share = first_pass_share(source, ladder);
   const ProgramResult result = ffmpeg(arguments, source.frames, part_of(progress, 0, share));

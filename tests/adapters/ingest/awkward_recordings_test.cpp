@@ -317,6 +317,15 @@ TEST_F(AwkwardRecordingTest, SlidesThatAreStoredOnlyWhenTheyChangeAreNotTakenFor
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+TEST_F(AwkwardRecordingTest, AVoiceOnTheLastOfARecordersManyInputsIsHeard) {
+  const std::string voice = read_file(talk("voice.raw", 3, "-vn -af volume=2 -ar 8000 -f u8"));
+  std::string inputs;
+  for (const char sample : voice) inputs += std::string(9, '\x80') + sample;
+  convert(make("ten.wav", "-f u8 -ar 8000 -ac 10 -i " + join("ten.raw", inputs, "").string()));
+  EXPECT_THAT(beeps_through("pan=mono|c0=c0"), Pointwise(DoubleNear(0.06), Times{2}));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
 TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsNamed) {
   write_file(scratch / "a.srt", "1\n00:00:01,000 --> 00:00:02,000\nBonjour\n");
   const Lecture lecture =
