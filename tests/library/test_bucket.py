@@ -353,6 +353,22 @@ class BucketTest(unittest.TestCase):
         subprocess.run([*re.search("`(touch .*) FILE`", refusal)[1].split(), source], check=True)
         self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
 
+    def test_a_removal_that_fails_says_so_truly_and_leaves_the_lecture_to_share(self):
+        rows = self.folder / "list.csv"
+        self.cluster.run("ingest", self.recording("a", 1))
+        refusing = self.meddler(first("DELETE descriptions", 403))
+        self.assertEqual(self.cluster.run("lectures", "remove", 100000, via=refusing, check=False).returncode, 2)
+        rows.write_text("file,course\na.wav,B\n")
+        self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "shared")
+        self.cluster.run("lectures", "remove", 100000, via=self.meddler(first("DELETE descriptions", "lose", 403)))
+        self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "removed")
+
+    @unittest.expectedFailure
+    def test_known_bug_a_removal_that_fails_leaves_its_mark(self):
+        self.cluster.run("ingest", self.recording("a", 1))
+        self.cluster.run("lectures", "remove", 100000, via=self.meddler(first("DELETE descriptions", 403)), check=False)
+        self.assertNotEqual(self.store.request("GET", "lectures/ids/100000").stdout, "removed")
+
     def test_an_option_of_the_listing_is_refused_by_other_commands(self):
         self.cluster.run("lectures", "copy", COURSES)
         before = self.cluster.json("lectures")

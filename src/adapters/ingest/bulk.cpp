@@ -287,8 +287,9 @@ class ListRun {
       if (std::ranges::any_of(lecture->sources, matches)) traces.lectures.push_back(*lecture);
     }
     for (const std::string& source : {file.samples, file.digest}) {
-      if (const auto note = removed_.find(source); note != removed_.end()) {
-        traces.removed = note->second;
+      for (auto [note, end] = removed_.equal_range(source); note != end; ++note) {
+        // A removal that fails leaves its notes.
+        if (!catalogue_->find(note->second)) traces.removed = note->second;
       }
     }
     return traces;

@@ -80,6 +80,11 @@ int seek_bytes(void* body, curl_off_t offset, int /*from_the_start*/) {
   return input.seekg(offset) ? CURL_SEEKFUNC_OK : CURL_SEEKFUNC_FAIL;
 }
 
+int count_attempt(void* attempts, char* /*peer*/, char* /*self*/, int /*its_port*/, int /*port*/) {
+  ++*static_cast<int*>(attempts);
+  return CURL_PREREQFUNC_OK;
+}
+
 }  // namespace
 
 struct Client::Request {
@@ -215,6 +220,10 @@ Client::Response Client::send_once(const Request& request) const {
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
   set(CURLOPT_LOW_SPEED_LIMIT, kSlowestBytesPerSecond);
   set(CURLOPT_LOW_SPEED_TIME, request.body ? kSilentWriteSeconds : kSilentReadSeconds);
+  // libcurl repeats a request by itself if a connection that it had kept closes with no answer.
+  int attempts = 0;
+  set(CURLOPT_PREREQFUNCTION, count_attempt);
+  set(CURLOPT_PREREQDATA, &attempts);
   set(CURLOPT_WRITEFUNCTION, take_bytes);
   set(CURLOPT_WRITEDATA, &response.object.bytes);
   std::istringstream text{std::string(request.body.value_or(""))};
@@ -236,6 +245,7 @@ Client::Response Client::send_once(const Request& request) const {
     const CURLHcode code = curl_easy_header(handle.get(), name, 0, CURLH_HEADER, -1, &found);
     return code == CURLHE_OK ? found->value : "";
   };
+  response.repeated = attempts > 1;
   response.object.tag = header("ETag");
   response.date = curl_getdate(header("Date"), nullptr);
   response.modified = curl_getdate(header("Last-Modified"), nullptr);
@@ -393,7 +403,9 @@ bool Client::put_if(const std::string& key, std::string_view bytes,
 void Client::remove(const std::string& key) const {
   try {
     Response response = send({.method = "DELETE", .target = key});
-    if (!response.no_such_key()) response.expect_success();
+    if (response.no_such_key() || response.status / 100 == 2) return;
+    if (response.repeated) throw Unanswered(response.problem());  // An earlier one may have worked.
+    response.expect_success();
   } catch (const Unanswered& error) {
     if (get_after_write(key)) throw Undecided(error.what());
   }
