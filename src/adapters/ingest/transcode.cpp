@@ -28,9 +28,12 @@ struct Colours {
 // Both usual matrices are kept, as converting one to the other takes longer than the encoding.
 Colours colours_of(const Track& track) {
   if (track.transfer == "arib-std-b67" || track.transfer == "smpte2084") {
-    return {.filters =
-                ",zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,tonemap=mobius,"
-                "zscale=t=bt709:m=bt709:r=tv"};
+    // Both curves are defined for BT.2020, and some recorders name only the curve.
+    return {.filters = fmt::format(
+                ",setparams=color_primaries={}:colorspace={},zscale=t=linear:npl=100,"
+                "format=gbrpf32le,zscale=p=bt709,tonemap=mobius,zscale=t=bt709:m=bt709:r=tv",
+                track.primaries == "unknown" ? "bt2020" : "auto",
+                track.matrix == "unknown" ? "bt2020nc" : "auto")};
   }
   const std::string to_709 = ":out_color_matrix=bt709:out_range=tv";
   // Players assume this of an unmarked picture. FFmpeg would take every size for BT.601.

@@ -146,11 +146,14 @@ TEST_F(IngestTest, ColoursSurviveEitherMatrix) {
 
 TEST_F(IngestTest, HighDynamicRangeFootageIsToneMapped) {
   // In hybrid log-gamma, white paper is at 75% of the signal. Copied as it is, it would look grey.
-  const Lecture lecture = add(make("hdr.mp4",
-                                   "-f lavfi -i color=0xBFBFBF:s=64x64:d=0.2 -pix_fmt yuv420p10le "
-                                   "-color_trc arib-std-b67 -color_primaries bt2020 "
-                                   "-colorspace bt2020nc"));
-  EXPECT_GT(static_cast<unsigned char>(decode_pictures(lecture).front()), 210);
+  for (const std::string tags : {" -color_primaries bt2020 -colorspace bt2020nc", ""}) {
+    const Lecture lecture =
+        add(make("hdr.mp4",
+                 "-f lavfi -i color=0xBFBFBF:s=64x64:d=0.2 -pix_fmt yuv420p10le "
+                 "-color_trc arib-std-b67" +
+                     tags));
+    EXPECT_GT(static_cast<unsigned char>(decode_pictures(lecture).front()), 210) << tags;
+  }
 }
 
 TEST_F(IngestTest, OneSlideLastsAsLongAsItsSound) {
