@@ -139,6 +139,15 @@ TEST_F(KnownBugOfALaggingStore, AReadThatLagsByTwoHarmlessEditsClosesTheLecture)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, "1"), "none");
 }
 
+TEST_F(KnownBugOfALaggingStore, ALectureStaysOpenWhileReadsLagBehindTheEditThatClosedIt) {
+  ASSERT_EQ(title_after(kAMinute), "0");
+  store.closed = 1;
+  store.write(kId, 1);
+  store.given[kId] = 0;
+  const auto lecture = scanner.scan()->find(kId);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lecture && lecture->released()), "released");
+}
+
 TEST_F(LaggingStoreTest, ThrottledRereadsAreNoOutageAndComeToAnEnd) {
   constexpr int kAllowance = 50;
   for (LectureId id = kId; id < kId + 200; ++id) store.write(id, 0);
