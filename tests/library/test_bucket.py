@@ -476,6 +476,20 @@ class BucketTest(unittest.TestCase):
         lagging.clear()
         wait_until("the edge knows", lambda: self.titles_at_the_edge() == ["Second"], seconds=20)
 
+    def test_a_read_that_lags_keeps_no_closed_or_removed_lecture_open(self):
+        stale = []
+        self.start_behind(lambda request: (200, stale[0]) if request.line == "GET descriptions/100000" and stale else None)
+
+        def refused():
+            return "lecture 100000" in " ".join(self.cluster.json("status")["troubles"])
+
+        for change in (["edit", 100000, "--release", "2999-01-01T00:00Z"], ["remove", 100000]):
+            stale.append(self.store.request("GET", "lectures/descriptions/100000").stdout.encode())
+            self.cluster.run("lectures", *change)
+            wait_until("the nodes refuse it", refused, seconds=20)
+            stale.clear()
+            wait_until("they have read it", lambda: not refused())
+
     def test_an_outage_of_the_objects_alone_keeps_what_is_known_not_to_have_changed(self):
         away = []
         way = self.start_behind(lambda request: 503 if away and re.match(away[0], request.line) else None)

@@ -78,6 +78,12 @@ bool described_alike(const Lecture& one, const Lecture& other) {
          one.files() == other.files();
 }
 
+bool shuts_out(const Lecture& before, const Lecture& after) {
+  return after.release > before.release || !std::ranges::all_of(before.courses, [&](auto& course) {
+           return after.in_course(course);
+         });
+}
+
 }  // namespace
 
 Bucket::Bucket(const s3::Settings& settings, std::filesystem::path local_folder, User user)
@@ -122,9 +128,11 @@ std::string Bucket::change_mark() const {
 Storage::Changes Bucket::changed_between(const std::optional<std::string>& earlier,
                                          const std::string& later) const {
   const ChangeLog log = ChangeLog::parse(later);
-  const auto made = log.since(ChangeLog::parse(earlier.value_or("")));
+  const ChangeLog before = ChangeLog::parse(earlier.value_or(""));
+  const auto made = log.since(before);
   Changes changes{.complete = made || earlier == later,
                   .made = made.value_or(std::set<LectureId>()),
+                  .closed = log.closed_since(before),
                   .under_way = log.under_way(),
                   .mark_damaged = later.starts_with(kDamagedMark)};
   if (!changes.complete) changes.earlier.insert(log.latest.begin(), log.latest.end());
@@ -254,7 +262,8 @@ ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) cons
   }
 }
 
-void Bucket::announce(LectureId id, const std::function<void()>& write) const {
+void Bucket::announce(LectureId id, const std::function<void()>& write,
+                      std::optional<std::uint32_t> closing_edit) const {
   const std::uint32_t token = random_number();
   change_log([&](ChangeLog& log) { log.begin(token, id); });
   try {
@@ -263,7 +272,8 @@ void Bucket::announce(LectureId id, const std::function<void()>& write) const {
     throw UnknownOutcome(id, error.what());
   }
   try {
-    const ChangeLog written = change_log([&](ChangeLog& log) { log.finish(token, id); });
+    const ChangeLog written =
+        change_log([&](ChangeLog& log) { log.finish(token, id, closing_edit); });
     if (written.count % kSummarySlack == 1) summarise();
   } catch (const std::exception& error) {
     spdlog::warn("the change is made, and nodes see it, but then {}", error.what());
@@ -324,6 +334,7 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
       lecture = decode_lecture(id, old.bytes);
       if (std::ranges::count(lecture.edits, token) != 0) break;
       files.merge(lecture.files());
+      const Lecture before = lecture;
       edit(lecture);
       lecture.edits.push_back(token);
       if (lecture.edits.size() > kEditsKept) lecture.edits.erase(lecture.edits.begin());
@@ -332,8 +343,9 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         uploaded.insert(file);
         writer_.upload(file_key(id, file), draft.path() / file);
       }
-      announce(id,
-               [&] { written = writer_.put_if(description_key(id), encode(lecture), old.tag); });
+      announce(
+          id, [&] { written = writer_.put_if(description_key(id), encode(lecture), old.tag); },
+          shuts_out(before, lecture) ? std::optional(token) : std::nullopt);
     }
   } catch (const UnknownOutcome&) {
     throw;
@@ -354,7 +366,9 @@ void Bucket::remove(LectureId id) const {
   const std::string folder = file_key(id, "");
   std::set<std::string> files;
   for (const auto& [key, tag] : writer_.list(folder)) files.insert(key.substr(folder.size()));
-  announce(id, [&] { writer_.remove(description_key(id)); });
+  // No description has this edit.
+  announce(
+      id, [&] { writer_.remove(description_key(id)); }, random_number());
   discard(id, files);
 }
 

@@ -53,7 +53,8 @@ class Bucket : public Storage {
   std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
   s3::Object description(const s3::Client& client, LectureId id) const;
   // Runs `write`, which changes the lecture's description, so that nodes learn of it.
-  void announce(LectureId id, const std::function<void()>& write) const;
+  void announce(LectureId id, const std::function<void()>& write,
+                std::optional<std::uint32_t> closing_edit = {}) const;
   ChangeLog change_log(const std::function<void(ChangeLog&)>& change) const;
   // Deletes those that `kept` does not name. It takes proof that no description ever will: that a
   // read lacks something is none, as a store may lag.

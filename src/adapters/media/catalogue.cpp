@@ -79,6 +79,7 @@ void CatalogueScanner::follow(const std::string& mark) {
     touched_ = true;
     watch(id);
   }
+  for (const auto& [id, edit] : changes.closed) entries_[id].awaited_edit = edit;
   for (const LectureId id : changes.earlier) watch(id);
   suspected_.insert(changes.under_way.begin(), changes.under_way.end());
   if (!changes.complete || --scans_until_listing_ <= 0 || !listed_) {
@@ -218,6 +219,10 @@ void CatalogueScanner::take(Reading reading) {
 bool CatalogueScanner::goes_back(const Reading& reading) const {
   if (!storage_.remote() || reading.problem) return false;
   const auto entry = entries_.find(reading.id);
+  const auto awaited = entry == entries_.end() ? std::nullopt : entry->second.awaited_edit;
+  if (awaited && reading.lecture && std::ranges::count(reading.lecture->edits, *awaited) == 0) {
+    return true;
+  }
   if (entry != entries_.end() && entry->second.lecture) {
     return reading.lecture ? reading.lecture->precedes(*entry->second.lecture) : !reading.removed;
   }

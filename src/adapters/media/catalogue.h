@@ -50,6 +50,7 @@ class CatalogueScanner {
     bool outdated = false;  // It is known to have changed, and has not been read since.
     // If all that tells of that change is a listed stamp, that stamp.
     std::optional<std::string> only_sign;
+    std::optional<std::uint32_t> awaited_edit;  // It closed the lecture, and no read has shown it.
 
     void outdate(const std::optional<std::string>& listed = std::nullopt);
   };

@@ -6,11 +6,14 @@
 namespace convoy::media {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Write, token, id, begun_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog, epoch, count, latest, unfinished)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Closing, edit, id, count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog, epoch, count, latest, unfinished, closings)
 
 ChangeLog ChangeLog::parse(const std::string& text) {
   try {
-    return nlohmann::json::parse(text).get<ChangeLog>();
+    auto fields = nlohmann::json::parse(text);
+    fields.emplace("closings", nlohmann::json::array());
+    return fields.get<ChangeLog>();
   } catch (const nlohmann::json::exception&) {
     return {};
   }
@@ -25,11 +28,14 @@ void ChangeLog::begin(std::uint32_t token, LectureId id) {
   }
 }
 
-void ChangeLog::finish(std::uint32_t token, LectureId id) {
+void ChangeLog::finish(std::uint32_t token, LectureId id,
+                       std::optional<std::uint32_t> closing_edit) {
   begin(token, id);
   ++count;
   latest.push_back(id);
   if (latest.size() > kKept) latest.erase(latest.begin());
+  if (closing_edit) closings.push_back({*closing_edit, id, count});
+  std::erase_if(closings, [&](const Closing& closing) { return count - closing.count >= kKept; });
   // By then every node has read what an abandoned write left.
   std::erase_if(unfinished, [&](const Write& write) {
     return write.token == token || count - write.begun_at > kKept;
@@ -43,6 +49,15 @@ std::optional<std::set<LectureId>> ChangeLog::since(const ChangeLog& earlier) co
   }
   return std::set<LectureId>(latest.end() - static_cast<std::ptrdiff_t>(count - earlier.count),
                              latest.end());
+}
+
+std::map<LectureId, std::uint32_t> ChangeLog::closed_since(const ChangeLog& earlier) const {
+  std::map<LectureId, std::uint32_t> edits;
+  if (!since(earlier)) return edits;
+  for (const Closing& closing : closings) {
+    if (closing.count > earlier.count) edits[closing.id] = closing.edit;
+  }
+  return edits;
 }
 
 std::set<LectureId> ChangeLog::under_way() const {

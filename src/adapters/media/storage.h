@@ -62,8 +62,10 @@ class Storage {
   using Removed = std::multimap<std::string, LectureId>;
   // What two marks tell.
   struct Changes {
-    bool complete = false;          // Otherwise only stamps() can tell what has changed.
-    std::set<LectureId> made;       // Between the two.
+    bool complete = false;     // Otherwise only stamps() can tell what has changed.
+    std::set<LectureId> made;  // Between the two.
+    // Of those, the ones that were closed to somebody, with the number in `edits` that did so.
+    std::map<LectureId, std::uint32_t> closed;
     std::set<LectureId> earlier;    // The latest that are known, if it is not complete.
     std::set<LectureId> under_way;  // Or abandoned, before or after their write.
     bool mark_damaged = false;      // It may be that no description can be had either.

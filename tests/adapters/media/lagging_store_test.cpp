@@ -47,7 +47,7 @@ class ScriptedStore : public Bucket {
 
   void write(LectureId id, std::uint32_t version) {
     listed[id] = given[id] = version;
-    log.finish(1, id);
+    log.finish(1, id, closed == version ? std::optional(version - 1) : std::nullopt);
   }
 
   ChangeLog log;
@@ -139,11 +139,25 @@ TEST_F(KnownBugOfALaggingStore, AReadThatLagsByTwoHarmlessEditsClosesTheLecture)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, "1"), "none");
 }
 
-TEST_F(KnownBugOfALaggingStore, ALectureStaysOpenWhileReadsLagBehindTheEditThatClosedIt) {
+TEST_F(LaggingStoreTest, ALectureIsRefusedWhileReadsLagBehindTheEditThatClosedIt) {
   ASSERT_EQ(title_after(kAMinute), "0");
   store.closed = 1;
   store.write(kId, 1);
   store.given[kId] = 0;
+  for (int scan = 0; scan < 10; ++scan) ASSERT_EQ(title_after(1), "none");
+  store.given[kId] = 1;
+  EXPECT_EQ(title_after(1), "1");
+  store.write(kId, 2);
+  store.given[kId] = 1;
+  EXPECT_EQ(title_after(1), "1") << "that edit closed nothing";
+}
+
+TEST_F(KnownBugOfALaggingStore, ALectureStaysOpenWhileTheLogLagsBehindTheEditThatClosedIt) {
+  ASSERT_EQ(title_after(kAMinute), "0");
+  const ChangeLog before = store.log;
+  store.closed = 1;
+  store.write(kId, 1);
+  store.log = before;
   const auto lecture = scanner.scan()->find(kId);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lecture && lecture->released()), "released");
 }
