@@ -4,15 +4,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
-| [bare-mount-counts-as-reserve](bare-mount-counts-as-reserve.md) | A stream server that starts on an empty folder counts as the reserve | open | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
-| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escapes the booking of key frames | open | None |
+| [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
-| [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class cannot reach the reserve | open | none |
-| [deleted-hung-lecture-stays](deleted-hung-lecture-stays.md) | A lecture whose description hung stays unreadable after it is deleted | open | none |
-| [double-click-through-cover](double-click-through-cover.md) | A double click on a course page's cover answered the offer beneath it | open in Firefox and for a separate click; fixed for a double click in Chromium | none |
-| [firefox-hidden-frame-stands-still](firefox-hidden-frame-stands-still.md) | In Firefox a lecture in another site's frame stands for 1.6 s when it is hidden or scrolled away | open | none |
-| [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | open | none |
+| [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
@@ -26,17 +21,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: three tests each failed once | open | none |
+| [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | partly fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
-| [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | open for lectures that an earlier release ingested, and fixed for the rest | Where the link's rate is known, a herd for one frame is admitted in turns, and classes with large key frames stay small, which takes more streams |
+| [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | partly fixed | format: `changed` has the field `closings`, which earlier releases ignore and drop. While reads lag behind such an edit, the lecture is refused to everybody |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
-| [named-characters-left-raw](named-characters-left-raw.md) | Some named characters came out as their names | partly fixed | none |
+| [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | open | the lecture is refused on that node while the lag lasts, for up to half a minute |
 | [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
-| [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
-| [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closes each lecture that was edited since for 32 s | open | none |
-| [throttled-rereads-never-end](throttled-rereads-never-end.md) | After a start, a node asks a throttling store without end | open | none |
+| [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule on the records can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
+| [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
+| [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
@@ -44,15 +40,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
 | [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
+| [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
+| [bare-mount-counts-as-reserve](bare-mount-counts-as-reserve.md) | A stream server that starts on an empty folder counted as the reserve | fixed | new fields in deliveries and in a node's report. While an edge lacks the lectures or the platform's keys, the others take fewer newcomers |
 | [blackout-silences-edge](blackout-silences-edge.md) | A blackout of 250 ms now and then made a stream server give up a healthy edge | fixed | none |
 | [booked-speed-eats-reserve](booked-speed-eats-reserve.md) | Speeding up from the buffer used up the edges' reserve | fixed | An edge that is full for newcomers refuses more actions that play from the buffer, as it does those that do not. A player with a pass may ask up to four edges of a full cluster |
 | [booking-mints-pass](booking-mints-pass.md) | A booking gave a newcomer to a full cluster a pass | fixed | A booking with no good pass needs a free slot, even if a stream will pass |
 | [brief-silence-says-no-slot](brief-silence-says-no-slot.md) | A stream server's brief silence was answered with `no_slot` | fixed | none |
+| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | fixed while slots are free | Such a class takes more streams where the link's rate is known |
 | [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
@@ -60,6 +59,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
+| [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class could not reach the reserve | fixed | `refused` has a new field, `also_try`. With no room anywhere, a victim makes up to three more handshakes in each round |
 | [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
 | [click-consents-unseen](click-consents-unseen.md) | One click consented to an offer that it had raised itself | fixed | a student who answers an offer within 0.8 s is asked again. A player that is out of sight cannot play on over another place |
 | [clock-jump-starves-bucket-streams](clock-jump-starves-bucket-streams.md) | With a bucket, a jump of the wall clock stopped playback | fixed | Convoy signs its requests itself, which was tried only against SeaweedFS |
@@ -76,6 +76,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copy-stops-at-unnamed-description](copy-stops-at-unnamed-description.md) | Copy stopped at a damaged description in the folder, and did not say which | fixed | none |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
 | [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
+| [crowded-edge-refuses-resume](crowded-edge-refuses-resume.md) | A crowded edge refused every resume of students whose own edge was cut off | fixed | such a student is still refused once, and asks again within a second |
 | [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
@@ -87,7 +88,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [decoder-errors-stop-picture](decoder-errors-stop-picture.md) | Three errors of the decoder stopped the picture for good | fixed | none |
 | [delay-in-rush-closes-edge](delay-in-rush-closes-edge.md) | While viewers were arriving, a longer route closed an idle node for 3 s | fixed | In the steepest rushes on an edge's unstated link, earlier viewers lose the rate again: see [K16](K16.md) |
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
+| [deleted-hung-lecture-stays](deleted-hung-lecture-stays.md) | A lecture whose description hung stayed unreadable after it was deleted | fixed | none |
 | [deposed-director-leads-on](deposed-director-leads-on.md) | A deposed director led on while etcd was away | fixed | a director's first message is no longer empty |
+| [double-click-through-cover](double-click-through-cover.md) | A click as a course page's cover went answered the offer beneath it | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, giving up another place takes two presses, 0.8 s apart. So does "Save it here". |
 | [drain-hides-fault](drain-hides-fault.md) | A drained node that was broken counted as ready just after its undrain | fixed | none |
 | [drain-last-ready-edge](drain-last-ready-edge.md) | `convoy drain` emptied the last edge that could serve | fixed | a drain that is refused takes 3 s to say so |
 | [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
@@ -95,10 +98,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
+| [drain-to-unusable-edge](drain-to-unusable-edge.md) | A drain kept offering an edge that viewers could not use | fixed | a stream whose first offer fails for another reason may go to an edge that does not own its band |
 | [drain-unbooks-paused-viewer](drain-unbooks-paused-viewer.md) | A drain took a paused viewer's booking away | fixed | A paused viewer's move can now be refused for want of room |
 | [dropped-speed-still-shown](dropped-speed-still-shown.md) | A faster speed that a resume had dropped was still shown | fixed | None. |
 | [earlier-backup-blocks-later](earlier-backup-blocks-later.md) | Of two backups of one store, the earlier won if it was restored first | fixed | none known |
 | [earlier-backup-wins](earlier-backup-wins.md) | Of two backups of one store, the earlier won | fixed | see [restore-drops-erased-student](restore-drops-erased-student.md) |
+| [earlier-releases-erasure-has-no-copy](earlier-releases-erasure-has-no-copy.md) | An erasure by 3915fcf was lost with its shard, or kept out what she saved afterwards | fixed | with two or more shards, each replica reads its erasures at its start and hourly, and sends each to every other shard |
 | [earlier-save-passes-gate](earlier-save-passes-gate.md) | A stalled screen went on while a save of an earlier frame was on its way | fixed | One more save after a failure that follows a seek closely. |
 | [early-current-time-sticks](early-current-time-sticks.md) | A `currentTime` that was set early was ignored, and never changed | fixed | none |
 | [early-link-not-followed](early-link-not-followed.md) | A copied link was not followed before the release | fixed | none |
@@ -108,10 +113,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [edges-split-over-first-issuer](edges-split-over-first-issuer.md) | After a disaster, two edges disagreed on whose the plain ids were | fixed | saves that are under way when an edge changes to a new store fail, and are sent again |
 | [edited-lecture-stops-in-outage](edited-lecture-stops-in-outage.md) | A cached lecture that had been edited stopped when the store could only list | fixed | none |
 | [edited-title-stays](edited-title-stays.md) | An open lecture kept its old title | fixed | none |
+| [element-ignores-hidden](element-ignores-hidden.md) | The player ignored `hidden` | fixed | none |
 | [emptied-cache-cannot-restart](emptied-cache-cannot-restart.md) | Kept recordings came back only if their folder was deleted too | fixed | none |
 | [ended-before-last-datagram](ended-before-last-datagram.md) | With multicast, `ended` could come before the last frames | fixed | none |
 | [erase-before-edges-misses-restore](erase-before-edges-misses-restore.md) | An erasure in a new store, before any edge had started, fell on another platform's student | fixed | `erase` with a config that lacks the edges' `[platform]` makes `none` the first issuer of a store that has none yet |
 | [erase-present-issuer](erase-present-issuer.md) | `erase --issuer` with the platform's present address erased nothing | fixed | none |
+| [erase-succeeds-without-copies](erase-succeeds-without-copies.md) | `erase` exited 0 although another shard had no copy of the erasure | fixed | while another shard is down, `erase` takes 20 s and exits with 2. The positions are erased at once, as before |
 | [erase-without-platform-misses](erase-without-platform-misses.md) | `erase` with a config that lacked `[platform]` made `none` the first issuer | fixed | with no issuer, `erase` of an unknown student needs `--issuer none` until an edge has started |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
@@ -121,10 +128,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-on-full-disk](export-on-full-disk.md) | On a nearly full disk, `export` confirmed an unplayable file | fixed | an export is read back once |
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
-| [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed in the web player for a lecture that is playing; open otherwise | A faster speed that is granted after 420 ms takes one more request. |
+| [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed | A faster speed that is granted after 420 ms takes one more request, or two if it came with a resume or a seek. A resume that is not admitted in 420 ms goes on in the buffer's rendition. |
 | [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
 | [firefox-frame-scrolls-needlessly](firefox-frame-scrolls-needlessly.md) | In Firefox a question in a frame scrolled the page although it was in sight | fixed | Firefox no longer scrolls to a question that only the outer page's bar covers |
+| [firefox-hidden-frame-stands-still](firefox-hidden-frame-stands-still.md) | In Firefox a lecture in another site's frame stands for 1.6 s when it is hidden or scrolled away | fixed | A display that is in sight, but gets under two refreshes a second while the page runs, is no longer waited for. |
 | [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stood still for 1.6 s when its tab was hidden | fixed | none |
 | [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
 | [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
@@ -133,8 +141,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [folder-error-after-commit](folder-error-after-commit.md) | A disk error after the deciding rename was reported as "cannot add" | fixed | none |
 | [font-names-shown-as-text](font-names-shown-as-text.md) | Styling orders with a font name that is not ASCII showed as text | fixed | none |
 | [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
+| [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
+| [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | fixed | A paused player hangs up once two others have been used in the site's tabs or frames, and dials again to play. |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
 | [halts-grow-edge](halts-grow-edge.md) | `halt` messages grew the edge without bound | fixed | none |
 | [handover-steals-lead-in](handover-steals-lead-in.md) | Another student's `handover` took away a start's lead-in | fixed | none |
@@ -143,6 +153,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [haproxy-gives-up-with-a-good-edge](haproxy-gives-up-with-a-good-edge.md) | HAProxy answered 503 while an edge was well | fixed | An edge that fails one connection gets no pages until its next health check, within a second or so. |
 | [haproxy-launch-not-retried](haproxy-launch-not-retried.md) | HAProxy did not take a launch to a second edge | fixed | Write the settings again, and reload HAProxy. |
 | [haproxy-retries-between-keyless-edges](haproxy-retries-between-keyless-edges.md) | HAProxy spent a launch's retries on two edges that answered 503 | fixed | write the settings again, and reload HAProxy. While an edge is down, the others may share the pages unevenly |
+| [hdr-without-tags-refused](hdr-without-tags-refused.md) | HDR footage that names only its curve was refused | fixed | none |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-tab-stays-stalled](hidden-tab-stays-stalled.md) | A hidden tab stayed silent long after an outage | fixed | none |
@@ -174,11 +185,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
 | [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
-| [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [kept-link-beats-newer-link](kept-link-beats-newer-link.md) | A kept link overrode a newer link to the same lecture | fixed | none |
+| [kept-recording-stays-lost](kept-recording-stays-lost.md) | A stream server missed that one kept recording was gone | fixed | a stream server with a bucket lists one local folder every 2 s |
+| [key-frames-overfill-link](key-frames-overfill-link.md) | A merged class on a slide loses the rate at every key frame | fixed | Where the link's rate is known, a herd for one frame is admitted in turns, and classes with large key frames stay small, which takes more streams. A lecture of an earlier release pays more of both until `convoy lectures measure` has run |
 | [keyless-edge-is-ready](keyless-edge-is-ready.md) | An edge with no platform keys called good tokens bad | fixed | Protocol: status 503, the reason `no_keys`, and a WebSocket that closes with 1013 and no `error`. |
 | [keys-behind-103](keys-behind-103.md) | An interim answer was taken for the platform's keys | fixed | One thread for each fetch. A key set may have 1 MiB. |
 | [killed-backup-blocks-next](killed-backup-blocks-next.md) | In a container, one killed backup made every later one fail | fixed | none |
@@ -186,6 +198,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [known-K4](known-K4.md) | `replace` trusted an old disk, and a salvage dropped the rest of a slot | fixed | availability: reviving a stopped shard with `replace` needs `--accept-loss` |
 | [lagging-read-hides-edit](lagging-read-hides-edit.md) | One lagging read hid an edit from a node for an hour | fixed | each node reads a changed description five more times |
 | [lagging-reread-undoes-change](lagging-reread-undoes-change.md) | A re-read that lagged took a node back to an older description | fixed | a description that is restored or deleted by hand counts half a minute later; a removal costs each node one more request |
+| [large-captions-choke-link](large-captions-choke-link.md) | Captions that took over 5 s to download never showed | fixed | none |
 | [last-chunk-in-pieces](last-chunk-in-pieces.md) | A last chunk that came in pieces ended any node | fixed | none |
 | [last-save-with-retired-key](last-save-with-retired-key.md) | A last save kept trying a token whose key was retired | fixed | none |
 | [last-stopped-edge-knows-no-peer](last-stopped-edge-knows-no-peer.md) | The last edge to stop remembered no other | fixed | an edge that starts with no director may name edges that left in the 10 minutes before it stopped |
@@ -206,12 +219,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [list-shares-replaced-lecture](list-shares-replaced-lecture.md) | A list opened another course's lecture after `replace` | fixed | a row whose recording was replaced in another course fails, with advice |
 | [list-twin-lecture](list-twin-lecture.md) | A list opened a postponed or removed lecture through its twin | fixed | a row fails where two lectures hold or held its recording |
 | [load-excuses-unsaved](load-excuses-unsaved.md) | `convoy load` passed a run in which saves went unanswered | fixed | none. Saved measurements gain a field, and older ones still open |
+| [long-lecture-cannot-export](long-lecture-cannot-export.md) | A lecture of over four hours could not be exported | fixed | none |
 | [long-trailer-kills-node](long-trailer-kills-node.md) | One HTTP request with a long trailer ended any node | fixed | none |
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed with two or more shards | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
+| [made-up-epoch-taken-for-a-time](made-up-epoch-taken-for-a-time.md) | An epoch that a restore had made up was taken for a time | fixed | none |
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
 | [mended-erasure-supersedes-lone-device](mended-erasure-supersedes-lone-device.md) | After a restore, a once-erased student's only device was superseded | fixed | none |
@@ -220,6 +235,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [more-unlike-a-video](more-unlike-a-video.md) | Three more ways in which the element differed from a `<video>` | fixed | A page that wants the lecture loaded anew must set `lecture`. Moving the element no longer does it. |
 | [multicast-keeps-victims-slots](multicast-keeps-victims-slots.md) | With multicast, an edge that was cut off from its viewers kept their slots | fixed | Each multicast listener gets about three beats a second by TCP |
 | [multicast-overbooks-link](multicast-overbooks-link.md) | With multicast, an edge admitted more viewers than could fall back to copies | fixed | Multicast saves bytes, but no longer lets an edge admit more viewers |
+| [named-characters-left-raw](named-characters-left-raw.md) | Some named characters came out as their names | fixed | the program links Gumbo in place of libxml2. A list warns of captions that an earlier release stored with a name that is now read otherwise, until they are set again |
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
@@ -242,6 +258,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
+| [old-retention-returns-by-add-shard](old-retention-returns-by-add-shard.md) | Two retired nodes' folders and one old config made a new shard drop positions | fixed | none |
 | [old-retention-returns-with-node](old-retention-returns-with-node.md) | One node with an old config and folder made its shard drop positions | fixed | one more field in each reply |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
@@ -254,6 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map had no stream server | fixed | a new field in the map. An edge that starts with no director may dial stream servers that are gone |
 | [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
+| [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | victims may overfill a link that another program uses steadily, and the node then sheds |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
@@ -261,12 +279,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed, where the player had heard of the stored place | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
+| [plain-vp8-refused](plain-vp8-refused.md) | An ordinary VP8 file was refused as several recordings | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
 | [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolled to an offer that was already read | fixed | none |
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
 | [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
 | [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
+| [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
 | [refused-starts-book-lead-ins](refused-starts-book-lead-ins.md) | Refused newcomers booked lead-ins that were never sent | fixed | A request may be refused for its lead-in after a stream has been opened for it |
 | [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge could ask the same useless relay for ever | fixed | none |
@@ -285,9 +305,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [replaced-recording-mixed](replaced-recording-mixed.md) | A viewer got frames of another recording than the one admitted | fixed | none |
 | [report-missing-part](report-missing-part.md) | `convoy report` passed a run that lacked a part | fixed | a script that judges some parts alone must pass `--partial` |
 | [request-flood-stops-viewers](request-flood-stops-viewers.md) | A flood of HTTP requests stopped the viewers of an edge or a stream server | fixed | Speed, not measured: a second epoll set for each loop, a turn of the loop before an HTTP client's first read, and a few system calls for each accepted connection. An edge answers 503 beyond 8 MiB of waiting requests. |
+| [reseated-node-keeps-erasures](reseated-node-keeps-erasures.md) | A node that took a new seat still applied the erasures of its earlier one | fixed | none |
 | [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
 | [restarted-edge-keeps-no-reserve](restarted-edge-keeps-no-reserve.md) | An edge that restarted with no director kept no reserve | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
+| [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closed each lecture edited since the backup for 32 s | fixed | a restore that changes courses, release or files still closes that lecture for half a minute |
 | [restore-drops-erased-student](restore-drops-erased-student.md) | A restore dropped what a once-erased student saved later | fixed | `restore` reads each key before it writes. Not timed. Restored records get other epochs, in the same format |
 | [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
 | [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
@@ -304,10 +326,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [salvage-revives-expired-place](salvage-revives-expired-place.md) | A salvage put an expired position over the acknowledged one | fixed | none |
 | [same-frame-not-offered-again](same-frame-not-offered-again.md) | A place that had been accepted once was not offered again | fixed | none |
 | [same-name-behind-proxy](same-name-behind-proxy.md) | Behind a proxy, a second edge of one name was let in | fixed | a new field in a node's hello. A node that returns within 1 s of a silent death joins 2 s later |
+| [save-here-loses-stream](save-here-loses-stream.md) | "Save it here" threw a playing viewer off a full cluster | fixed | none |
 | [second-restore-undoes-first](second-restore-undoes-first.md) | Restoring an earlier backup after a later one set a student back | fixed | none |
 | [second-store-beside-running-shard](second-store-beside-running-shard.md) | Empty nodes founded a second store beside a running shard | fixed | speed: a new store is founded 0.1 s later |
 | [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |
 | [seed-1582](seed-1582.md) | A recovery was braked by holds for another step back | fixed | none |
+| [seed-305122](seed-305122.md) | A player took back the place that it had saved for an interruption | fixed | none |
+| [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
+| [seed-319400](seed-319400.md) | Newcomers took the reserve while one of two edges had not measured its room | fixed | where one edge is larger than all the others together, the newcomers' level rises to its mark by a hundredth a second |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
@@ -337,16 +363,22 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
 | [status-blind-to-volume-outage](status-blind-to-volume-outage.md) | `convoy status` showed no trouble while the bucket gave no object | fixed | three more reads for each scan while `changed` is damaged |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
+| [still-slides-refused](still-slides-refused.md) | A capture of still slides in Matroska was refused as undecodable | fixed | the warning for a still picture that cannot be decoded names only its first second |
 | [stopped-copy-refuses-replaced-lecture](stopped-copy-refuses-replaced-lecture.md) | A copy that stopped in an upload refused that lecture once it was replaced | fixed | two more requests for each copied lecture |
 | [styling-orders-shown-as-text](styling-orders-shown-as-text.md) | Common SubRip styling showed as text | fixed | none |
+| [subtitle-track-garbled](subtitle-track-garbled.md) | Subtitle tracks lost backslashes and gained others | fixed | in an MP4 track, a typed `<i>` is now text, as that format means it, and a style for the whole track is left out |
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
 | [switch-up-piles-key-frames](switch-up-piles-key-frames.md) | A class that switched to a larger rendition overfilled the link with key frames | fixed | Where the link's rate is known, part of a class on a slide stays in the smaller rendition |
+| [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
+| [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
+| [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
 | [turned-away-late-still-serves](turned-away-late-still-serves.md) | An edge that was turned away after it had a map served on | fixed | none |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
+| [two-microphones-refused](two-microphones-refused.md) | A recording with over a hundred stretches on one channel could not be ingested | fixed | none |
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
@@ -364,5 +396,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
-| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed | see [K2](K2.md#the-third-fix) |
+| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed, except for a save that 3915fcf made on the same day | see [K2](K2.md#the-third-fix) |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
