@@ -1,6 +1,6 @@
 # Recovery takes just over 3 s when faults coincide
 
-**State:** not reproduced
+**State:** open
 **Cost:** none
 
 Known from the audits before 3915fcf, whose seeds belong to earlier commits. We searched for it with scenarios, at a round trip of about 90 ms:
@@ -13,5 +13,7 @@ Known from the audits before 3915fcf, whose seeds belong to earlier commits. We 
 | A stream server is cut inwards at 85% of the slots, with no distance | 60 | 1.8 s |
 
 So nothing was changed. The case of 3,000 victims with TLS on one core was not run.
+
+Seed 322481 at 99e1246 showed it again, with 3.4 s. An edge went deaf while the store had no quorum. Two successors in turn sent its victims away with `edge_stalled`, as if other edges could save, and the second dismissal brought a back-off. The next edge sent them back to their acknowledged places. No fix was tried, and no scenario shows it.
 
 **Test.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of these.

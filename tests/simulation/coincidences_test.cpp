@@ -60,6 +60,22 @@ TEST(Coincidences, AVictimOfTwoEdgesAndTheQuorumGoesOnInTime) {
   }
 }
 
+// The booking takes the recovery's place, and is owed no frame until the buffer runs low.
+TEST(Coincidences, AVictimWhoSpeedsUpFromTheBufferPlaysOn) {
+  Simulation simulation(kSeed, {.viewer_distance = 40ms});
+  TraceBuilder builder(kSeed);
+  const std::uint32_t student = builder.add_student();
+  builder.add(1s, student, Action::kPlay, 0, 0);
+  builder.add_cohort(2, 1s, 0, 0);  // So that the stream goes on after the skip.
+  builder.add(14s, student, Action::kSkip, 0, -10 * 25);
+  builder.add(15100ms, student, Action::kSpeed, 0, 125);
+  const std::size_t audience = simulation.add({builder.build(), 35s});
+  simulation.run_until(15s);
+  simulation.cluster().kill(simulation.cluster().busiest_edge());
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_GT(simulation.findings(audience).frames_shown, 2 * 800 + 900);
+}
+
 // The other edge has come back with no director to list it.
 TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
   Simulation simulation(kSeed, {.edges = 2});

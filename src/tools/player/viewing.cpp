@@ -298,6 +298,8 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
     return;
   }
   const bool recovery = play.reason == wire::PlayReason::kRecover;
+  // As after any action that the buffer absorbs, the lost stream is no longer awaited.
+  if (lost_ && play.book) context_.events.on_feed_halted(now);
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
   lost_ = false;
   ask_at_ = Time::min();
