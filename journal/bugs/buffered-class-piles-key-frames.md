@@ -14,4 +14,4 @@ Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s
 
 **Left.** Companions are promised one slot between them. So with no slot free for newcomers they still share one stream, as a stall would be worse. Screens whose key frames come to coincide by a change of speed are not moved apart.
 
-**Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 in one run, with a worst window of 4.96%, so the margin is thin.
+**Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 twice, with a worst pace of 4.9% and 2.6%, so the margin can be thin.
