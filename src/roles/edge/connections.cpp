@@ -126,7 +126,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.request = {play, now};
-  viewer.request->play.switching = play.switching && viewer.seat.stream() != nullptr;
+  viewer.request->play.switching =
+      play.switching && play.reason != PlayReason::kHandover && viewer.seat.stream() != nullptr;
   if (const auto refusal = check_at_door(now, viewer, play))
     return refuse(now, viewer, *refusal, {});
   judge(now, viewer);

@@ -98,6 +98,21 @@ TEST_F(Renditions, ASwitchWithNothingFlowingIsAnOrdinarySeek) {
   EXPECT_GT(client.next(), 5000U);
 }
 
+// Its stream is opened with no lead-in, so it cannot begin at a later frame than was asked for.
+TEST_F(Renditions, AHandoverIsNoSwitch) {
+  start();
+  Client& client = connect({.lecture = 0, .frame = 0});
+  world.run_for(500ms);
+  for (auto& [name, server] : servers) world.host(name).set_distance(50ms);
+  wire::Play handover = switch_to(client, 1);
+  handover.reason = wire::PlayReason::kHandover;
+  handover.frame = 40;
+  client.send(handover);
+  world.run_for(1s);
+  EXPECT_EQ(client.told<wire::Admitted>().at(1).frame, 40U);
+  EXPECT_EQ(client.lead_in.size(), 0U);
+}
+
 TEST_F(Renditions, ASwitchKeepsTheBrake) {
   start();
   Client& client = connect({.lecture = 0, .frame = 0});
