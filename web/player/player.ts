@@ -11,6 +11,7 @@ import { Speakers } from "./media/speakers.js";
 import { PageSockets } from "./page-sockets.js";
 import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
+import { serverAddress } from "./server-address.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
 import { openChannel } from "./storage.js";
@@ -302,7 +303,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const lecture = this.getAttribute("lecture");
     if (lecture === null || signal.aborted) return;
     if (!/^\d{1,9}$/.test(lecture)) return this.refuseLoad(MESSAGES.notFound);
-    const api = new Api(new URL(this.getAttribute("server") ?? "./", import.meta.url), this);
+    const server = serverAddress(this.getAttribute("server"), import.meta.url);
+    if (!server) return this.refuseLoad(MESSAGES.badServer);
+    const api = new Api(server, this);
     this.api = api;
     this.tokenNotice = () => api.refusal || MESSAGES.expired;
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });

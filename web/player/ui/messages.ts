@@ -19,6 +19,8 @@ export const MESSAGES = {
   elsewhere: (time: string) => `You reached ${time} in another tab or on another device.`,
   earlier: (time: string) => `You left off at ${time}.`,
   blocked: "The browser wants a click before it plays sound. Press Play to start.",
+  badServer:
+    "This page’s address for the video service is wrong. Please tell your course’s support.",
   insecure: "This page must be opened over HTTPS to play the lecture.",
   picture: "This browser can’t play the lecture. Try a recent Chrome, Edge, Firefox or Safari.",
   sound: "The sound couldn’t be started. Trying again…",
