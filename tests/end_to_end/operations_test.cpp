@@ -102,6 +102,25 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   }
 }
 
+TEST_F(Operations, OptionsThatWouldDoNothingAreRefused) {
+  const std::string edge = "[nodes.edge-1]\nrole = 'edge'\nlisten = '127.0.0.1:7400'\n";
+  const auto proxy = [&](const std::string& settings) {
+    const std::string config = "version = 1\nproxy.url = 'https://video.test'\n" + settings + edge;
+    return convoy(
+        {"proxy", "nginx", "--authority", "/own.crt", "--config", write("proxy.toml", config)});
+  };
+  EXPECT_THAT(proxy("").output, testing::HasSubstr("/own.crt"));
+  const std::vector<std::pair<Outcome, std::string>> refusals{
+      {proxy("tls = {certificate = 'a.crt', private_key = 'a.key'}\n"), "tls.authority"},
+      {proxy("cluster.encrypt = false\n"), "plain HTTP"},
+      {convoy({"drain", "edge-1", "--no-wait", "--timeout", "5"}), "excludes"}};
+  for (const auto& [outcome, message] : refusals) {
+    EXPECT_NE(outcome.exit_code, 0);
+    EXPECT_EQ(outcome.output, "");
+    EXPECT_THAT(outcome.errors, testing::HasSubstr(message));
+  }
+}
+
 TEST_F(Operations, ARunThatLacksAPartHasNoResult) {
   std::ostringstream part;
   load::write_measurement({.end = 10s, .part_count = 2, .parts = {0}}, part);

@@ -138,9 +138,9 @@ Command::Action define_drain(CLI::App& app) {
   };
   auto options = std::make_shared<Options>();
   app.add_option("node", options->node, "The node's name")->required();
-  app.add_option("--timeout", options->timeout_s, "Seconds to wait for it to empty")
-      ->capture_default_str();
-  app.add_flag("--no-wait", options->no_wait, "Give the order and return");
+  auto* timeout = app.add_option("--timeout", options->timeout_s, "Seconds to wait for it to empty")
+                      ->capture_default_str();
+  app.add_flag("--no-wait", options->no_wait, "Give the order and return")->excludes(timeout);
   return [make_client = add_client_options(app), options] {
     AdminClient client = make_client();
     give_order(client, "PUT", options->node);

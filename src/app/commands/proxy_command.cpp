@@ -174,7 +174,7 @@ std::string for_haproxy(const Plan& plan) {
                      "prefix"_a = plan.prefix, "servers"_a = servers, "backends"_a = backends);
 }
 
-void complete(Plan& plan, const Config& config) {
+void complete(Plan& plan, const Config& config, bool authority_given) {
   if (config.proxy.url.empty()) throw std::runtime_error("the config needs proxy.url");
   const Address front = proxy_address(config);
   const Address authority = front.substr(0, front.find('/'));
@@ -182,11 +182,19 @@ void complete(Plan& plan, const Config& config) {
   plan.prefix = front.substr(authority.size());
   if (plan.listen.empty()) plan.listen = fmt::format("0.0.0.0:{}", port_of(authority));
   if (!config.tls.certificate.empty()) {
+    if (authority_given) {
+      throw std::runtime_error(
+          "leave out --authority: edges show tls.certificate, which the proxy checks against "
+          "tls.authority, or else the system's authorities");
+    }
     plan.edges_name = plan.host;
     plan.authority = config.tls.authority.empty() ? "/etc/ssl/certs/ca-certificates.crt"
                                                   : config.tls.authority.string();
   } else if (config.cluster.encrypt) {
     plan.edges_name = auth::kAnyNodeName;
+  } else if (authority_given) {
+    throw std::runtime_error(
+        "leave out --authority: with cluster.encrypt off, the proxy speaks plain HTTP to edges");
   }
   for (const std::string& name : nodes_with_role(config, "edge")) {
     const Address admin = admin_address(config.nodes.at(name));
@@ -203,12 +211,13 @@ Command::Action define(CLI::App& app) {
       ->check(CLI::IsMember({"nginx", "haproxy"}));
   app.add_option("--certificate", plan->certificate, "The site's chain and key, in one PEM file")
       ->capture_default_str();
-  app.add_option("--authority", plan->authority, "A file with `convoy keys authority`'s output")
-      ->capture_default_str();
+  const CLI::Option* authority =
+      app.add_option("--authority", plan->authority, "A file with `convoy keys authority`'s output")
+          ->capture_default_str();
   app.add_option("--listen", plan->listen, "Default: every interface, on the port of proxy.url")
       ->check(CLI::Validator(check_address, "HOST:PORT"));
   return [=, read_config = add_config_option(app)] {
-    complete(*plan, read_config());
+    complete(*plan, read_config(), authority->count() > 0);
     std::cout << (*program == "nginx" ? for_nginx(*plan) : for_haproxy(*plan));
     return 0;
   };
