@@ -9,14 +9,12 @@ Found by an independent tester (a model). A node was replaced, its shard later l
 
 **Fix.** A node that takes a new seat discards all its positions, in the step that saves the layout. The shard counts it as an empty disk anyway.
 
-A member's own old disk did the same. So a store's own backup now puts a save back as it was, if its ticket tells its time, or if an earlier release made it before the backup's day.
+A member's own old disk did the same. So a store's own backup now puts a save back as it was, if its ticket tells its time.
 
-That has a price with retention, where opening a lecture [moves such a save's day](opened-lecture-keeps-pre-upgrade-place.md). If that falls between the restores of two backups, the later one's place is left out, and `restore` says so.
-The old disk set a place back in silence, which was worse.
+**What is left.** A save of an earlier release, or one that was itself restored, still comes back as a restored one. An earlier release's could not be told from a save made since, and would hold off a later backup of its day.
+An old disk of a member outranks it until `restore` is run again, and that mends it only by [K2](K2.md)'s rule.
 
-**What is left.** An earlier release's save of the backup's own day, or a save that was itself restored, still comes back as a restored one. An old disk of a member outranks it until `restore` is run again, and that mends it only by [K2](K2.md)'s rule.
+**What failed.** For an hour we put an earlier release's save back as it was, if it was from before the backup's day. That made [an earlier backup win](opening-makes-earlier-backup-win.md) with no old disk at all, so it was undone.
+Putting every live save back as it was fails likewise. Nor can the returning disk be emptied, as it may have the only copy of saves from after the backup.
 
-We tried putting every live save back as it was. That mended the expected failure, and broke `Restoring.AnEarlierReleasesSaveThatWasRestoredKeepsNoLaterBackupOut`: the save could have been made since the loss, so a later backup of that day was left out.
-Nor can the returning disk be emptied, as it may have the only copy of saves from after the backup.
-
-**Tests.** `Restoring.ARetiredNodeThatIsSeatedAgainUndoesNothing` and `Restoring.AnOldDiskThatReturnsAfterwardsUndoesNothing`, with the one after it. `KnownBug.AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored` shows the rest.
+**Tests.** `Restoring.ARetiredNodeThatIsSeatedAgainUndoesNothing` and `Restoring.AnOldDiskThatReturnsAfterwardsUndoesNothing`. `KnownBug.AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored` shows the rest.

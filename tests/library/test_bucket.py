@@ -418,6 +418,14 @@ class BucketTest(unittest.TestCase):
         self.assertEqual((result.returncode, self.ids()), (2, [100000, 100001]))
         self.assertIn("cannot copy lecture 100000", result.stderr)
 
+    def test_frames_that_the_store_cannot_give_keep_no_other_lecture_from_being_measured(self):
+        self.cluster.run("lectures", "copy", FORMAT_2)
+        failing = self.meddler(lambda request: 500 if re.search("GET lectures/100000/.*frames", request.line) else None)
+        result = self.cluster.run("lectures", "measure", via=failing, check=False)
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("cannot measure lecture 100000", result.stderr)
+        self.assertIn("100001", result.stdout)
+
     def test_a_copy_that_stopped_in_an_upload_takes_the_lectures_replacement(self):
         old = shutil.copytree(FORMAT_2, self.folder / "old")
         refusing = self.meddler(first("PUT lectures/100000/", 403))

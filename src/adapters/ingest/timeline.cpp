@@ -97,11 +97,12 @@ void Timeline::read_line(std::string_view line) {
   if ((flags & kKey) != 0 && !stream.first_key) stream.first_key = span.begin;
   if (span.end <= 0 || (flags & kDiscarded) != 0) return;
   if (seconds(1) > stream.latest) {
-    stream.repeating.reset();
-  } else if (!stream.repeating) {
     stream.repeating = 0;
-  } else if (*stream.repeating += seconds(3); *stream.repeating > kLongestBurst) {
-    stream.overlap += seconds(3);
+    ++stream.times;
+  } else if (stream.repeating += seconds(3); stream.repeating > kLongestBurst) {
+    // A capture that stores only changes shows a picture for longer than its packet says.
+    const double since = stream.spans.empty() ? stream.latest : stream.spans.front().begin;
+    stream.overlap += std::max(seconds(3), (stream.latest - since) / std::max(stream.times, 1.0));
   }
   stream.latest = seconds(1);
   stream.content += seconds(3);

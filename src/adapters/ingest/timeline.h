@@ -54,7 +54,8 @@ class Timeline {
     Spans beginnings;
     double latest = std::numeric_limits<double>::lowest();
     double overlap = 0;
-    std::optional<double> repeating;  // For how long, if the latest packet repeated a time.
+    double times = 0;      // How many packets had a time of their own.
+    double repeating = 0;  // The length of those since the last that did.
     double content = 0;
     std::optional<double> first_key;
   };

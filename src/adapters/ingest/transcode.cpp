@@ -144,13 +144,20 @@ Spans held_like(Spans decoded, const Spans& packets) {
 
 // False if nothing is missing.
 bool report_loss(std::string_view kind, const Spans& wanted, const Spans& decoded,
-                 Warnings& warnings) {
-  const Spans lost = missing_from(wanted, decoded, kNoticedLossSeconds);
+                 Warnings& warnings, double held_until = 0) {
+  Spans lost = missing_from(wanted, decoded, kNoticedLossSeconds);
   if (decoded.empty() || total_length(lost) > total_length(wanted) / 2) {
     throw std::runtime_error(fmt::format("FFmpeg cannot decode most of its {}", kind));
   }
   if (lost.empty()) return false;
-  warnings.push_back(fmt::format("its {} cannot be decoded {}", kind, describe_spans(lost)));
+  // A lost picture is missed until the next that was decoded.
+  for (Span& span : lost) {
+    const auto next = std::ranges::upper_bound(decoded, span.begin, {}, &Span::begin);
+    span.end =
+        std::max(span.end, next == decoded.end() ? held_until : std::min(held_until, next->begin));
+  }
+  warnings.push_back(
+      fmt::format("its {} cannot be decoded {}", kind, describe_spans(joined(std::move(lost)))));
   return true;
 }
 
@@ -193,9 +200,10 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     const int stream = source.picture->stream;
     damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
                boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
-    explained |= report_loss(
-        "picture", source.picture_beginnings,
-        held_like(timeline_in(picture_times).spans(0), source.picture_beginnings), warnings);
+    explained |=
+        report_loss("picture", source.picture_beginnings,
+                    held_like(timeline_in(picture_times).spans(0), source.picture_beginnings),
+                    warnings, source.picture_spans.empty() ? 0 : source.picture_spans.back().end);
   }
   if (source.sound) {
     const Timeline decoded = timeline_in(sound_times);

@@ -15,7 +15,6 @@ namespace {
 
 constexpr auto kNodesPatience = 200ms;
 constexpr auto kCommandsPatience = 30s;
-constexpr std::size_t kEditsKept = 16;
 
 const std::string kLogKey = "changed";
 const std::string kDamagedMark = "damaged ";

@@ -31,6 +31,14 @@ std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, Lec
   }
 }
 
+// Whether `read` was written before `edit`, which came after `held`. A description keeps only its
+// latest edits, so one that has lost all of `held`'s may have lost that one too.
+bool is_from_before(const Lecture& read, std::uint32_t edit, const Lecture* held) {
+  const auto has = [&](std::uint32_t each) { return std::ranges::count(read.edits, each) != 0; };
+  return !has(edit) && (read.edits.size() < kEditsKept ||
+                        (held != nullptr && std::ranges::any_of(held->edits, has)));
+}
+
 }  // namespace
 
 std::shared_ptr<const Lecture> Catalogue::find(LectureId id) const {
@@ -220,7 +228,8 @@ bool CatalogueScanner::goes_back(const Reading& reading) const {
   if (!storage_.remote() || reading.problem) return false;
   const auto entry = entries_.find(reading.id);
   const auto awaited = entry == entries_.end() ? std::nullopt : entry->second.awaited_edit;
-  if (awaited && reading.lecture && std::ranges::count(reading.lecture->edits, *awaited) == 0) {
+  if (awaited && reading.lecture &&
+      is_from_before(*reading.lecture, *awaited, entry->second.lecture.get())) {
     return true;
   }
   if (entry != entries_.end() && entry->second.lecture) {

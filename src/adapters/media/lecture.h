@@ -16,6 +16,7 @@ inline constexpr const char* kFormat1Captions = "captions.vtt";
 inline constexpr double kSlotBitsPerSecond = 1'500'000;
 inline constexpr std::size_t kMaxRenditions = 8;
 inline constexpr std::size_t kPeakSeconds = 10;
+inline constexpr std::size_t kEditsKept = 16;
 
 struct StoredRendition {
   std::string prefix;  // Of its two files' names.

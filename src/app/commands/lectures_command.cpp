@@ -63,10 +63,9 @@ int measure_lectures(const Storage& storage, const Options& options) {
   for (const auto& [id, lecture] : catalogue->lectures) {
     try {
       if (record_largest_frames(storage, *lecture)) print_changed(*lecture, options);
-    } catch (const s3::Unavailable&) {
-      throw;
     } catch (const std::exception& error) {
       spdlog::error("cannot measure lecture {}: {}", id, error.what());
+      storage.change_mark();  // Throws if the whole store is away.
       all = false;
     }
   }

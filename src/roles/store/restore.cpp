@@ -17,6 +17,12 @@ constexpr Duration kRetryPause = 100ms;
 // order already, whether or not they tell the time.
 constexpr std::uint64_t kCountedEpochs = std::uint64_t{1} << 33;
 
+// Both must be of one store.
+bool is_later_save(const PositionRecord& one, const PositionRecord& other) {
+  return one.origin == Origin::kLive && other.origin == Origin::kLive &&
+         one.version > other.version;
+}
+
 bool is_tombstone(const PositionRecord& record) {
   return record.origin != Origin::kNone && !record.place() && record.version.sequence == 0;
 }
@@ -170,8 +176,7 @@ bool Restore::is_own_backup() const { return backup_.store == session_.layout().
 // A store that has kept its course holds at least what any backup of it does.
 bool Restore::shows_a_step_back(const PositionRecord& backed_up,
                                 const PositionRecord& stored) const {
-  return is_own_backup() && backed_up.origin == Origin::kLive && stored.origin == Origin::kLive &&
-         backed_up.version > stored.version;
+  return is_own_backup() && is_later_save(backed_up, stored);
 }
 
 std::optional<PositionRecord> Restore::to_write(std::string_view key,
@@ -187,7 +192,11 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
     if (!stored.place()) {
       // The backup holds this very erasure, and so its save was made afterwards.
       const bool outlived = erasure != nullptr && erasure->version == stored.version;
-      return outlived && shows_a_step_back(backed_up, stored) ? std::optional(later) : std::nullopt;
+      // No other store has a live erasure of that moment, so the backup need not name this one.
+      const bool own = is_own_backup() || (outlived && erasure->origin == Origin::kLive &&
+                                           tells_the_time(erasure->version.epoch));
+      return outlived && own && is_later_save(backed_up, stored) ? std::optional(later)
+                                                                 : std::nullopt;
     }
     if (stored.version.viewing == backed_up.version.viewing) {
       // Its own ticket tells its time to the next restore. Another store's means nothing here.
@@ -214,12 +223,9 @@ std::optional<PositionRecord> Restore::to_write(std::string_view key,
       stored.origin == Origin::kNone || stored.version < restored.version ||
       (stored.version == restored.version && stored.place() && stored.day < restored.day);
   if (!lacks) return std::nullopt;
-  // As a restored one it would lose to any earlier save on an old disk of this store. As a live one
-  // it must tell the restore of a later backup that it was not made since.
-  const bool dated =
-      has_signed_ticket(decode_key(key), backed_up) || backed_up.day < day_of_epoch(backup_.began);
-  const bool as_it_was =
-      is_own_backup() && backed_up.origin == Origin::kLive && backed_up.place() && dated;
+  // As a restored one it would lose to any earlier save on an old disk of this store.
+  const bool as_it_was = is_own_backup() && backed_up.origin == Origin::kLive &&
+                         backed_up.place() && has_signed_ticket(decode_key(key), backed_up);
   return as_it_was ? later : restored;
 }
 

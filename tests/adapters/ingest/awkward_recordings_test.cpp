@@ -307,6 +307,23 @@ TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
   EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
 }
 
+TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {
+  for (const std::string pictures :
+       {"r=1/15:d=30", "r=30:d=60 -vf select='not(mod(n,30))' -fps_mode vfr"}) {
+    const std::string take =
+        read_file(make("a.mkv", "-y -f lavfi -i testsrc2=s=96x54:" + pictures));
+    expect_refusal({.file = join("two.mkv", take, take)}, "end to end");
+  }
+}
+
+TEST_F(AwkwardRecordingTest, SlidesThatCannotBeDecodedAreLostUntilTheNextThatCan) {
+  convert(make("a.mkv",
+               "-f lavfi -i testsrc2=s=96x54:r=1/15:d=150 -c:v png "
+               "-bsf:v noise=amount='between(n,2,3)'"));
+  // The damage also hides where the slide after those two begins.
+  EXPECT_THAT(warnings, ElementsAre("its picture cannot be decoded from 0:30 to 1:15"));
+}
+
 TEST_F(AwkwardRecordingTest, SlidesThatAreStoredOnlyWhenTheyChangeAreNotTakenForLost) {
   const fs::path capture =
       make("a.mp4",

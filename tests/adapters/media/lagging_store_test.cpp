@@ -41,7 +41,9 @@ class ScriptedStore : public Bucket {
     Lecture lecture{.id = id, .title = std::to_string(given.at(id))};
     if (closed == given.at(id)) lecture.release = std::numeric_limits<std::int32_t>::max();
     if (damaged) throw Damaged("a bad block", lecture.title);
-    while (lecture.edits.size() < given.at(id)) lecture.edits.push_back(lecture.edits.size());
+    for (std::uint32_t edit = 0; edit < given.at(id); ++edit) {
+      if (given.at(id) - edit <= kEditsKept) lecture.edits.push_back(edit);
+    }
     return {lecture, lecture.title};
   }
 
@@ -150,6 +152,17 @@ TEST_F(LaggingStoreTest, ALectureIsRefusedWhileReadsLagBehindTheEditThatClosedIt
   store.write(kId, 2);
   store.given[kId] = 1;
   EXPECT_EQ(title_after(1), "1") << "that edit closed nothing";
+}
+
+TEST_F(LaggingStoreTest, AClosingEditIsNotAwaitedOnceLaterOnesHavePushedItOut) {
+  ASSERT_EQ(title_after(kAMinute), "0");
+  store.closed = 1;
+  for (std::uint32_t version = 1; version <= 20; ++version) store.write(kId, version);
+  EXPECT_EQ(title_after(1), "20");
+  store.closed = 21;
+  store.write(kId, 21);
+  store.given[kId] = 20;
+  EXPECT_EQ(title_after(1), "none") << "this one lags";
 }
 
 TEST_F(KnownBugOfALaggingStore, ALectureStaysOpenWhileTheLogLagsBehindTheEditThatClosedIt) {

@@ -510,6 +510,38 @@ TEST_F(ErasedByAnEarlierRelease, NorDoTheCopiesThatARestoreMade) {
   EXPECT_EQ(store.place({"ada", 8}), 70);
 }
 
+// Its command counted the erasure up from the ticket of an upgraded edge.
+TEST_F(ErasedByAnEarlierRelease, NorDoThoseOfAnErasureThatTellsTheTime) {
+  const PositionRecord timed{{signed_from(epoch_at(kMonday, 9), kAda), 1, 1}, 1000};
+  erasure = store.write(erasure_key("ada"), erasure_above({timed})).record.value();
+  upgrade(store.seeds());
+  lose_shard_of(store, "ada");
+  store.restore(backup_after(70));
+  EXPECT_EQ(store.place({"ada", 8}), 70);
+}
+
+using KnownBugOfAnEarlierErasure = ErasedByAnEarlierRelease;
+
+TEST_F(KnownBugOfAnEarlierErasure, AnOldDiskUndoesAnEarlierReleasesErasureThatWasMended) {
+  testing::SimulatedStoreNode& node =
+      store.node(OperatedStore::shard(store.client.layout().route(slot_for("bob")).source)[0]);
+  const PositionKey bob{"bob", 7};
+  store.write(bob, kOldLive);
+  store.world.run_for(3s);
+  const auto old_disk = node.disk().contents;
+  store.write(erasure_key("bob"), erasure_above({kOldLive}));
+  upgrade(store.seeds());
+  lose_shard_of(store, "bob");
+  store.restore(backup_of({{bob, kOldLive}}));
+  ASSERT_EQ(store.place(bob), std::nullopt);
+  node.stop();
+  node.disk().contents = old_disk;
+  node.start();
+  store.world.run_for(40s);
+  const std::optional<Frame> place = store.place(bob);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, std::nullopt) << "he is back", "he is back");
+}
+
 // Nothing is left of the erasure, so this is the same to the restore as if there had been none.
 TEST(KnownBug, ARestoreUndoesAnErasureThatWasLostWithTheOnlyShard) {
   OperatedStore store(1);
@@ -618,15 +650,7 @@ TEST(Restoring, AnOldDiskThatReturnsAfterwardsUndoesNothing) {
   EXPECT_EQ(restored_under_an_old_disk(save), 50'000);
 }
 
-TEST(Restoring, NorDoesItUndoAnEarlierReleasesSaveFromBeforeTheBackupsDay) {
-  const auto save = [](OperatedStore& store) {
-    store.set_day(kMonday - 1);
-    store.write(kAda, {{2, 2, 1}, 50'000});
-  };
-  EXPECT_EQ(restored_under_an_old_disk(save), 50'000);
-}
-
-// An edge of that release still runs between the two backups.
+// An edge of that release still runs between the two backups. She opens the lecture after the loss.
 TEST(Restoring, AnEarlierReleasesSaveThatWasRestoredKeepsNoLaterBackupOut) {
   for (const Day first_saved : {Day{kMonday - 1}, kMonday}) {
     OperatedStore store(2);
@@ -637,15 +661,26 @@ TEST(Restoring, AnEarlierReleasesSaveThatWasRestoredKeepsNoLaterBackupOut) {
     store.write(kAda, {{2, 2, 1}, 50'000});
     const Pages later = store.back_up(epoch_at(kMonday, 11));
     lose_shard_of(store, "ada");
+    store.write(kAda, ticket_alone({signed_from(epoch_at(kMonday, 12), kAda), 3}));
     store.restore(earlier);
     store.restore(later);
     EXPECT_EQ(store.place(), 50'000) << first_saved;
   }
 }
 
+TEST(Restoring, NorOneThatThatReleasesCommandMade) {
+  OperatedStore store(2);
+  store.set_day(kMonday - 1);
+  store.write(kAda, {{1, 1, 1}, 1000});
+  const Pages earlier = store.back_up(epoch_at(kMonday, 10));
+  lose_shard_of(store, "ada");
+  store.restore(earlier);
+  store.restore(backup_of({{kAda, {{2, 2, 1}, 50'000, Origin::kLive, {}, kMonday}}}));
+  EXPECT_EQ(store.place(), 50'000);
+}
+
 TEST(KnownBug, AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored) {
   const std::optional<Frame> place = restored_under_an_old_disk([](OperatedStore& store) {
-    store.set_day(kMonday);
     store.write(kAda, {{2, 2, 1}, 50'000});
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 50'000) << "it went back", "it went back");
