@@ -14,9 +14,9 @@ namespace {
 constexpr double kUsableProcessor = 0.8;
 // The rest absorbs bursts and handshakes.
 constexpr double kUsableLink = 0.85;
-// The interface also counts other programs' bytes. No headers or repeats make one byte more than
-// this.
-constexpr double kMostBytesForOne = 2;
+// The interface also counts other programs' bytes. The list price has the headers, so only tunnels
+// and repeats make a byte dearer. What they add beyond this is set aside like another program's.
+constexpr double kMostBytesForOne = 1.2;
 // What a link has left when owed demand has taken all that it may.
 constexpr double kLeastSpareLink = 0.05;
 

@@ -71,12 +71,12 @@ Room::Load load_while_less_is_sent(double spared_processor) {
   return room.load(carried.flowing, Demand::kNew);
 }
 
-TEST(Room, KeepsAnotherProgramsTrafficFromNewcomersOnlyWhileItLasts) {
+void expect_room_to_return_after_others_traffic(double own, double copy, double within) {
   constexpr double kRate = 1e6;
   Paths paths(0);
   FixedGauges gauges;
   Room room(paths, &gauges, {});
-  Room::Carried carried{.flowing = {.bytes = 0.02 * kRate, .frames = kFramesPerSecond}};
+  Room::Carried carried{.flowing = {.bytes = own * kRate, .frames = kFramesPerSecond}};
   const auto run = [&](Duration length, double others) {
     gauges.usage = {.bytes_per_second = carried.flowing.bytes + others * kRate,
                     .link_bytes_per_second = kRate};
@@ -88,11 +88,20 @@ TEST(Room, KeepsAnotherProgramsTrafficFromNewcomersOnlyWhileItLasts) {
   const Work half{.bytes = kRate / 2};
   run(10s, 0);
   const double before = room.load(half, Demand::kNew).link;
-  run(20s, 0.6);
-  EXPECT_GT(room.load(half, Demand::kNew).link, 1);
-  EXPECT_LT(room.load(half, Demand::kOwed).link, before);
+  run(20s, copy);
+  EXPECT_NEAR(room.load(half, Demand::kNew).link, 0.5 / (0.85 - copy), 0.05);
+  EXPECT_NEAR(room.load(half, Demand::kOwed).link, 0.5 / (0.925 - copy), 0.05);
   run(15s, 0);
-  EXPECT_NEAR(room.load(half, Demand::kNew).link, before, 0.01);
+  EXPECT_NEAR(room.load(half, Demand::kNew).link, before, within);
+}
+
+TEST(Room, SetsAnotherProgramsTrafficAsideOnlyWhileItLasts) {
+  expect_room_to_return_after_others_traffic(0.02, 0.6, 0.01);
+}
+
+// Its first second goes into the price, until the mean of the last few shows it.
+TEST(Room, DoesSoThoughItIsLessThanItsOwn) {
+  expect_room_to_return_after_others_traffic(0.4, 0.3, 0.02);
 }
 
 TEST(Room, TakesAStillSlideForNoWiderLink) {
