@@ -81,7 +81,8 @@ test("a phone shows the lecture's streams, and then each failure at the top", as
   await page.locator("#lectures button").first().waitFor();
   // The slider learns the lecture's length from its streams.
   await page.locator('#place[max="3600"]').waitFor();
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+  const root = page.locator("html");
+  assert.equal(await root.evaluate(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth), 0);
 
   await cluster.kill("stream-1");
   await page.locator(".tile.down", { hasText: "stream-1" }).waitFor();

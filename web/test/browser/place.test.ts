@@ -209,7 +209,9 @@ test("Play leaves the page where it is once the offer has been read", async (t) 
   });
   await viewer.page.getByText(/Continue from 3:0/).waitFor();
   await viewer.read();
-  await viewer.page.locator("#play").click();
+  // In Firefox, a locator's own click scrolls its target to the middle.
+  const { x, y } = (await viewer.page.locator("#play").boundingBox())!;
+  await viewer.page.mouse.click(x + 20, y + 20);
   await viewer.watch(25);
   assert.equal(await viewer.page.evaluate(() => scrollY), scrolled);
 });

@@ -113,7 +113,8 @@ export class Viewer {
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", ({ message }) => {
       // Firefox reports these with what scripts throw.
-      if (!/favicon\.ico|connection to .*wss?:/.test(message)) this.errors.push(message);
+      if (!/favicon\.ico|connection to .*wss?:|CORS request did not succeed/.test(message))
+        this.errors.push(message);
     });
   }
 
@@ -125,7 +126,8 @@ export class Viewer {
       ignoreHTTPSErrors: true,
     });
     await context.addInitScript(watchAndListen, BARS);
-    if (script) await context.addInitScript(script);
+    // Firefox also runs it in a first, empty document, which has no decoders or storage.
+    if (script) await context.addInitScript(`if (isSecureContext) {\n${script}\n}`);
     const viewer = new Viewer(await context.newPage());
     await viewer.page.goto(url);
     return viewer;
