@@ -13,8 +13,8 @@ const PAUSED_PLAYERS_CONNECTED = 2;
  * connections that an edge allows a student.
  */
 export class PageSockets {
+  quickestHandshake?: number;
   private failuresInARow = 0;
-  private quickestHandshake?: number;
   private warm?: { owner: object; socket: WarmSocket };
   /** This page's players, and the names of other pages. */
   private latestUsed: unknown[] = [];
@@ -57,6 +57,10 @@ export class PageSockets {
   warmUp(player: object, api: Api, edge: string): void {
     if (this.wary || this.warm?.socket.ended === false) return;
     this.warm = { owner: player, socket: new WarmSocket(this.open(api, edge), edge, api.token) };
+  }
+
+  hasWarm(edge: string, token: string): boolean {
+    return this.warm?.socket.serves(edge, token) ?? false;
   }
 
   takeWarm(edge: string, token: string): WebSocket | undefined {

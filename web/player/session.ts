@@ -252,6 +252,9 @@ export class Session implements Environment {
     const frame = this.viewing?.id ? position : this.chosenFrame();
     const { speed, limits } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
+    // The viewing does not see the handshake of a connection that is waiting for it.
+    const { quickestHandshake } = options.sockets;
+    if (quickestHandshake !== undefined) this.routes.noteHandshake(quickestHandshake);
     this.retire();
     this.device ??= options.departures.takeDevice(this.record, options.frame === undefined);
     this.viewing = new Viewing(this, this.routes, {
@@ -308,6 +311,10 @@ export class Session implements Environment {
 
   random(): number {
     return Math.random();
+  }
+
+  isOpen(edge: string): boolean {
+    return this.options.sockets.hasWarm(edge, this.api.token);
   }
 
   dial(edge: string, first: PlayerMessage, events: SocketEvents): Socket {

@@ -24,9 +24,13 @@ export class WarmSocket {
     return this.socket.readyState === this.socket.OPEN;
   }
 
-  /** Ends this. Returns the socket if it is ready, leads to `edge`, and was opened with `token`. */
+  serves(edge: string, token: string): boolean {
+    return this.open && edge === this.edge && token === this.token;
+  }
+
+  /** Ends this. Returns the socket if it `serves`. */
   take(edge: string, token: string): WebSocket | undefined {
-    if (!this.open || edge !== this.edge || token !== this.token) return void this.close();
+    if (!this.serves(edge, token)) return void this.close();
     clearInterval(this.timer);
     return this.socket;
   }

@@ -217,3 +217,39 @@ describe("KnownBug", () => {
     assert.throws(() => assertOnTime(wait), /the start took/);
   });
 });
+
+describe("after a page load that took 500 ms", () => {
+  async function loadSlowly(page: Page): Promise<Session> {
+    const { httpDelay } = page;
+    page.httpDelay = 490;
+    const session = await page.open(1000);
+    page.httpDelay = httpDelay;
+    return session;
+  }
+
+  for (const waits of [true, false]) {
+    test(`a play ${waits ? "on the waiting" : "on a new"} connection gives the edge its time`, async (t) => {
+      const page = new Page(t);
+      const session = await loadSlowly(page);
+      if (waits) session.warmUp();
+      await page.run(2000);
+      session.play();
+      await page.run(1000);
+      assert.equal(page.plays[0]!.within_ms, undefined);
+    });
+  }
+
+  test("a distant student's play and seek on an open connection do too", async (t) => {
+    const page = new Page(t);
+    page.a.handshakeDelay = page.b.handshakeDelay = 320;
+    const session = await loadSlowly(page);
+    session.warmUp();
+    await page.run(2000);
+    session.play();
+    await page.run(2000);
+    session.seek(50_000);
+    await page.run(1000);
+    assert(page.plays.length > 1);
+    for (const { within_ms = 300 } of page.plays) assert(within_ms >= 270, `${within_ms} ms`);
+  });
+});

@@ -185,6 +185,21 @@ TEST_F(Requests, ALateRefusalByTheFirstEdgeGivesTheSilentSecondOneNoMoreTime) {
   EXPECT_EQ(third.plays.size(), 1U);
 }
 
+TEST_F(Requests, AnOpenConnectionTakesNoHandshakeFromTheEdgesTime) {
+  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
+  client.add_actor(*player);
+  client.set_distance(40ms);
+  client.use_tls();
+  player->play(now(), 7, 0);
+  wait(210ms);
+  EXPECT_LT(a.plays.back().within, 250ms);
+  a.admit();
+  stream(a, 25);
+  player->seek(now(), 5000);
+  wait(45ms);
+  EXPECT_EQ(a.plays.back().within, 300ms);
+}
+
 TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
   player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
   client.add_actor(*player);

@@ -26,4 +26,6 @@ export interface Environment {
   random(): number;
   /** Raises no event before it has returned. */
   dial(edge: string, first: PlayerMessage, events: SocketEvents): Socket;
+  /** A dial of this edge would need no handshake. */
+  isOpen?(edge: string): boolean;
 }

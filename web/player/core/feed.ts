@@ -180,8 +180,7 @@ export class Feed implements LinkEvents {
   }
 
   onOpen(link: Link, handshake: number): void {
-    this.routes.handshake = Math.min(this.routes.handshake, handshake);
-    this.routes.roundTrip = Math.min(this.routes.roundTrip, handshake / 2);
+    this.routes.noteHandshake(handshake);
     const { request } = this.requester;
     if (!request?.wasPutTo(link) || !request.timed) return;
     this.reception.sendHolds(link);

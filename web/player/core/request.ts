@@ -84,12 +84,15 @@ export class Request {
     const edge = this.edges.shift();
     if (edge === undefined) return;
     this.hedged = this.attempts.length > 0;
-    const left = Math.max(Math.round(this.refuseAt - now - routes.handshake), 0);
+    const dialled = present?.edge !== edge;
+    const open = dialled ? kept.take(edge) : present;
+    // A page that was busy as it loaded guesses a long handshake, which must not cost it the start.
+    const handshake = started || routes.timed ? routes.handshake : 0;
+    const way = open || this.environment.isOpen?.(edge) ? routes.roundTrip : handshake;
+    const left = Math.max(Math.round(this.refuseAt - now - way), 0);
     const within_ms = this.urgent && left < USUAL_WITHIN_MS ? left : undefined;
     const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
     const first = this.timed ? ({ type: "beat" } as const) : message;
-    const dialled = present?.edge !== edge;
-    const open = dialled ? kept.take(edge) : present;
     const link = open ?? new Link(this.environment, edge, first, events);
     open?.send(message);
     // It has just failed, and the others may be back, or accept a new token, long before it is.

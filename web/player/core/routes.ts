@@ -19,6 +19,8 @@ const LEAST_CHOICES = 4;
 export class Routes {
   /** The quickest handshake so far: the time in which a new connection can get an answer. */
   handshake: number;
+  /** Until one has been timed, `handshake` is a guess. */
+  timed = false;
   readonly path: Path;
   private readonly bySpeed = new Map<number, { route: Route; received: number }>();
   private readonly suspectedAt = new Map<string, number>();
@@ -34,6 +36,12 @@ export class Routes {
     this.path = new Path(roundTrip);
     this.handshake = 2 * roundTrip;
     this.learn(latest);
+  }
+
+  noteHandshake(handshake: number): void {
+    this.timed = true;
+    this.handshake = Math.min(this.handshake, handshake);
+    this.roundTrip = Math.min(this.roundTrip, handshake / 2);
   }
 
   learn(route: Route): void {

@@ -204,7 +204,7 @@ test("Play leaves the page where it is once the offer has been read", async (t) 
   const viewer = await embed(t, `lecture="3" token="${token}" start="83"`);
   const scrolled = await viewer.page.evaluate(() => {
     document.body.style.paddingBlock = "1000px";
-    player.scrollIntoView({ block: "center" });
+    scrollTo(0, 940);
     return scrollY;
   });
   await viewer.page.getByText(/Continue from 3:0/).waitFor();

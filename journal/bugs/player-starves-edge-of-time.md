@@ -1,0 +1,15 @@
+# After a slow page load the player gave the edge 70 ms, and an empty cluster refused it
+
+**State:** fixed
+**Cost:** A distant student's first play on a new connection may be refused later than 500 ms, if the edge needs all of its 300 ms to find that it has no room.
+
+Found by an independent tester (a model). With a bucket 60 ms away, 15 of 15 cold plays were refused as `no_slot`. With stream servers 90 ms from the edge, the page never started.
+
+**Cause.** The web player guessed its handshake from the load's duration, and a connection that waited for the play never corrected that. Both players also took a whole handshake
+off `within_ms` on an open connection.
+
+**Fix.** An open connection costs a round trip. The waiting connection's handshake is timed, and a mere guess takes nothing from the first edge that is asked.
+
+The edge still calls a missed deadline `no_slot`.
+
+**Tests.** "after a page load that took 500 ms" in `web/test/connections.test.ts` and `Requests.AnOpenConnectionTakesNoHandshakeFromTheEdgesTime` failed before the fix.
