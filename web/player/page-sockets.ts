@@ -7,6 +7,13 @@ const MOST_FAILURES_IN_A_ROW = 6;
 // A handshake may take this many times as long as the quickest, and more after each that has failed.
 const HANDSHAKE_SLACK = 1.5;
 const PAUSED_PLAYERS_CONNECTED = 2;
+// Hanging up costs a paused viewer their booking, so pages do it only near the edge's limit.
+const PAUSED_PAGES_CONNECTED = 7;
+
+interface PageNews {
+  name: number;
+  used: boolean;
+}
 
 /**
  * What all the players on a page share: the browser's patience with failed handshakes, and the 16
@@ -16,13 +23,17 @@ export class PageSockets {
   quickestHandshake?: number;
   private failuresInARow = 0;
   private warm?: { owner: object; socket: WarmSocket };
-  /** This page's players, and the names of other pages. */
-  private latestUsed: unknown[] = [];
+  private latestUsed: object[] = [];
   private readonly name = Math.random();
+  /** The open pages whose players have been used since this one's. */
+  private readonly laterPages = new Set<number>();
 
   /** `otherPages` are the site's frames and tabs, which use up the same connections. */
   constructor(private readonly otherPages?: BroadcastChannel) {
-    otherPages?.addEventListener("message", ({ data }) => this.noteUse(data));
+    otherPages?.addEventListener("message", ({ data }: MessageEvent<PageNews>) => {
+      if (data.used) this.laterPages.add(data.name);
+      else this.laterPages.delete(data.name);
+    });
   }
 
   /** One more failed handshake would begin to delay those that follow. */
@@ -70,12 +81,13 @@ export class PageSockets {
   }
 
   onUsed(player: object): void {
-    this.noteUse(player);
-    this.otherPages?.postMessage(this.name);
+    this.latestUsed = [...new Set([player, ...this.latestUsed])].slice(0, PAUSED_PLAYERS_CONNECTED);
+    this.laterPages.clear();
+    this.tellOthers(true);
   }
 
   mayStayConnected(player: object): boolean {
-    return this.latestUsed.includes(player);
+    return this.latestUsed.includes(player) && this.laterPages.size < PAUSED_PAGES_CONNECTED;
   }
 
   endWarmUp(player: object): void {
@@ -85,9 +97,15 @@ export class PageSockets {
   onClosed(player: object): void {
     this.endWarmUp(player);
     this.latestUsed = this.latestUsed.filter((each) => each !== player);
+    if (this.latestUsed.length === 0) this.onLeft();
   }
 
-  private noteUse(user: unknown): void {
-    this.latestUsed = [...new Set([user, ...this.latestUsed])].slice(0, PAUSED_PLAYERS_CONNECTED);
+  /** The page has no connection any more. */
+  onLeft(): void {
+    this.tellOthers(false);
+  }
+
+  private tellOthers(used: boolean): void {
+    this.otherPages?.postMessage({ name: this.name, used } satisfies PageNews);
   }
 }

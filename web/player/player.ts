@@ -34,6 +34,7 @@ const LOOKS_AT_A_MISSING_LECTURE = 10;
 // Shared by all elements, as a page may replace one with another for the same lecture.
 const departures = new Departures();
 const sockets = new PageSockets(openChannel("convoy.used"));
+window.addEventListener("pagehide", () => sockets.onLeft());
 const speakers = new Speakers(new URL(import.meta.url));
 
 export interface Diagnostics {
