@@ -73,7 +73,9 @@ export class Controls implements Commands {
     const line = root.querySelector<HTMLElement>(".notice")!;
     const placeLine = this.part("notices").appendChild(line.cloneNode(true) as HTMLElement);
     this.notice = new Notice(line);
-    this.placeNotice = new PlaceNotice(placeLine, this.part("continue"), () => owner.play());
+    this.placeNotice = new PlaceNotice(placeLine, this.part("continue"), this.part("start"), () =>
+      owner.play(),
+    );
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
     this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;

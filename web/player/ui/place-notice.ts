@@ -20,6 +20,7 @@ export class PlaceNotice {
   private readonly notice: Notice;
   private readonly line: Visibility;
   private readonly button: Visibility;
+  private readonly stayButton: Visibility;
   /** What it last said. Once dismissed, that is not said again until something changes. */
   private said = "";
   private revealsQuestion = false;
@@ -31,15 +32,17 @@ export class PlaceNotice {
   private readonly pressed = new Set<OfferPart>();
   private pressedAbout = "";
 
-  /** Before the first play, the offer is `button`, beside the one that starts. */
+  /** Before the first play, the offer is `button`, beside `stayButton`, which starts. */
   constructor(
     private readonly box: HTMLElement,
     button: HTMLElement,
+    stayButton: HTMLElement,
     private readonly play: () => void,
   ) {
     this.notice = new Notice(box);
     this.line = new Visibility(box, READABLE_SHARE);
     this.button = new Visibility(button, READABLE_SHARE);
+    this.stayButton = new Visibility(stayButton, READABLE_SHARE);
   }
 
   /** If that play ends in a question, the student must be able to see why. */
@@ -56,7 +59,7 @@ export class PlaceNotice {
   stayHere(session: Session): boolean {
     session.declineOffer(gestureBegan(), "choices");
     if (!FRAMED || !session.offer) return true;
-    this.pressed.add("choices");
+    this.notePress("choices", this.stayButton);
     return false;
   }
 
@@ -74,7 +77,8 @@ export class PlaceNotice {
     session?.onSight({
       place: offer ? line.inSight : session.offer && button.inSight,
       line: offer && sees("line", line),
-      choices: session.offer && sees("choices", button),
+      // Only in a frame does that button name the other place.
+      choices: FRAMED && session.offer && sees("choices", this.stayButton),
       takeover: !offer && trouble?.kind === "superseded" && sees("line", line),
     });
     this.say(session, offer, trouble);
@@ -82,6 +86,12 @@ export class PlaceNotice {
     if (!this.revealsQuestion || !session?.asked) return;
     this.revealsQuestion = false;
     if (line.outOfSight) (asksWithButtons(session) ? button : line).reveal();
+  }
+
+  /** Its reading can begin only in sight. */
+  private notePress(part: OfferPart, visibility: Visibility): void {
+    this.pressed.add(part);
+    if (FRAMED && visibility.scrolledAway) visibility.reveal();
   }
 
   private say(session?: Session, offer?: Offer, trouble?: PlaceTrouble): void {
@@ -119,7 +129,7 @@ export class PlaceNotice {
 
   private saveHere(session: Session): void {
     const began = gestureBegan();
-    if (FRAMED && !session.knowsOfTakeover(began)) this.pressed.add("line");
+    if (FRAMED && !session.knowsOfTakeover(began)) this.notePress("line", this.line);
     else session.saveHere(began);
   }
 
@@ -135,7 +145,7 @@ export class PlaceNotice {
         // An offer that came too late to be read stays.
         this.said = "";
         session.declineOffer(gestureBegan(), "line");
-        this.pressed.add("line");
+        this.notePress("line", this.line);
       },
     });
   }

@@ -224,7 +224,12 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
     }
 
     /** The first click removes the cover, and the second lands on the button beneath. */
-    async function clickThroughCover(view: Frame, button: string, counts: number[]): Promise<void> {
+    async function clickThroughCover(
+      view: Frame,
+      button: string,
+      counts: number[],
+      gap = 150,
+    ): Promise<void> {
       const { x, y, width, height } = await view.evaluate<DOMRect>(
         `player.shadowRoot.querySelector("${button}").getBoundingClientRect().toJSON()`,
       );
@@ -233,15 +238,18 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       for (const clickCount of counts) {
         await mouse.down({ clickCount });
         await mouse.up({ clickCount });
-        await sleep(150);
+        await sleep(gap);
       }
     }
 
-    for (const [act, counts] of Object.entries({ "a double click": [1, 2], "a click": [1, 1] })) {
+    for (const [act, counts, gap] of [
+      ["a double click", [1, 2], 300],
+      ["a click", [1, 1], 150],
+    ] as const) {
       test(`${act} as the page's cover goes does not answer the offer beneath it`, async (t) => {
         const student = `student-${++students}`;
         const view = await openBehind(t, student, COVER.replace("hidden", ""));
-        await clickThroughCover(view, "#start", counts);
+        await clickThroughCover(view, "#start", [...counts], gap);
         await until(view, "player.paused || player.currentTime > 14");
         assert((await storedSeconds(student)) > 40);
         await sleep(2 * READING_MS);
@@ -269,6 +277,24 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
         "!player.session.viewing.saver.superseded && player.diagnostics.saved < 40",
       );
     });
+
+    test("the student can stay while the other choice is below the window", async (t) => {
+      const view = await openBehind(t, `student-${++students}`, COVER.replace("hidden", ""));
+      const { bottom } = await boxOf(view, "start");
+      await view.page().setViewportSize({ width: 1100, height: Math.ceil(bottom) + 4 });
+      await sleep(READING_MS);
+      await view.page().evaluate(`document.querySelector("button").remove()`);
+      await stayHere(view);
+      await until(view, "player.diagnostics?.saved < 30");
+    });
+
+    if (name === "Chromium") {
+      test("one press chooses between places that the browser has seen uncovered", async (t) => {
+        const view = await openBehind(t, `student-${++students}`);
+        await click(view, "start");
+        await until(view, "player.diagnostics?.saved < 30");
+      });
+    }
 
     test("a frame as wide as a phone shows both choices whole", async (t) => {
       const view = await openBehind(t, `student-${++students}`, BAR);
