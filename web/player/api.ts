@@ -190,12 +190,20 @@ export class Api {
     return start;
   }
 
-  /** A file may take any time, as long as it keeps coming. */
-  async blob(path: string, cache: RequestCache = "default"): Promise<Blob> {
+  /** A file may take any time, as long as it keeps coming and is `wanted`. */
+  async blob(
+    path: string,
+    cache: RequestCache = "default",
+    wanted = (): boolean => true,
+  ): Promise<Blob> {
     const response = await this.get(path, cache);
     const reader = response.body!.getReader();
     const parts: Uint8Array[] = [];
     for (let part; !(part = await reader.read()).done;) {
+      if (!wanted()) {
+        await reader.cancel();
+        throw new DOMException("The file is no longer wanted.", "AbortError");
+      }
       parts.push(part.value);
       deadlines.get(response)!.renew();
     }

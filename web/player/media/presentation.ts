@@ -68,7 +68,7 @@ export class Presentation {
       source = new VideoSource(context, codecOf, (works) =>
         (works ? stage.onMended : onFailure)("picture"),
       );
-      this.showPoster(api, id, context).catch(console.error);
+      this.showPoster(api, id, context).catch((error) => this.closed || console.error(error));
     }
     this.captions = new Captions(stage.captionBox);
     this.painter = new Painter(source, (frame) => {
@@ -143,7 +143,7 @@ export class Presentation {
     const wanted = (): boolean => !this.closed && this.language === language;
     while (wanted()) {
       try {
-        const cues = await Captions.parse(await this.api.blob(path));
+        const cues = await Captions.parse(await this.api.blob(path, "default", wanted));
         if (!wanted()) return;
         this.showCaptions(cues, language);
         return this.stage.onMended("captions");
@@ -160,7 +160,8 @@ export class Presentation {
     // A download tells a frozen edge from a slow link. With a start under way it comes too late.
     const cache = linkTimed || this.stage.playsAtOnce ? "default" : "reload";
     linkTimed ||= cache === "reload";
-    const poster = await createImageBitmap(await api.blob(`lectures/${id}/poster`, cache));
+    const file = await api.blob(`lectures/${id}/poster`, cache, () => !this.closed);
+    const poster = await createImageBitmap(file);
     if (!this.closed && this.painted === undefined)
       context.drawImage(poster, 0, 0, context.canvas.width, context.canvas.height);
     poster.close();
