@@ -58,3 +58,18 @@ test("Back does not bring the last student's sign-in out of the browser's cache"
     (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`);
   assert.equal(used, bob);
 });
+
+test("nor does it sign out a student whose browser denies storage", async (t) => {
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.addInitScript(`Object.defineProperty(window, "sessionStorage", {
+    get() { throw new DOMException("denied", "SecurityError"); },
+  })`);
+  await page.goto(`${cluster.origin}/#token=${await cluster.convoy("token", "ada")}`);
+  await page.locator("#synthetic a").first().waitFor();
+  await page.evaluate(`window.same = true;
+    dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true }))`);
+  await sleep(1000);
+  assert(await page.evaluate("window.same"), "the page was reloaded");
+});
