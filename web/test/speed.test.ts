@@ -19,22 +19,27 @@ test("a faster speed that a resume drops is reported as given up", () => {
   assert.deepEqual(rig.troubles, [{ kind: "refused", reason: "no_slot", retrying: false }]);
 });
 
+/** The promise counts from the action, and not from the frame before it. */
+function countGapsFromNow(rig: Rig): void {
+  rig.painted.splice(0, rig.painted.length - 1);
+  rig.painted[0]!.at = rig.now();
+}
+
 /** With 10 s in the buffer, the student chooses 1.25x. */
 function fasterWhen(trouble: (rig: Rig) => void): Rig {
   const rig = new Rig(1010, { edges: ["a"] });
   rig.run(12_000);
   rig.viewing.seek(1010);
   rig.run(1000);
-  rig.painted.splice(0, rig.painted.length - 1);
   trouble(rig);
+  countGapsFromNow(rig);
   rig.viewing.setSpeed(125);
   return rig;
 }
 
 function assertPlaysOn(rig: Rig, speed: number): void {
   assert.deepEqual([rig.runs().length, rig.viewing.speed], [1, speed]);
-  // A gap begins up to a frame before the action.
-  assert(rig.longestGap() <= START_MS + 40, `a gap of ${rig.longestGap()} ms`);
+  assert(rig.longestGap() <= START_MS, `a gap of ${rig.longestGap()} ms`);
   assert(rig.now() - rig.painted.at(-1)!.at < 50, "it has stopped");
 }
 
@@ -73,8 +78,7 @@ for (const speed of [100, 125]) {
     rig.run(1000);
     rig.still = rig.viewing.buffer;
     rig.a.state = "frozen";
-    rig.painted.splice(0, rig.painted.length - 1);
-    rig.painted[0]!.at = rig.now();
+    countGapsFromNow(rig);
     rig.viewing.resume();
     rig.run(6000);
     assertPlaysOn(rig, 100);
