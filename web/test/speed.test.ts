@@ -73,6 +73,8 @@ for (const speed of [100, 125]) {
   test(`a resume from a sharper picture at ${speed}% plays the buffer while no edge answers`, () => {
     const [rig] = playing({ edges: ["a"] });
     rig.viewing.seek(1010);
+    // A pause before any frame would paint the resume's first, and leave only its second to time.
+    rig.run(500);
     rig.viewing.pause();
     rig.viewing.setSpeed(speed);
     rig.run(1000);

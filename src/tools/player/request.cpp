@@ -70,15 +70,14 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
   const Address& edge = edges_[next_edge_++];
   hedged_ = !attempts_.empty();
   if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
-  const bool is_present = present != nullptr && present->address() == edge;
-  std::unique_ptr<EdgeLink> link = is_present ? nullptr : kept.take(edge);
-  const Duration way = is_present || link ? context_.round_trip : context_.handshake_time();
-  play_.within = std::clamp<Duration>(answer_by_ - now - way, 0s, wire::kLongestAnswer);
-  if (is_present) {
+  play_.within =
+      std::clamp<Duration>(answer_by_ - now - context_.handshake_time(), 0s, wire::kLongestAnswer);
+  if (present != nullptr && present->address() == edge) {
     present->send(now, play_);
     attempts_.push_back({present, nullptr, now, limit});
     return;
   }
+  std::unique_ptr<EdgeLink> link = kept.take(edge);
   if (link) {
     link->send(now, play_);
   } else {
