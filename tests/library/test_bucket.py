@@ -419,7 +419,10 @@ class BucketTest(unittest.TestCase):
         self.assertIn("cannot copy lecture 100000", result.stderr)
 
     def test_frames_that_the_store_cannot_give_keep_no_other_lecture_from_being_measured(self):
-        self.cluster.run("lectures", "copy", FORMAT_2)
+        old = shutil.copytree(FORMAT_1, self.folder / "old")
+        second = shutil.copytree(old / "lectures/100000", old / "lectures/100001")
+        rewrite(second / "lecture.json", title="Another")
+        self.cluster.run("lectures", "copy", old)
         failing = self.meddler(lambda request: 500 if re.search("GET lectures/100000/.*frames", request.line) else None)
         result = self.cluster.run("lectures", "measure", via=failing, check=False)
         self.assertEqual(result.returncode, 2)

@@ -23,6 +23,8 @@ class ViewerEvents {
   virtual void on_pause(Time) {}
   virtual void on_resume(Time) {}
   virtual void on_speed(Time, SpeedPercent) {}
+  // The player's own step: the latest action goes on at this speed, as a faster one has no answer.
+  virtual void on_speed_deferred(Time, SpeedPercent) {}
   virtual void on_stop(Time) {}
   // The latest action is served from the buffer.
   virtual void on_absorbed(Time) {}

@@ -75,13 +75,36 @@ void RecoveryChecker::go_on(Duration time, std::optional<Frame> place,
   abandon(time);
 }
 
-void RecoveryChecker::abandon(Duration time) {
-  if (!pending_) return;
-  Outage& outage = pending_->outage;
+void RecoveryChecker::end(Outage& outage, Duration time) const {
   outage.ended = time;
   outage.services = witness_.services_since(outage.where.time - kRecoveryLimit);
-  witness_.findings.add(std::move(outage));
+}
+
+void RecoveryChecker::abandon(Duration time) {
+  if (!pending_) return;
+  end(pending_->outage, time);
+  witness_.findings.add(std::move(pending_->outage));
   pending_.reset();
+}
+
+void RecoveryChecker::on_left_to_buffer(Duration time) {
+  if (!pending_) return;
+  stop_watching_screen();
+  left_to_buffer_ = std::make_unique<Outage>(std::move(pending_->outage));
+  pending_.reset();
+  end(*left_to_buffer_, time);
+}
+
+void RecoveryChecker::watch_screen(Duration time, bool stalled) {
+  if (!left_to_buffer_) return;
+  if (stalled) end(*left_to_buffer_, time);
+  if (stalled || time - left_to_buffer_->noticed > kRecoveryLimit) stop_watching_screen();
+}
+
+void RecoveryChecker::stop_watching_screen() {
+  if (!left_to_buffer_) return;
+  witness_.findings.add(std::move(*left_to_buffer_));
+  left_to_buffer_.reset();
 }
 
 }  // namespace convoy::check

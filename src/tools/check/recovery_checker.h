@@ -27,6 +27,12 @@ class RecoveryChecker {
   void on_shown(Duration time, Frame frame, std::optional<Frame> acknowledged);
   // No frames are wanted any more.
   void abandon(Duration time);
+  // The player has stopped waiting for frames, and plays its buffer. If that runs out within the
+  // time for a recovery, the failure excuses the stall, so the outage lasts until the stall ends.
+  void on_left_to_buffer(Duration time);
+  void watch_screen(Duration time, bool stalled);
+  void stop_watching_screen();
+  bool left_to_buffer() const { return left_to_buffer_ != nullptr; }
 
   bool awaits_socket() const { return pending_ && !pending_->awaits_screen; }
   // After `interrupted`, the edge sends what it holds. That is no recovery yet.
@@ -47,7 +53,10 @@ class RecoveryChecker {
 
   void go_on(Duration time, std::optional<Frame> place, std::optional<Frame> acknowledged);
 
+  void end(Outage& outage, Duration time) const;
+
   Witness& witness_;
+  std::unique_ptr<Outage> left_to_buffer_;
   std::unique_ptr<Pending> pending_;
 };
 

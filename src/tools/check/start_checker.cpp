@@ -13,6 +13,10 @@ void StartChecker::on_absorbed() {
   if (owed_) owed_->absorbed = true;
 }
 
+void StartChecker::on_deferred() {
+  if (owed_) owed_->deferred = true;
+}
+
 void StartChecker::on_asked(Duration time, std::string_view edge) {
   if (owed_) owed_->asked[Address(edge)] = time;
 }
@@ -35,6 +39,10 @@ void StartChecker::on_first_frame(Duration time) {
     witness_.findings.first_frame_from_buffer.add(time - owed_->since);
   } else {
     file_wait(*owed_, time);
+  }
+  if (owed_->deferred && owed_->absorbed && time - owed_->since <= kStartLimit) {
+    unanswered_ = std::make_unique<Owed>(std::move(*owed_));
+    return owed_.reset();
   }
   settle(time, "got its first frame", true);
 }
@@ -79,10 +87,11 @@ void StartChecker::on_refused(Duration time, std::string_view reason, Duration r
 
 void StartChecker::withdraw(Duration time) {
   if (owed_ && time - owed_->since <= kStartLimit) ++witness_.findings.overtaken;
-  settle(time, "still had no frame", true);
+  settle(time, unanswered_ ? "still had no frame at the chosen speed" : "still had no frame", true);
 }
 
 void StartChecker::settle(Duration time, const char* outcome, bool kept) {
+  if (const auto unanswered = std::move(unanswered_)) owed_ = std::move(*unanswered);
   if (!owed_) return;
   const Owed owed = std::move(*owed_);
   owed_.reset();

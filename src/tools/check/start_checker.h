@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
 
 #include "tools/check/witness.h"
@@ -14,6 +15,8 @@ class StartChecker {
   // `action` names it in messages, and must outlive the checker.
   void owe_frame(Duration time, const char* action);
   void on_absorbed();
+  // The frame is owed as before. If the buffer shows it, an answer about the speed still is.
+  void on_deferred();
   void on_asked(Duration time, std::string_view edge);
   void on_answered(Duration time, std::string_view edge, Duration opened, Duration round_trip);
   void on_dialled();
@@ -37,6 +40,7 @@ class StartChecker {
     Duration since;
     const char* action;
     bool absorbed = false;
+    bool deferred = false;
     std::map<Address, Duration, std::less<>> asked;  // Each edge, and when it was last asked.
     std::optional<Answer> answer;
     bool first_dialled = false;  // The first edge that was asked needed a new connection.
@@ -47,6 +51,7 @@ class StartChecker {
 
   Witness& witness_;
   std::optional<Owed> owed_;
+  std::unique_ptr<Owed> unanswered_;  // Shown in time, but at the old speed.
 };
 
 }  // namespace convoy::check

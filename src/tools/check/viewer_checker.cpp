@@ -69,6 +69,11 @@ void ViewerChecker::on_speed(Time now, SpeedPercent speed) {
   if (!paused_) on_press(now - start_, "change of speed");
 }
 
+void ViewerChecker::on_speed_deferred(Time /*now*/, SpeedPercent speed) {
+  speed_ = speed;
+  starts_.on_deferred();
+}
+
 void ViewerChecker::on_press(Duration time, const char* action) {
   resume_.on_press();
   starts_.owe_frame(time, action);
@@ -156,6 +161,7 @@ void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::str
   const Duration time = now - start_;
   ++witness_.findings.frames_received;
   lost_in_wait_ = false;
+  if (recovery_.left_to_buffer() && !stalled(time)) recovery_.stop_watching_screen();
   check_silence(time);
   if (recovery_.awaits_socket()) {
     if (!recovery_.awaits_source()) resume_feed(time, frame);
@@ -198,6 +204,7 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
   }
   screen_order_.on_frame(time, frame, payload);
   has_shown_ = true;
+  if (recovery_.left_to_buffer()) recovery_.watch_screen(time, stalled(time));
   if (!showing_) {
     starts_.on_first_frame(time);
     start_screen(time);
@@ -245,7 +252,12 @@ void ViewerChecker::finish(Time now) {
   resume_.finish(now - start_);
 }
 
+bool ViewerChecker::stalled(Duration time) const {
+  return showing_ && screen_rate_.silent_for(time, kFreeze);
+}
+
 void ViewerChecker::break_screen(Duration time) {
+  recovery_.watch_screen(time, stalled(time));
   starts_.withdraw(time);
   screen_rate_.end_run(time);
   if (std::exchange(showing_, false)) --witness_.findings.screens_playing;
@@ -262,7 +274,7 @@ void ViewerChecker::start_screen(Duration time) {
 
 void ViewerChecker::end_feed(Duration time) {
   check_silence(time);
-  recovery_.abandon(time);
+  recovery_.on_left_to_buffer(time);
   socket_rate_.end_run(time);
   fed_at_.reset();
   lost_in_wait_ = false;
@@ -272,6 +284,7 @@ void ViewerChecker::end_feed(Duration time) {
 void ViewerChecker::end_viewing(Duration time) {
   break_screen(time);
   end_feed(time);
+  recovery_.stop_watching_screen();
   meter_.flush();
   paused_ = true;
   settled_.reset();

@@ -29,6 +29,7 @@ class ViewerChecker final : public ViewerEvents {
   void on_pause(Time now) override;
   void on_resume(Time now) override;
   void on_speed(Time now, SpeedPercent speed) override;
+  void on_speed_deferred(Time now, SpeedPercent speed) override;
   void on_stop(Time now) override;
   void on_absorbed(Time now) override;
   void on_refused(Time now, std::string_view reason, Duration retry) override;
@@ -67,6 +68,7 @@ class ViewerChecker final : public ViewerEvents {
     SpeedPercent speed;
   };
 
+  bool stalled(Duration time) const;
   void break_screen(Duration time);
   void on_press(Duration time, const char* action);
   void start_screen(Duration time);

@@ -19,6 +19,7 @@ class Recorder final : public ViewerEvents {
   void on_pause(Time now) override;
   void on_resume(Time now) override;
   void on_speed(Time now, SpeedPercent speed) override;
+  void on_speed_deferred(Time now, SpeedPercent speed) override;
   void on_stop(Time now) override;
   void on_absorbed(Time now) override;
   void on_refused(Time now, std::string_view reason, Duration retry) override;

@@ -150,7 +150,7 @@ void Viewing::play_meanwhile(Time now) {
   const Frame target = *wish.target;
   const bool only_speed = wish.optional && target == screen_.position();
   if (!only_speed && !frame_to_book(wish)) return;
-  context_.events.on_speed(now, only_speed ? speed_ : granted_speed_);
+  context_.events.on_speed_deferred(now, only_speed ? speed_ : granted_speed_);
   if (only_speed) {
     context_.events.on_absorbed(now);
     if (!gated_) run_screen(now);

@@ -187,6 +187,21 @@ TEST_F(Failure, AVictimWhoNeverRecoversIsCaught) {
   EXPECT_THAT(violations({edge}), ElementsAre(broke("resume", "no frame for 60.000 s")));
 }
 
+TEST_F(Failure, AVictimWhoTurnsToABufferThatRunsOutMustStillGoOnInTime) {
+  events.on_feed_lost(now, "closed");
+  events.on_seek(now, next -= 50);
+  events.on_feed_halted(now);
+  admit(next + 50, false, "edge:2");
+  events.on_absorbed(now);
+  receives = false;
+  show_first_frame();
+  flow(1960ms);
+  now += 8s;
+  receives = true;
+  deliver();
+  EXPECT_THAT(violations({edge}), ElementsAre(broke("resume", "no frame for 9.960 s")));
+}
+
 TEST_F(Failure, ThePlaceMustBeAcknowledgedBeforeTheViewerGoesOn) {
   interrupt(300ms, false);
   EXPECT_THAT(violations({server}),

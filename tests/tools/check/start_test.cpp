@@ -39,6 +39,37 @@ TEST_F(Start, ActionsServedFromTheBufferAreCountedApart) {
   EXPECT_EQ(findings.first_frame_from_buffer.total, 1);
 }
 
+TEST_F(Start, GoingOnAtTheOldSpeedGainsNoTime) {
+  play(100);
+  events.on_speed(now, 125);
+  events.on_seek(now, next);
+  events.on_speed_deferred(now += 420ms, speed);
+  events.on_absorbed(now);
+  now += 400ms;
+  show_first_frame();
+  EXPECT_THAT(violations(), ElementsAre(broke("start", "a seek got its first frame after 820 ms")));
+}
+
+TEST_F(Start, AFasterSpeedIsOwedItsAnswerWhileTheOldOnePlays) {
+  play(100);
+  const auto ask = [&](Duration wait) {
+    events.on_speed(now, 125);
+    events.on_speed_deferred(now += 420ms, speed);
+    events.on_absorbed(now);
+    show_first_frame();
+    flow(wait);
+  };
+  for (const Duration wait : {40ms, 2000ms}) {
+    ask(wait);
+    events.on_refused(now, "no_slot", 1s);
+  }
+  ask(1s);
+  events.on_speed(now, speed = 125);
+  show_first_frame();
+  EXPECT_THAT(violations(), ElementsAre(broke("start", "was refused after 2420 ms"),
+                                        broke("start", "at the chosen speed after 1420 ms")));
+}
+
 TEST_F(Start, ARefusalMustBePromptAndGiveATimeToRetry) {
   const auto refuse = [&](Duration after, const char* reason, Duration retry) {
     events.on_play(now, kLecture, 0, speed);
