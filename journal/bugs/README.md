@@ -8,13 +8,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
+| [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | partly fixed | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
-| [K21](K21.md) | Recovery takes just over 3 s when faults coincide | not reproduced | none |
+| [K21](K21.md) | Recovery takes just over 3 s when faults coincide | open | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
@@ -26,15 +27,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | partly fixed | format: `changed` has the field `closings`, which earlier releases ignore and drop. While reads lag behind such an edit, the lecture is refused to everybody |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
+| [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | open | none |
 | [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | open | the lecture is refused on that node while the lag lasts, for up to half a minute |
 | [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule on the records can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
+| [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | partly fixed | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
+| [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
@@ -42,6 +46,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
+| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed | Where storage is denied, Back can still restore the last student's page, as in 3915fcf. That page has no way to learn of a later sign-in. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
@@ -59,15 +64,20 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
+| [checker-excused-by-players-reports](checker-excused-by-players-reports.md) | Two changes to the C++ player's reports let breaches pass the checker | fixed | none |
 | [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class could not reach the reserve | fixed | `refused` has a new field, `also_try`. With no room anywhere, a victim makes up to three more handshakes in each round |
 | [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
 | [click-consents-unseen](click-consents-unseen.md) | One click consented to an offer that it had raised itself | fixed | a student who answers an offer within 0.8 s is asked again. A player that is out of sight cannot play on over another place |
 | [clock-jump-starves-bucket-streams](clock-jump-starves-bucket-streams.md) | With a bucket, a jump of the wall clock stopped playback | fixed | Convoy signs its requests itself, which was tried only against SeaweedFS |
 | [clock-jump-stops-rewind](clock-jump-stops-rewind.md) | After a clock jump and a reboot, victims bounced between edges | fixed | none |
 | [clock-jump-voids-passes](clock-jump-voids-passes.md) | An edge that restarted with no director judged passes by its wall clock | fixed | Each delivery from a stream server is 10 bytes longer |
+| [closed-captions-keep-coming](closed-captions-keep-coming.md) | Captions of closed lectures went on downloading | fixed | none |
+| [closed-tabs-cost-paused-place](closed-tabs-cost-paused-place.md) | Pages that were closed pushed a paused player out of its booking | fixed | none |
+| [closing-then-edits-refuses](closing-then-edits-refuses.md) | Many edits just after a closing one closed a lecture for 31 s | fixed | none |
 | [commands-follow-old-store](commands-follow-old-store.md) | The commands took one stale replica for the whole store | fixed | none |
 | [companion-blocks-handover](companion-blocks-handover.md) | One student's `due_in_ms` kept every companion from being handed over | fixed | Companions whose times differ by over 40 ms get separate streams, which merge later |
 | [companion-stalls-failover](companion-stalls-failover.md) | One viewer who ignored a `ticket` stalled all companions at a failover | fixed | A victim who gets a ticket has only what is left of their 300 ms to save again, and is otherwise detached and recovers alone |
+| [copied-erasure-drops-later-save](copied-erasure-drops-later-save.md) | A copied erasure kept out a save that was made after it | fixed | none |
 | [copied-folder-edit-late](copied-folder-edit-late.md) | In a copied folder, nodes missed an edit for a minute | fixed | speed: each node looks at every description's time each 2 s, where it did each minute |
 | [copy-keeps-withdrawn-lecture](copy-keeps-withdrawn-lecture.md) | A second `lectures copy` said nothing of what was removed or postponed meanwhile | fixed | a second copy reads each description |
 | [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
@@ -144,7 +154,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
-| [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | fixed | A paused player hangs up once two others have been used in the site's tabs or frames, and dials again to play. |
+| [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | fixed | A paused player hangs up once seven other open tabs or frames of the site have been used, and dials again to play. |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
 | [halts-grow-edge](halts-grow-edge.md) | `halt` messages grew the edge without bound | fixed | none |
 | [handover-steals-lead-in](handover-steals-lead-in.md) | Another student's `handover` took away a start's lead-in | fixed | none |
@@ -225,13 +235,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed with two or more shards | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
+| [lost-slides-told-as-a-second](lost-slides-told-as-a-second.md) | Thirty seconds of lost slides were told as one | fixed | none |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
 | [made-up-epoch-taken-for-a-time](made-up-epoch-taken-for-a-time.md) | An epoch that a restore had made up was taken for a time | fixed | none |
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
+| [measure-stops-at-damage](measure-stops-at-damage.md) | One object that the store could not give ended `lectures measure` | fixed | none |
 | [mended-erasure-supersedes-lone-device](mended-erasure-supersedes-lone-device.md) | After a restore, a once-erased student's only device was superseded | fixed | none |
 | [missing-mark-empties-bucket](missing-mark-empties-bucket.md) | A bucket without `changed` read as empty | fixed | none |
 | [mixed-lectures-void-reserve](mixed-lectures-void-reserve.md) | Equal edges with light and heavy lectures kept almost no reserve | fixed | a new field in an edge's report |
+| [modest-copy-voids-reserve](modest-copy-voids-reserve.md) | A modest file copy took a half-full node's reserve, also after it had ended | fixed | none |
 | [more-unlike-a-video](more-unlike-a-video.md) | Three more ways in which the element differed from a `<video>` | fixed | A page that wants the lecture loaded anew must set `lecture`. Moving the element no longer does it. |
 | [multicast-keeps-victims-slots](multicast-keeps-victims-slots.md) | With multicast, an edge that was cut off from its viewers kept their slots | fixed | Each multicast listener gets about three beats a second by TCP |
 | [multicast-overbooks-link](multicast-overbooks-link.md) | With multicast, an edge admitted more viewers than could fall back to copies | fixed | Multicast saves bytes, but no longer lets an edge admit more viewers |
@@ -254,6 +267,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
 | [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covered counted as read | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, Play alone never passes over another place. The student presses one of the offer's buttons. |
+| [old-commands-later-backup-loses](old-commands-later-backup-loses.md) | A later backup by 3915fcf's command lost to an earlier one | fixed | an old disk again outranks every restored save of an earlier release |
 | [old-disk-revives-expired-place](old-disk-revives-expired-place.md) | After a power cut, an old disk put an expired position over the acknowledged one | fixed | with a retention period, catching up after all three restart begins only when all three answer. They could not serve before that anyway |
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
@@ -267,11 +281,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-slow-viewer-sheds-others](one-slow-viewer-sheds-others.md) | One viewer's slow link made a quiet edge drop the others | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [one-student-blocks-catalogue](one-student-blocks-catalogue.md) | One student's searches stopped the catalogue for all | fixed | A search may have 1,024 bytes. A student with 16 lists, or 96 posters and captions, unanswered gets 429. |
 | [opened-lecture-defeats-restore](opened-lecture-defeats-restore.md) | Opening a lecture made `restore` keep the older place | fixed | none |
+| [opening-makes-earlier-backup-win](opening-makes-earlier-backup-win.md) | Opening a lecture made the earlier of two backups win | fixed | an old disk again outranks every restored save of an earlier release |
 | [orderly-stop-is-trouble](orderly-stop-is-trouble.md) | Orderly stops showed as trouble | fixed | a replica or director takes 1.5 s longer to stop |
 | [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map had no stream server | fixed | a new field in the map. An edge that starts with no director may dial stream servers that are gone |
 | [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
-| [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | victims may overfill a link that another program uses steadily, and the node then sheds |
+| [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | while another program fills a node's link, the node refuses victims too, as 3915fcf did |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
@@ -281,9 +296,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
 | [plain-vp8-refused](plain-vp8-refused.md) | An ordinary VP8 file was refused as several recordings | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
+| [play-button-never-plays](play-button-never-plays.md) | In a frame, "Play from" never played while "Continue" was below the window | fixed | none |
 | [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolled to an offer that was already read | fixed | none |
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
+| [player-starves-edge-of-time](player-starves-edge-of-time.md) | After a slow page load the player gave the edge 70 ms, and an empty cluster refused it | fixed in the web player; open in the C++ player | A distant student's first play on a new connection may be refused later than 500 ms, if the edge needs all of its 300 ms to find that it has no room. |
 | [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
+| [proxy-ignores-authority](proxy-ignores-authority.md) | `convoy proxy --authority` could be ignored without a word | fixed | a script that gives an option that did nothing must drop it |
 | [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
 | [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
@@ -307,6 +325,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [request-flood-stops-viewers](request-flood-stops-viewers.md) | A flood of HTTP requests stopped the viewers of an edge or a stream server | fixed | Speed, not measured: a second epoll set for each loop, a turn of the loop before an HTTP client's first read, and a few system calls for each accepted connection. An edge answers 503 beyond 8 MiB of waiting requests. |
 | [reseated-node-keeps-erasures](reseated-node-keeps-erasures.md) | A node that took a new seat still applied the erasures of its earlier one | fixed | none |
 | [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
+| [restart-loop-never-ends](restart-loop-never-ends.md) | The manual's wait after a restart never ended for a drained node | fixed | none |
 | [restarted-edge-keeps-no-reserve](restarted-edge-keeps-no-reserve.md) | An edge that restarted with no director kept no reserve | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
 | [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closed each lecture edited since the backup for 32 s | fixed | a restore that changes courses, release or files still closes that lecture for half a minute |
@@ -334,6 +353,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-305122](seed-305122.md) | A player took back the place that it had saved for an interruption | fixed | none |
 | [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
 | [seed-319400](seed-319400.md) | Newcomers took the reserve while one of two edges had not measured its room | fixed | where one edge is larger than all the others together, the newcomers' level rises to its mark by a hundredth a second |
+| [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
@@ -341,6 +361,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
+| [server-without-scheme](server-without-scheme.md) | `<convoy-player server="host:port">` failed, with a misleading message | fixed | a `server` that is a relative path must begin with `.` or `/` |
 | [short-outage-fails-command](short-outage-fails-command.md) | A one-second outage of the bucket failed most lecture commands | fixed | a command takes half a minute to report a store that is away |
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
@@ -370,6 +391,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [switch-after-halt-late](switch-after-halt-late.md) | A `seek` with `switching` after a `halt` started 720 ms late | fixed | none |
 | [switch-repeats-frames](switch-repeats-frames.md) | A switch of rendition began at a frame that had been sent | fixed | A switch no longer shares an opening stream with a start, or with a switch from another stream |
 | [switch-up-piles-key-frames](switch-up-piles-key-frames.md) | A class that switched to a larger rendition overfilled the link with key frames | fixed | Where the link's rate is known, part of a class on a slide stays in the smaller rendition |
+| [switching-handover-cuts-lead-in](switching-handover-cuts-lead-in.md) | A `handover` with `switching` got a lead-in with no key frame | fixed | none |
 | [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
 | [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
@@ -394,6 +416,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
+| [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfilled a link that another program used steadily | fixed | victims wait while another program holds the link |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed, except for a save that 3915fcf made on the same day | see [K2](K2.md#the-third-fix) |

@@ -1,5 +1,7 @@
 // Recordings as they come from real rooms: interrupted, joined, or wired wrongly.
 
+#include <gtest/gtest-spi.h>
+
 #include "adapters/ingest/fixture.h"
 
 namespace convoy::media {
@@ -314,6 +316,16 @@ TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {
         read_file(make("a.mkv", "-y -f lavfi -i testsrc2=s=96x54:" + pictures));
     expect_refusal({.file = join("two.mkv", take, take)}, "end to end");
   }
+}
+
+using KnownBugOfARecording = AwkwardRecordingTest;
+
+TEST_F(KnownBugOfARecording, ASilentSecondTakeOfAFewPicturesIsLostUnnoticed) {
+  const std::string take = read_file(
+      make("a.mkv",
+           "-f lavfi -i testsrc2=s=96x54:r=30:d=21 -vf select='not(mod(n,150))' -fps_mode vfr"));
+  convert(join("two.mkv", take, take));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seconds > 35 || !warnings.empty()) << "halved", "halved");
 }
 
 TEST_F(AwkwardRecordingTest, SlidesThatCannotBeDecodedAreLostUntilTheNextThatCan) {
