@@ -192,6 +192,7 @@ TEST_F(Failure, AVictimWhoTurnsToABufferThatRunsOutMustStillGoOnInTime) {
   events.on_seek(now, next -= 50);
   events.on_feed_halted(now);
   admit(next + 50, false, "edge:2");
+  next -= 50;
   events.on_absorbed(now);
   receives = false;
   show_first_frame();
