@@ -131,3 +131,12 @@ Checked by three more independent testers (models), in the same way.
 | Five tests of the library | One expects a further request, and others moved or gained steps | Two stricter, two as strict, and one rightly changed |
 
 Not checked: the argument that K20's rest cannot be mended in the web player, the tests changed since 74d8e3d, and all but one of the store's arguments that no fix is possible.
+
+## What the C++ player reports to the checker
+
+Checked by a developer (a model) who wrote neither change, against the promises.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| 87e2d23 | A booking ends a victim's wait for frames | The old report was wrong: the screen played on, and no frame was owed yet. But the new one let a stall of any length pass if the buffer ran out within 3 s of the failure. [Mended](bugs/checker-lets-buffer-hide-waits.md) |
+| db823c7 | The old speed, played while a faster one waits, is reported as a change of speed | Looser. It gave the first frame 920 ms, and the answer any time. [Mended](bugs/checker-lets-buffer-hide-waits.md) |
