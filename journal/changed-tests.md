@@ -138,5 +138,5 @@ Checked by a developer (a model) who wrote neither change, against the promises.
 
 | Commit | What changed | Verdict |
 |---|---|---|
-| 87e2d23 | A booking ends a victim's wait for frames | The old report was wrong: the screen played on, and no frame was owed yet. But the new one let a stall of any length pass if the buffer ran out within 3 s of the failure. [Mended](bugs/checker-lets-buffer-hide-waits.md) |
-| db823c7 | The old speed, played while a faster one waits, is reported as a change of speed | Looser. It gave the first frame 920 ms, and the answer any time. [Mended](bugs/checker-lets-buffer-hide-waits.md) |
+| 87e2d23 | A booking ends a victim's wait for frames | The old report was wrong: the screen played on, and no frame was owed yet. But the new one let a stall of any length pass if the buffer ran out within 3 s of the failure. [Mended](bugs/checker-excused-by-players-reports.md) |
+| db823c7 | The old speed, played while a faster one waits, is reported as a change of speed | Looser. It gave the first frame 920 ms, and the answer any time. [Mended](bugs/checker-excused-by-players-reports.md) |

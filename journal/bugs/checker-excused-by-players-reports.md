@@ -9,4 +9,4 @@ A review by another developer (a model) found it. Both changes were ours, and ne
 
 **Fix.** The player reports `speed_deferred`, after which an answer is still owed. An outage that is left to the buffer lasts until any stall within 3 s has ended.
 
-**Tests.** In `tests/tools/check/start_test.cpp` and `failure_test.cpp`. Nobody has recorded seeing them fail without the fix. Seeds 0 to 6399 pass under the stricter checker.
+**Tests.** In `tests/tools/check/start_test.cpp` and `failure_test.cpp`. All three failed with the old behaviour, each with no violation reported. Seeds 0 to 6399 pass under the stricter checker.

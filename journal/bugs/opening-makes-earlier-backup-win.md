@@ -9,4 +9,6 @@ An independent tester (a model) found it, in trying an earlier fix. After her sh
 
 **Fix.** That fix is undone, as its bug needs a rarer fault.
 
+The tester's soak with one edge of 3915fcf had also seen a lone device superseded, in two runs of four. After the undoing it did not in four, and nobody traced it.
+
 **Test.** `Restoring.AnEarlierReleasesSaveThatWasRestoredKeepsNoLaterBackupOut` failed before. The script exits 0.

@@ -12,3 +12,5 @@ no lead-in, so the skipped frames were all of it.
 **Fix.** A handover ignores `switching`, which the protocol gives only to a `seek`, and begins at its `frame`.
 
 **Test.** `Renditions.AHandoverIsNoSwitch` failed before the fix.
+
+**A suspicion that did not show.** By reading, a switch that skips past all held frames and then loses its server would send a lead-in with a gap. On the test bench, 28 timings with servers 20 to 140 ms away gave whole ones. The first delivery has 520 ms of frames, and a switch waits for 300 ms at most.
