@@ -48,6 +48,22 @@ The host took 312 s from 3915fcf's first run, which had 17,854. Eleven runs each
 The whole night at a scale of 0.6, seed 8201, **failed at b7853c8**: 673 rate violations and two late starts, and no refusal. Every violation came within seconds of the edge's freeze, when three edges stalled for 112 to 164 ms.
 Others were reading files on that machine meanwhile.
 
+## A shortened night
+
+`SEED=8302 UNTIL=440 FAULTS=370 benchmarks/night/run.sh build/convoy 0.6`, in turns on a fresh machine of 32 cores. No run had a violation or a refusal.
+
+| | 3915fcf | 26f18bb |
+|---|---|---|
+| Streams per playing viewer | 0.702, 0.702, 0.702 | 0.702, 0.702, 0.702 |
+| First frame, p99.9, ms | 29, 21, 21 | 24, 22, 24 |
+| Save, p99.9, ms | 110, 107, 85 | 84, 76, 63 |
+| Slowest save, ms | 535, 539, 515 | **849, 656, 739** |
+| Slowest recovery, s | 1.51, 1.59, 1.56 | **1.76, 1.60, 1.60** |
+| Handovers | 453, 417, 421 | **1,763**, 656, 438 |
+| Processor seconds, players included | 6,346, 5,950, 5,923 | 6,100, 5,938, 6,178 |
+
+We did not trace the three that are worse. The whole night at 9e9a026, seed 8301, **failed** with 11 rate violations and four late starts, between 260 and 290 s. Others were making checkouts and reading files on that machine then.
+
 ## Not timed
 
 Each of these may be slower: `restore`, a replica's start, salvage and `add-shard`; ingest and lists, which read whole files; scans of a media folder; cold starts from a bucket; bursts of connections.

@@ -6,6 +6,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 |---|---|---|---|
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
+| [calm-second-take-lost](calm-second-take-lost.md) | A calm, silent second take is lost after a moving one | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
 | [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | partly fixed | none |
@@ -36,6 +37,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | partly fixed | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
+| [slow-webm-refused-as-joined](slow-webm-refused-as-joined.md) | One take of slow two-pass VP8 is refused as several recordings | open | none |
+| [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | open | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
@@ -81,7 +84,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copied-folder-edit-late](copied-folder-edit-late.md) | In a copied folder, nodes missed an edit for a minute | fixed | speed: each node looks at every description's time each 2 s, where it did each minute |
 | [copy-keeps-withdrawn-lecture](copy-keeps-withdrawn-lecture.md) | A second `lectures copy` said nothing of what was removed or postponed meanwhile | fixed | a second copy reads each description |
 | [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
+| [copy-refuses-victims](copy-refuses-victims.md) | A file copy on a survivor's machine kept victims out | fixed | victims can again overfill a link that another program uses steadily |
 | [copy-skips-lecture](copy-skips-lecture.md) | `lectures copy` silently left lectures behind | fixed | format: a bucket gains `copied/ID`. A second copy fails for a lecture that an older release copied, if it has since been removed or replaced in the bucket |
+| [copy-stalls-rewinders](copy-stalls-rewinders.md) | A file copy on a stream server's machine stopped students who had rewound | fixed | victims can again overfill a link that another program uses steadily |
 | [copy-stops-at-damaged-note](copy-stops-at-damaged-note.md) | One note that the store could not give stopped a whole copy | fixed | none |
 | [copy-stops-at-unnamed-description](copy-stops-at-unnamed-description.md) | Copy stopped at a damaged description in the folder, and did not say which | fixed | none |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
@@ -286,7 +291,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map had no stream server | fixed | a new field in the map. An edge that starts with no director may dial stream servers that are gone |
 | [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
-| [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | while another program fills a node's link, the node refuses victims too, as 3915fcf did |
+| [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | [victims may overfill](victims-overfill-shared-link.md) a link that another program uses steadily |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
@@ -326,6 +331,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [reseated-node-keeps-erasures](reseated-node-keeps-erasures.md) | A node that took a new seat still applied the erasures of its earlier one | fixed | none |
 | [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
 | [restart-loop-never-ends](restart-loop-never-ends.md) | The manual's wait after a restart never ended for a drained node | fixed | none |
+| [restart-wait-ends-early](restart-wait-ends-early.md) | The manual's wait after a restart ended while the edge was dead | fixed | none |
 | [restarted-edge-keeps-no-reserve](restarted-edge-keeps-no-reserve.md) | An edge that restarted with no director kept no reserve | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
 | [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closed each lecture edited since the backup for 32 s | fixed | a restore that changes courses, release or files still closes that lecture for half a minute |
@@ -416,7 +422,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
-| [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfilled a link that another program used steadily | fixed | victims wait while another program holds the link |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed, except for a save that 3915fcf made on the same day | see [K2](K2.md#the-third-fix) |

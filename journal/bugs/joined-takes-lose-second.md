@@ -9,6 +9,6 @@ An independent tester (a model) found it, in trying an earlier fix. Two Matroska
 
 **Fix.** Each repeat counts towards the burst, and beyond it is worth at least the stream's mean spacing.
 
-**Left.** A silent second take of under about ten pictures with such short lengths still passes for a burst: `KnownBugOfARecording.ASilentSecondTakeOfAFewPicturesIsLostUnnoticed`. That a take begins with a key frame might tell them apart, and was not tried.
+**Left.** A silent second take of under about ten pictures with such short lengths still passes for a burst: `KnownBugOfARecording.ASilentSecondTakeOfAFewPicturesIsLostUnnoticed`. After a moving first take, [ten times as many](calm-second-take-lost.md) can go.
 
 **Test.** `AwkwardRecordingTest.JoinedCapturesOfFewPicturesAndNoSoundAreRefused` failed before, for both files. The script exits 0.

@@ -7,6 +7,6 @@ Found by an independent tester (a model). After `convoy drain edge-1` and a rest
 
 **Cause.** A drain order outlasts a restart, a drained node is not ready, and `convoy stats` fails unless it is.
 
-**Fix.** The manual's loop also ends when `convoy status` shows the node as drained. `convoy stats` is unchanged, as scripts take its success to mean that the node serves.
+**Fix.** The manual says so. `convoy stats` is unchanged, as scripts take its success to mean that the node serves. A loop that also ended on `drained` [ended too soon](restart-wait-ends-early.md), and was taken out.
 
-**Test.** `Operations.TheManualsWaitAfterARestartEndsForADrainedNode` runs the loop out of the manual, and failed with the old one.
+**Test.** None, as only the manual changed.

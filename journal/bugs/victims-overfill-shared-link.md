@@ -1,12 +1,12 @@
-# Victims overfilled a link that another program used steadily
+# Victims overfill a link that another program uses steadily
 
-**State:** fixed
-**Cost:** victims wait while another program holds the link
+**State:** open
+**Cost:** none
 
-An independent tester (a model) found it, in trying [an earlier fix](other-traffic-empties-room.md). Beside 55 Mbit/s of UDP on 100, an edge took a dead peer's viewers, and 18 of its own 21 lost the rate.
+An independent tester (a model) found it, in trying [an earlier fix](other-traffic-empties-room.md). Beside 55 Mbit/s of UDP on 100, an edge took a dead peer's viewers, and all of its own lost the rate. 3915fcf refused such victims.
 
-**Cause.** Owed demand ignored other traffic, in the hope that it would give way.
+**Cause.** Owed demand ignores other traffic, since a copy gives way. The interface's counters do not tell the two kinds apart.
 
-**Fix.** It comes off the room for all demand. In the script none of the edge's own viewers now loses the rate, and 37 victims wait, for whom there is no room.
+**What failed.** I took it off the room for all demand, and the script passed. Then [an ordinary copy stopped viewers](copy-stalls-rewinders.md) with no failure, which is worse, so it was undone. A stated `link_mbit_s` that leaves room for such traffic should avoid it, and was not tried.
 
-**Test.** `Room.SetsAnotherProgramsTrafficAsideOnlyWhileItLasts` failed before. Its first form had demanded the opposite of owed demand.
+**Test.** `KnownBugOfASharedLink.VictimsOverfillALinkThatAnotherProgramUsesSteadily`.

@@ -85,23 +85,6 @@ TEST_F(Operations, ADrainHidesNoFaultThatWouldKeepTheNodeFromTakingOver) {
   EXPECT_NE(convoy({"drain", "edge-1", "--config", cluster_.config_file()}).exit_code, 0);
 }
 
-TEST_F(Operations, TheManualsWaitAfterARestartEndsForADrainedNode) {
-  const std::string manual = read_file(DOCS_FOLDER "/operations.md");
-  const std::size_t begin = manual.find("until sudo convoy");
-  const std::string loop = manual.substr(begin, manual.find("```", begin) - begin);
-  start({.edges = 2, .stream_servers = 1});
-  operate({"drain", "edge-1"});
-  ASSERT_EQ(cluster_.stop("edge-1"), 0);
-  const local::Process restarted(
-      {CONVOY_PROGRAM, "edge", "--config", cluster_.config_file(), "--name", "edge-1"},
-      cluster_.log_of("edge-1"));
-  wait_until("it has its order again",
-             [&] { return operate({"status"}).find(" drained ") != std::string::npos; });
-  launcher_ = {"env", "CONVOY_CONFIG=" + cluster_.config_file().string(), "timeout", "60", "sh",
-               "-c",  R"(sudo() { shift; "$0" "$@"; }; )" + loop};
-  EXPECT_EQ(convoy({}).exit_code, 0);
-}
-
 TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   start({.edges = 1, .stream_servers = 1});
   const std::string taken = cluster_.probe().address_of("edge-1");

@@ -31,8 +31,8 @@ void SlowSum::add(double value, Duration elapsed) {
 }
 
 double Capacity::load(double work, Demand demand, double spare) const {
-  const double whole = demand == Demand::kOwed ? (1 + usable_) / 2 : usable_;
-  const double room = std::max(whole - others_share_, kLeastRoom);
+  const double room =
+      demand == Demand::kOwed ? (1 + usable_) / 2 : std::max(usable_ - others_share_, kLeastRoom);
   return std::max(price_ * (work + spare) / room, overload(work));
 }
 

@@ -33,6 +33,7 @@ class Capacity {
   explicit Capacity(double usable) : usable_(usable) {}
 
   // The share of its room that `work` takes. Owed demand may also use half of the margin.
+  // It also ignores what other programs take, as a bulk transfer gives way.
   // `spare` is kept free beside it, except below a ceiling, which was found with none.
   double load(double work, Demand demand, double spare = 0) const;
   // By what was found in trouble alone. Above 1, work must go.

@@ -309,6 +309,16 @@ TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
   EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
 }
 
+TEST(KnownBugOfATimeline, HiddenFramesAmongLongPicturesPassForASecondTake) {
+  Timeline timeline;
+  timeline.read_line("#tb 0: 1/1000");
+  for (int frame = 0; frame < 300; ++frame) {
+    for (int copy = 0; copy < (frame % 10 == 5 ? 2 : 1); ++copy)
+      timeline.read_line(fmt::format("0, {0}, {0}, 500, 9, 0x0, F=0x0", 500 * frame));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeline.overlap(0), 0), "overlap");
+}
+
 TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {
   for (const std::string pictures :
        {"r=1/15:d=30", "r=30:d=60 -vf select='not(mod(n,30))' -fps_mode vfr"}) {

@@ -1,5 +1,6 @@
 #include "roles/room/room.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -71,28 +72,40 @@ Room::Load load_while_less_is_sent(double spared_processor) {
   return room.load(carried.flowing, Demand::kNew);
 }
 
-void expect_room_to_return_after_others_traffic(double own, double copy, double within) {
-  constexpr double kRate = 1e6;
-  Paths paths(0);
-  FixedGauges gauges;
-  Room room(paths, &gauges, {});
-  Room::Carried carried{.flowing = {.bytes = own * kRate, .frames = kFramesPerSecond}};
-  const auto run = [&](Duration length, double others) {
-    gauges.usage = {.bytes_per_second = carried.flowing.bytes + others * kRate,
-                    .link_bytes_per_second = kRate};
-    for (const Time end = paths.now + length; paths.now < end; ++carried.frames) {
-      paths.step();
-      room.look(paths.now, carried);
+// A room whose link also carries another program's traffic. All are shares of the link.
+class SharedLink {
+ public:
+  explicit SharedLink(double own)
+      : carried_{.flowing = {.bytes = own * kRate, .frames = kFramesPerSecond}} {
+    run(10s, 0);
+  }
+
+  void run(Duration length, double others) {
+    gauges_.usage = {.bytes_per_second = carried_.flowing.bytes + others * kRate,
+                     .link_bytes_per_second = kRate};
+    for (const Time end = paths_.now + length; paths_.now < end; ++carried_.frames) {
+      paths_.step();
+      room_.look(paths_.now, carried_);
     }
-  };
-  const Work half{.bytes = kRate / 2};
-  run(10s, 0);
-  const double before = room.load(half, Demand::kNew).link;
-  run(20s, copy);
-  EXPECT_NEAR(room.load(half, Demand::kNew).link, 0.5 / (0.85 - copy), 0.05);
-  EXPECT_NEAR(room.load(half, Demand::kOwed).link, 0.5 / (0.925 - copy), 0.05);
-  run(15s, 0);
-  EXPECT_NEAR(room.load(half, Demand::kNew).link, before, within);
+  }
+  double load_of_half(Demand demand) const { return room_.load({.bytes = kRate / 2}, demand).link; }
+
+ private:
+  static constexpr double kRate = 1e6;
+
+  Paths paths_{0};
+  FixedGauges gauges_;
+  Room room_{paths_, &gauges_, {}};
+  Room::Carried carried_;
+};
+
+void expect_room_to_return_after_others_traffic(double own, double copy, double within) {
+  SharedLink link(own);
+  const double before = link.load_of_half(Demand::kNew);
+  link.run(20s, copy);
+  EXPECT_NEAR(link.load_of_half(Demand::kNew), 0.5 / (0.85 - copy), 0.05);
+  link.run(15s, 0);
+  EXPECT_NEAR(link.load_of_half(Demand::kNew), before, within);
 }
 
 TEST(Room, SetsAnotherProgramsTrafficAsideOnlyWhileItLasts) {
@@ -102,6 +115,19 @@ TEST(Room, SetsAnotherProgramsTrafficAsideOnlyWhileItLasts) {
 // Its first second goes into the price, until the mean of the last few shows it.
 TEST(Room, DoesSoThoughItIsLessThanItsOwn) {
   expect_room_to_return_after_others_traffic(0.4, 0.3, 0.02);
+}
+
+TEST(Room, KeepsNoOwedDemandOutForACopyThatTakesWhateverIsFree) {
+  SharedLink link(0.2);
+  link.run(20s, 0.8);
+  EXPECT_LT(link.load_of_half(Demand::kOwed), 1);
+}
+
+// Traffic that will not give way looks the same to the room.
+TEST(KnownBugOfASharedLink, VictimsOverfillALinkThatAnotherProgramUsesSteadily) {
+  SharedLink link(0.2);
+  link.run(20s, 0.55);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(link.load_of_half(Demand::kOwed), 1), "kOwed");
 }
 
 TEST(Room, TakesAStillSlideForNoWiderLink) {
