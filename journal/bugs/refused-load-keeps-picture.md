@@ -10,3 +10,5 @@ A lead of an independent tester (a model), reproduced in Chromium. "This lecture
 **Fix.** A lecture clears them when it closes.
 
 **Test.** "a load that is refused shows nothing of the lecture before" in `web/test/browser/interface.test.ts` failed before the fix.
+
+An independent tester (a model) showed the same bug with the script `old-picture-stays`, which now exits 0.
