@@ -182,11 +182,8 @@ std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.sources().links().answering() == 0) return RefusalReason::kEdgeFull;
   if (!viewer.place.held() && directory_.draining()) return RefusalReason::kEdgeFull;
-  // One who seeks from another edge has an open connection to fall back on, or asks again.
-  if (!viewer.place.held() && play.feed && play.reason == PlayReason::kSeek &&
-      !play.after_failure && !play.pass.empty() &&
-      admission_.places_taken() >= directory_.crowded_from() &&
-      !std::exchange(viewer.conduct.declined_, true)) {
+  if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
+      viewer.conduct.decline_.declines(play)) {
     return RefusalReason::kEdgeFull;
   }
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
@@ -246,8 +243,7 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   // One who is turned away at the door has not shown their pass yet.
   const bool victim = request.demand == Demand::kOwed ||
                       (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
-  const bool soon = victim || (short_of == Shortage::kNone && reason == RefusalReason::kEdgeFull &&
-                               viewer.conduct.declined_);
+  const bool soon = victim || viewer.conduct.decline_.hastens_retry(reason, short_of);
   const Duration soonest = std::max(soon ? promise::kVictimRetry : kNewRetry,
                                     waiting_[request.demand] * edge_rules::kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/core/library.h"
 #include "base/core/network.h"
@@ -29,6 +30,24 @@ class FloodGuard {
 
  private:
   Time drained_;
+};
+
+// A crowded edge declines a seek from another edge's viewer, who has an open connection to fall
+// back on. One who has none asks again on this one, so they are declined once and told to ask soon.
+class SeekDecline {
+ public:
+  bool declines(const wire::Play& play) {
+    const bool seeks_in = play.feed && play.reason == wire::PlayReason::kSeek &&
+                          !play.after_failure && !play.pass.empty();
+    return seeks_in && !std::exchange(declined_, true);
+  }
+  bool hastens_retry(wire::RefusalReason reason, wire::Shortage short_of) const {
+    return declined_ && reason == wire::RefusalReason::kEdgeFull &&
+           short_of == wire::Shortage::kNone;
+  }
+
+ private:
+  bool declined_ = false;
 };
 
 // One connection's state, in parts. Each part has one owner, and only the owner can change it.
@@ -193,7 +212,7 @@ struct Viewer {
     Time last_heard_;
     Time asks_by_;                   // One that was never admitted is closed after this.
     std::optional<Demand> waiting_;  // It was refused for want of room, and may ask again.
-    bool declined_ = false;          // A seek, as this edge was crowded.
+    SeekDecline decline_;
     FloodGuard plays_;
     FloodGuard messages_;
   };
