@@ -18,6 +18,13 @@ class Admitting : public EdgeBench {
     for (Frame i = 0; i < 9; ++i) play(i * 5000);
     world.run_for(1s);
   }
+  // Each of the three has ten slots.
+  void overfill_two_servers_beside_one_on(Library& its_library) {
+    add_server("odd", its_library, 10);
+    start(2, 10);
+    for (Frame i = 0; i < 30; ++i) play(i * 2000);
+    world.run_for(2s);
+  }
   // A student who holds video up to this frame, and has pressed play.
   Client& book(Frame frame, Duration patience, const StudentId& student) {
     return connect({.lecture = 7,
@@ -177,9 +184,9 @@ class AdmittingToASlide : public Admitting {
  protected:
   static constexpr double kRate = 50e6 / 8;
 
-  AdmittingToASlide() {
+  explicit AdmittingToASlide(std::uint32_t slots = 500) {
     edge_host.machine().set_link(kRate, kRate);
-    start(2, 500, {.gauges = &edge_host.machine()});
+    start(2, slots, {.gauges = &edge_host.machine()});
     world.run_for(1s);
   }
 
@@ -189,6 +196,9 @@ class AdmittingToASlide : public Admitting {
       connect({.lecture = BenchLibrary::kSlide, .frame = 0});
       world.run_for(apart);
     }
+  }
+  void book_slide(Frame frame, Duration patience) {
+    connect({.lecture = BenchLibrary::kSlide, .frame = frame, .patience = patience, .book = true});
   }
   double worst_drift() const {
     double worst = 0;
@@ -222,8 +232,7 @@ TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyInto
 }
 
 TEST_F(AdmittingToASlide, AClassThatLeavesItsBuffersTogetherGetsSeveralStreams) {
-  for (Frame i = 0; i < 100; ++i)
-    connect({.lecture = BenchLibrary::kSlide, .frame = 500 + i / 2, .patience = 8s, .book = true});
+  for (Frame i = 0; i < 100; ++i) book_slide(500 + i / 2, 8s);
   world.run_for(30s);
   EXPECT_EQ(edge->stats().fed_viewers, 100U);
   EXPECT_LT(worst_drift(), 0.05);
@@ -263,14 +272,7 @@ struct EmptyLibrary : BenchLibrary {
 
 TEST_F(Admitting, AServerOnABareMountPointHasNoRoomForAnybody) {
   EmptyLibrary empty;
-  Host& host = world.host("bare");
-  StreamServer bare(host, empty, 10);
-  host.listen_for_nodes(bare);
-  host.add_actor(bare);
-  directory.servers.push_back({"bare", "bare"});
-  start(2, 10);
-  for (Frame i = 0; i < 30; ++i) play(i * 2000);
-  world.run_for(2s);
+  overfill_two_servers_beside_one_on(empty);
   EXPECT_EQ(streams_served(), 10U);
   const Client& late = play(70'000);
   world.run_for(1s);
@@ -282,14 +284,7 @@ TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
     std::optional<LectureInfo> find(LectureId, Rendition) const override { return {}; }
     bool lost() const override { return true; }
   } lost;
-  Host& host = world.host("unready");
-  StreamServer unready(host, lost, 10);
-  host.listen_for_nodes(unready);
-  host.add_actor(unready);
-  directory.servers.push_back({"unready", "unready"});
-  start(2, 10);
-  for (Frame i = 0; i < 30; ++i) play(i * 2000);
-  world.run_for(2s);
+  overfill_two_servers_beside_one_on(lost);
   EXPECT_EQ(streams_served(), 10U);
 }
 
@@ -325,6 +320,49 @@ TEST_F(KnownBugOfASlide, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKe
   const double copy = bytes_on_link(library.find(BenchLibrary::kTalk, 0)->largest_frame_bytes);
   const double needed = static_cast<double>(edge->stats().fed_viewers) * copy / kRate;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(needed, to_seconds(promise::kCoveredDelay)), "needed");
+}
+
+// All have gone back to one frame, and their buffers end at different ones. A booking is admitted
+// before the moment of its key frames is known.
+TEST_F(KnownBugOfASlide, AClassWhoseScreensCameTogetherInItsBuffersLosesTheRate) {
+  for (Frame i = 0; i < 100; ++i) book_slide(500 + i * 5, 8s + i * 200ms);
+  world.run_for(1s);
+  ASSERT_EQ(edge->stats().fed_viewers, 100U);
+  world.run_for(45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_drift(), 0.05), "worst_drift");
+}
+
+class KnownBugOfAFullCluster : public AdmittingToASlide {
+ protected:
+  KnownBugOfAFullCluster() : AdmittingToASlide(/*slots=*/20) {}
+};
+
+// Companions are promised one slot between them.
+TEST_F(KnownBugOfAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherLosesTheRate) {
+  for (Frame i = 0; i < 100; ++i) {
+    book_slide(500 + i / 2, 8s - i * 10ms);
+    world.run_for(10ms);
+  }
+  world.run_for(1s);
+  ASSERT_EQ(edge->stats().fed_viewers, 100U);
+  for (Frame i = 0; i < 25; ++i) play(i * 2000);
+  world.run_for(1s);
+  ASSERT_GT(edge->stats().refused_for.of(Shortage::kSlots), 0U);
+  world.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_drift(), 0.05), "worst_drift");
+}
+
+// A distant player gives its edge little time.
+TEST_F(KnownBug, AFirstFrameThatMissesThePlayersDeadlineIsCalledALackOfSlots) {
+  start(1);
+  world.host("stream0").set_distance(45ms);
+  world.run_for(2s);
+  const Client& patient = play(0);
+  const Client& hurried = connect({.lecture = 7, .frame = 5000, .within = wire::kShortestAnswer});
+  world.run_for(1s);
+  ASSERT_FALSE(patient.frames.empty());
+  const RefusalReason reason = hurried.told<wire::Refused>().at(0).reason;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reason, RefusalReason::kNoSlot), "kNoSlot");
 }
 
 class ShowingAPassAgain : public Admitting {

@@ -263,16 +263,16 @@ class BenchLibrary : public SyntheticLibrary {
 
 class EdgeBench : public ::testing::Test {
  protected:
+  void add_server(const std::string& name, Library& its_library, std::uint32_t slots) {
+    Host& host = world.host(name);
+    StreamServer& server = servers.try_emplace(name, host, its_library, slots).first->second;
+    host.listen_for_nodes(server);
+    host.add_actor(server);
+    directory.servers.push_back({name, name});
+  }
   void start(int server_count = 2, std::uint32_t slots = 100, EdgeSettings settings = {}) {
     settings.sign = sign;
-    for (int i = 0; i < server_count; ++i) {
-      const std::string name = "stream" + std::to_string(i);
-      Host& host = world.host(name);
-      StreamServer& server = servers.try_emplace(name, host, library, slots).first->second;
-      host.listen_for_nodes(server);
-      host.add_actor(server);
-      directory.servers.push_back({name, name});
-    }
+    for (int i = 0; i < server_count; ++i) add_server("stream" + std::to_string(i), library, slots);
     edge.emplace(edge_host, store, directory, library, settings, 1);
     edge_host.listen_for_viewers(*edge);
     edge_host.add_actor(*edge);

@@ -9,7 +9,22 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
-using Requests = PlayerTest;
+
+class Requests : public PlayerTest {
+ protected:
+  void make_distant_player() {
+    player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
+    client.add_actor(*player);
+    client.set_distance(40ms);
+  }
+  // With TLS. Returns once the first edge has the request.
+  void play_from_afar() {
+    make_distant_player();
+    client.use_tls();
+    player->play(now(), 7, 0);
+    wait(210ms);
+  }
+};
 
 TEST_F(Requests, ASilentEdgeIsHedgedAndTheLoserClosed) {
   make_player();
@@ -188,12 +203,7 @@ TEST_F(Requests, ALateRefusalByTheFirstEdgeGivesTheSilentSecondOneNoMoreTime) {
 }
 
 TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
-  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
-  client.add_actor(*player);
-  client.set_distance(40ms);
-  client.use_tls();
-  player->play(now(), 7, 0);
-  wait(210ms);
+  play_from_afar();
   a.admit();
   stream(a, 25);
   const std::size_t asked = b.plays.size();
@@ -205,15 +215,10 @@ TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
   EXPECT_EQ(b.plays.size(), asked + 1);
 }
 
-using KnownBug = PlayerTest;
+using KnownBug = Requests;
 
 TEST_F(KnownBug, AnOpenConnectionTakesAHandshakeFromTheEdgesTime) {
-  player = std::make_unique<Player>(client, *this, *this, PlayerSettings{.round_trip = 80ms}, 1);
-  client.add_actor(*player);
-  client.set_distance(40ms);
-  client.use_tls();
-  player->play(now(), 7, 0);
-  wait(210ms);
+  play_from_afar();
   EXPECT_LT(a.plays.back().within, 250ms);
   a.admit();
   stream(a, 25);
@@ -221,6 +226,47 @@ TEST_F(KnownBug, AnOpenConnectionTakesAHandshakeFromTheEdgesTime) {
   wait(45ms);
   const Duration within = a.plays.back().within;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(within, 300ms), "within");
+}
+
+class KnownBugOfALateAdmission : public Requests {
+ protected:
+  // Edge `a` admits and is cut off at once. Edge `b` needs `work` to answer the next request.
+  Duration time_to_first_frame(Time acted, Duration work) {
+    a.admit();
+    wait(100ms);
+    const std::size_t asked = b.plays.size();
+    while (b.plays.size() == asked && now() < acted + 1s) wait(1ms);
+    EXPECT_EQ(b.plays.size(), asked + 1);
+    wait(work);
+    b.admit();
+    stream(b, 5);
+    const auto first = std::ranges::find(shown, 5000) - shown.begin();
+    return shown_at.at(first) - acted;
+  }
+};
+
+// The admission hangs up on the route's owner, whose handshake was nearly over.
+TEST_F(KnownBugOfALateAdmission, ASeekIsLateIfThePresentEdgeWinsItAndIsCutOff) {
+  bands = {{0, {"a", "b"}}, {4000, {"b", "a"}}};
+  play_from_afar();
+  a.admit();
+  stream(a, 25);
+  const Time acted = now();
+  player->seek(acted, 5000);
+  wait(195ms);
+  ASSERT_EQ(a.plays.back().frame, 5000U);
+  const Duration took = time_to_first_frame(acted, 5ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, promise::kStart), "took");
+}
+
+// The wait for a first frame does not count the time that the admission took.
+TEST_F(KnownBugOfALateAdmission, AStartIsLateIfASlowEdgeAdmitsItAndIsCutOff) {
+  make_distant_player();
+  const Time acted = now();
+  player->play(acted, 7, 5000);
+  wait(160ms);
+  const Duration took = time_to_first_frame(acted, 80ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, promise::kStart), "took");
 }
 
 }  // namespace
