@@ -16,6 +16,6 @@ So nothing was changed. The case of 3,000 victims with TLS on one core was not r
 
 Seed 322481 at 99e1246 showed it again, with 3.4 s. An edge went deaf while the store had no quorum. Two successors in turn sent its victims away with `edge_stalled`, as if other edges could save, and the second dismissal brought a back-off. The next edge sent them back to their acknowledged places. No fix was tried. Forty scenarios with one or two deaf edges, and replicas that were cut off, killed or full, did not show it.
 
-Its log shows that the deaf edge, on hearing again, reported a quorum that the store had lost over a second earlier. `Caller::probe` dates a reply by its arrival, so held replies are the likely cause. Dating it by when the probe was sent has not been tried.
+Its log shows that the deaf edge, on hearing again, reported a quorum that the store had lost over a second earlier. `Caller::probe` dates a reply by its arrival, so held replies are the likely cause. [Seed 807981](seed-807981.md) confirmed that cause, and has a scenario.
 
-**Test.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of these.
+**Test.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of these. `KnownBug.RecoveryIsLateWhenAWakingEdgeReportsAQuorumThatIsGone` takes 3.4 s, and is expected to fail.

@@ -1,6 +1,6 @@
 # A class on a slide that leaves its buffers together escaped the booking of key frames
 
-**State:** fixed while slots are free
+**State:** partly fixed
 
 **Cost:** Such a class takes more streams where the link's rate is known
 
@@ -12,6 +12,6 @@ Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s
 
 **What failed.** The cap alone. Each look still opened the rearmost viewer's stream early, which bunched the key frames, and the edge shed 30 of 100. The old test passed all the same, as it did not count who was left.
 
-**Left.** Companions are promised one slot between them. So with no slot free for newcomers they still share one stream, as a stall would be worse. Screens whose key frames come to coincide by a change of speed are not moved apart.
+**Left.** Companions are promised one slot between them. So with no slot free for newcomers they still share one stream, as a stall would be worse. Screens whose key frames come to coincide by a change of speed are not moved apart. Nor are those that went back to one frame in their buffers, even while slots are free. On the simulated 50 Mbit/s, 100 viewers lose the pace by 13% either way. With free slots and key frames spread over 2 s it is 2.3%. With them spread over 1 s the edge let 83 of 125 go. No fix was tried: a buffer that runs out cannot be refused, and nothing splits a class.
 
-**Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 twice, with a worst pace of 4.9% and 2.6%, so the margin can be thin.
+**Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 twice, with a worst pace of 4.9% and 2.6%, so the margin can be thin. `KnownBugOfAFullCluster.AClassOnASlideThatLeavesItsBuffersTogetherLosesTheRate` and `KnownBugOfASlide.AClassWhoseScreensCameTogetherInItsBuffersLosesTheRate` show what is left.

@@ -13,6 +13,6 @@ off `within_ms` on an open connection.
 **What failed.** The same change in the C++ player drew the seeds anew, and seed 381 of 960 then had a play refused after 509 ms. Whether the change was the cause was not traced, and
 it was taken out. A C++ player over 57 ms away still gives an edge less time than it has. If a round trip is too little margin, the web player's refusals can be as late.
 
-The edge still calls a missed deadline `no_slot`.
+The edge still [calls a missed deadline `no_slot`](late-first-frame-says-no-slot.md).
 
 **Tests.** "after a page load that took 500 ms" in `web/test/connections.test.ts` failed before the fix. `KnownBug.AnOpenConnectionTakesAHandshakeFromTheEdgesTime` shows the C++ player's.
