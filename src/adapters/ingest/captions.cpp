@@ -252,8 +252,11 @@ Cues read_captions(const fs::path& file, const fs::path& scratch) {
   }
 }
 
-Cues extract_captions(const Source& source, const Track& track, const fs::path& scratch) {
-  if (track.codec == "mov_text") return made_strict(read_timed_text(source, track, scratch));
+Cues extract_captions(const Source& source, const Track& track, const fs::path& scratch,
+                      Warnings& warnings) {
+  if (track.codec == "mov_text") {
+    return made_strict(read_timed_text(source, track, scratch, warnings));
+  }
   Arguments arguments = source.input();
   append(arguments, {"-map", fmt::format("0:{}", track.stream)});
   return converted(std::move(arguments), scratch, track.codec);

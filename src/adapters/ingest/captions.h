@@ -21,7 +21,7 @@ Cues parse_captions(const std::string& text);
 // Reads those two, and through FFmpeg the other usual formats. `scratch` is a folder to work in.
 Cues read_captions(const std::filesystem::path& file, const std::filesystem::path& scratch);
 Cues extract_captions(const Source& source, const Track& track,
-                      const std::filesystem::path& scratch);
+                      const std::filesystem::path& scratch, Warnings& warnings);
 
 // Warns of cues that a lecture of this length never shows, and throws if it shows none.
 void check_captions(const Cues& cues, Frame frames, const std::string& language,

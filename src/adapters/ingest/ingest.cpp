@@ -132,7 +132,7 @@ class Changes {
       if (has_language(language)) {
         throw std::runtime_error(fmt::format("there are other captions in language {}", language));
       }
-      Cues cues = extract_captions(source, track, draft_.path());
+      Cues cues = extract_captions(source, track, draft_.path(), warnings_);
       check_captions(cues, source.frames, language, warnings_);
       cues_.emplace_back(language, std::move(cues));
       extracted_.insert(language);

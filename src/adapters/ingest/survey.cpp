@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "adapters/ingest/canvas.h"
+#include "adapters/ingest/matroska.h"
 #include "adapters/ingest/takes.h"
 #include "base/core/file.h"
 
@@ -59,8 +60,10 @@ Scan scan_packets(Source& source) {
   append(arguments, {"-c", "copy", "-copyinkf", "-f", "framecrc", "-"});
   Timeline timeline;
   ProgramResult result = ffmpeg(arguments, [&](auto line) { timeline.read_line(line); });
-  if (source.picture) source.picture_spans = timeline.spans(0);
-  if (source.picture) source.picture_beginnings = timeline.beginnings(0);
+  if (source.picture) {
+    source.picture_spans = timeline.spans(0);
+    source.picture_beginnings = timeline.beginnings(0);
+  }
   if (source.sound) source.sound_spans = timeline.spans(source.picture ? 1 : 0);
   source.first_key_seconds = source.picture ? timeline.first_key(0) : 0;
   return {std::move(result), std::max(timeline.overlap(0), timeline.overlap(1))};
@@ -283,6 +286,9 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
     if (const auto takes = renumber_takes(file, raw.places, scratch)) {
       return survey(*takes, choice, scratch, warnings);
     }
+  }
+  if (headers.format == "matroska,webm" && holds_second_matroska(file)) {
+    throw several_takes("its own header");
   }
   Source source{.file = file,
                 .picture = choose_picture(headers, choice.picture, warnings),

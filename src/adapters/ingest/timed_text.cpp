@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/regex.hpp>
 #include <cmath>
 #include <map>
 
@@ -82,7 +81,8 @@ std::string cue_text(std::string_view sample) {
 
 }  // namespace
 
-Cues read_timed_text(const Source& source, const Track& track, const fs::path& scratch) {
+Cues read_timed_text(const Source& source, const Track& track, const fs::path& scratch,
+                     Warnings& warnings) {
   const fs::path samples = scratch / "samples";
   Arguments arguments = source.input();
   for (const auto& [format, output] :
@@ -90,28 +90,36 @@ Cues read_timed_text(const Source& source, const Track& track, const fs::path& s
     append(arguments,
            {"-map", fmt::format("0:{}", track.stream), "-c", "copy", "-f", format, output});
   }
-  std::vector<std::string> listing;
-  ffmpeg(arguments, [&](std::string_view line) { listing.emplace_back(line); });
+  PacketListing listing;
+  std::vector<ListedPacket> packets;
+  ffmpeg(arguments, [&](std::string_view line) {
+    if (const auto packet = listing.read_line(line)) packets.push_back(*packet);
+  });
   if (fs::file_size(samples) > kMaxCaptionBytes) throw std::runtime_error("it is too long");
   const std::string bytes = read_file(samples);
   std::string_view rest = bytes;
-  static const boost::regex packet(R"(0, *-?\d+, *(-?\d+), *(-?\d+), *(\d+),.*)");
-  double ms_per_tick = 0;
   Cues cues;
-  for (const std::string& line : listing) {
-    if (line.starts_with("#tb ")) {
-      ms_per_tick =
-          1000 * number_after(line, ": ").value_or(0) / number_after(line, "/").value_or(1);
-    }
-    boost::smatch fields;
-    if (!boost::regex_match(line, fields, packet)) continue;
-    const std::string_view sample = take(rest, std::stoul(fields[3]));
-    const double begin = std::stod(fields[1]) * ms_per_tick;
-    const double end = begin + std::max(std::stod(fields[2]), 0.0) * ms_per_tick;
+  Spans unreadable;
+  std::string reason;
+  for (const ListedPacket& packet : packets) {
+    const std::string_view sample = take(rest, packet.bytes);
     // An edit may have cut out the beginning.
-    if (sample.empty() || end <= 0) continue;
-    cues.push_back({std::llround(std::max(begin, 0.0)), std::llround(end), cue_text(sample)});
+    const Span span{std::max(packet.shown_at, 0.0), packet.shown_at + std::max(packet.length, 0.0)};
+    if (sample.empty() || span.end <= 0) continue;
+    try {
+      std::string text = cue_text(sample);
+      if (text.empty()) continue;
+      cues.push_back(
+          {std::llround(span.begin * 1000), std::llround(span.end * 1000), std::move(text)});
+    } catch (const std::runtime_error& error) {
+      unreadable.push_back(span);
+      reason = error.what();
+    }
   }
+  if (unreadable.empty()) return cues;
+  if (cues.empty()) throw std::runtime_error(reason);
+  warnings.push_back(fmt::format("subtitle track {} cannot be read {}: {}", track.number,
+                                 describe_spans(joined(std::move(unreadable))), reason));
   return cues;
 }
 

@@ -6,7 +6,8 @@ namespace convoy::media {
 
 // The cues of an MP4 file's text track, with bold, italics and underlining. FFmpeg's decoder would
 // take the author's backslashes and braces for orders. `scratch` is a folder to work in.
-Cues read_timed_text(const Source& source, const Track& track,
-                     const std::filesystem::path& scratch);
+// It warns of cues that cannot be read, and throws if that leaves none.
+Cues read_timed_text(const Source& source, const Track& track, const std::filesystem::path& scratch,
+                     Warnings& warnings);
 
 }  // namespace convoy::media

@@ -3,22 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <numeric>
-
-#include "adapters/ingest/ffmpeg.h"
 
 namespace convoy::media {
 namespace {
 
 // Packets this near count as one span: their times are rounded, and their lengths often guessed.
 constexpr double kSeam = 0.1;
-// An encoder's hidden frames, and pictures that a recorder got at once, share a time too.
+// Pictures that a recorder got at once share a time too.
 constexpr double kLongestBurst = 0.3;
-// FFmpeg's flags for a packet that decodes alone, and for one that an edit has cut out.
-constexpr int kKey = 1;
-constexpr int kDiscarded = 4;
 
 void extend(Spans& spans, const Span& span) {
   if (!spans.empty() && std::abs(span.begin - spans.back().end) < kSeam) {
@@ -76,36 +70,30 @@ std::string clock_text(double seconds) {
   return fmt::format("{}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
 }
 
-// "#tb 0: 1/90000" gives a stream's tick. A packet is "stream, dts, pts, length, size, CRC[,
-// F=0x..]".
 void Timeline::read_line(std::string_view line) {
-  if (const auto stream = number_after(line, "#tb ")) {
-    streams_[static_cast<int>(*stream)].seconds_per_tick =
-        number_after(line, ": ").value_or(0) / number_after(line, "/").value_or(1);
-  }
-  std::vector<std::string> fields;
-  boost::split(fields, line, boost::is_any_of(", "), boost::token_compress_on);
-  if (line.starts_with('#') || fields.size() < 6) return;
-  const auto flags = static_cast<int>(number_after(line, "F=0x").value_or(kKey));
-  Stream& stream = streams_[std::stoi(fields[0])];
-  const auto seconds = [&](int field) {
-    return std::stod(fields[field]) * stream.seconds_per_tick;
-  };
-  // An unknown time is the lowest number.
-  const double begin = std::max(seconds(1), seconds(2));
-  const Span span{std::max(begin, 0.0), begin + seconds(3)};
-  if ((flags & kKey) != 0 && !stream.first_key) stream.first_key = span.begin;
-  if (span.end <= 0 || (flags & kDiscarded) != 0) return;
-  if (seconds(1) > stream.latest) {
+  const auto packet = listing_.read_line(line);
+  if (!packet) return;
+  Stream& stream = streams_[packet->stream];
+  const double begin = std::max(packet->decoded_at, packet->shown_at);
+  const Span span{std::max(begin, 0.0), begin + packet->length};
+  if (packet->key && !stream.first_key) stream.first_key = span.begin;
+  if (span.end <= 0 || packet->discarded) return;
+  // VP8 gives a hidden frame a packet of its own, with the time of a shown one.
+  const int packets_for_a_time = listing_.codec(packet->stream) == "vp8" ? 2 : 1;
+  if (packet->decoded_at > stream.latest) {
+    stream.packets_at_latest = 0;
     stream.repeating = 0;
     ++stream.times;
-  } else if (stream.repeating += seconds(3); stream.repeating > kLongestBurst) {
+  }
+  if (++stream.packets_at_latest > packets_for_a_time) stream.repeating += packet->length;
+  if (stream.repeating > kLongestBurst) {
     // A capture that stores only changes shows a picture for longer than its packet says.
     const double since = stream.spans.empty() ? stream.latest : stream.spans.front().begin;
-    stream.overlap += std::max(seconds(3), (stream.latest - since) / std::max(stream.times, 1.0));
+    stream.overlap +=
+        std::max(packet->length, (stream.latest - since) / std::max(stream.times, 1.0));
   }
-  stream.latest = seconds(1);
-  stream.content += seconds(3);
+  stream.latest = packet->decoded_at;
+  stream.content += packet->length;
   extend(stream.spans, span);
   extend(stream.beginnings, {span.begin, std::min(span.end, span.begin + kBeginningSeconds)});
 }

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "adapters/ingest/packet_listing.h"
+
 namespace convoy::media {
 
 // In seconds.
@@ -49,10 +51,10 @@ class Timeline {
 
  private:
   struct Stream {
-    double seconds_per_tick = 0;
     Spans spans;
     Spans beginnings;
     double latest = std::numeric_limits<double>::lowest();
+    std::int64_t packets_at_latest = 0;
     double overlap = 0;
     double times = 0;      // How many packets had a time of their own.
     double repeating = 0;  // The length of those since the last that did.
@@ -60,6 +62,7 @@ class Timeline {
     std::optional<double> first_key;
   };
 
+  PacketListing listing_;
   std::map<int, Stream> streams_;
 };
 

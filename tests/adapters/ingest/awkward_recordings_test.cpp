@@ -1,7 +1,5 @@
 // Recordings as they come from real rooms: interrupted, joined, or wired wrongly.
 
-#include <gtest/gtest-spi.h>
-
 #include "adapters/ingest/fixture.h"
 
 namespace convoy::media {
@@ -309,14 +307,31 @@ TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
   EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
 }
 
-TEST(KnownBugOfATimeline, HiddenFramesAmongLongPicturesPassForASecondTake) {
+TEST(Timeline, HiddenFramesAmongLongPicturesAreNoSecondTake) {
   Timeline timeline;
   timeline.read_line("#tb 0: 1/1000");
+  timeline.read_line("#codec_id 0: vp8");
+  const auto packet = [&](int frame) {
+    timeline.read_line(fmt::format("0, {0}, {0}, 500, 9, 0x0, F=0x0", 500 * frame));
+  };
   for (int frame = 0; frame < 300; ++frame) {
-    for (int copy = 0; copy < (frame % 10 == 5 ? 2 : 1); ++copy)
-      timeline.read_line(fmt::format("0, {0}, {0}, 500, 9, 0x0, F=0x0", 500 * frame));
+    for (int copy = 0; copy < (frame % 10 == 5 ? 2 : 1); ++copy) packet(frame);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeline.overlap(0), 0), "overlap");
+  EXPECT_EQ(timeline.overlap(0), 0);
+  for (int frame = 0; frame < 10; ++frame) packet(299);
+  EXPECT_NEAR(timeline.overlap(0), 4.5, 0.1);
+}
+
+TEST_F(AwkwardRecordingTest, SlowPicturesWithHiddenFramesAreOneTake) {
+  const std::string encoder =
+      "-f lavfi -i testsrc2=s=160x90:r=25:d=20 -vf setpts=N/2/TB -r 2 -c:v libvpx -b:v 20k "
+      "-auto-alt-ref 1 -lag-in-frames 16 -passlogfile " +
+      (scratch / "passes").string();
+  make("a.webm", encoder + " -pass 1");
+  const fs::path file = make("a.webm", encoder + " -pass 2");
+  Warnings none;
+  EXPECT_NEAR(survey(file, {}, scratch, none).frames, 250 * kFramesPerSecond, kFramesPerSecond);
+  EXPECT_THAT(none, IsEmpty());
 }
 
 TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {
@@ -325,17 +340,23 @@ TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {
     const std::string take =
         read_file(make("a.mkv", "-y -f lavfi -i testsrc2=s=96x54:" + pictures));
     expect_refusal({.file = join("two.mkv", take, take)}, "end to end");
+    // Such a copy has one header, and the second take's pictures all at one time.
+    expect_refusal({.file = make("copy.mkv", "-c copy", scratch / "two.mkv")}, "end to end");
   }
 }
 
-using KnownBugOfARecording = AwkwardRecordingTest;
-
-TEST_F(KnownBugOfARecording, ASilentSecondTakeOfAFewPicturesIsLostUnnoticed) {
-  const std::string take = read_file(
+TEST_F(AwkwardRecordingTest, ASilentSecondTakeOfAFewPicturesIsRefused) {
+  const std::string slides = read_file(
       make("a.mkv",
            "-f lavfi -i testsrc2=s=96x54:r=30:d=21 -vf select='not(mod(n,150))' -fps_mode vfr"));
-  convert(join("two.mkv", take, take));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seconds > 35 || !warnings.empty()) << "halved", "halved");
+  expect_refusal({.file = join("two.mkv", slides, slides)}, "end to end");
+  const std::string capture = "-f lavfi -i testsrc2=s=96x54:r=30:d=6 -c:v libvpx -live 1";
+  const std::string moving = read_file(make("a.webm", capture));
+  const std::string calm =
+      read_file(make("b.webm", capture + " -vf select='not(mod(n,30))' -fps_mode vfr"));
+  for (const std::string& first : {moving, moving.substr(0, moving.size() / 2)}) {
+    expect_refusal({.file = join("two.webm", first, calm)}, "end to end");
+  }
 }
 
 TEST_F(AwkwardRecordingTest, SlidesThatCannotBeDecodedAreLostUntilTheNextThatCan) {

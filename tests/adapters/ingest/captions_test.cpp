@@ -158,6 +158,29 @@ TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   }
 }
 
+TEST_F(CaptionsTest, AnUnreadableCueOfAnMp4TrackCostsOnlyItself) {
+  write_file(scratch / "a.srt",
+             "1\n00:00:00,100 --> 00:00:01,000\nFirst\n\n2\n00:00:01,000 --> 00:00:02,000\nCafe\n\n"
+             "3\n00:00:02,000 --> 00:00:02,900\nLast\n");
+  const fs::path file = ordinary("a.mp4", "-i " + (scratch / "a.srt").string() + " -c:s mov_text ");
+  const std::string whole = read_file(file);
+  // In Latin-1, and longer than its sample.
+  for (const std::string& cue : {"\4Caf\xE9"s, "\77Cafe"s}) {
+    write_file(file, boost::replace_first_copy(whole, "\4Cafe", cue));
+    const Lecture lecture = add_warned(file, "subtitle track 1 cannot be read from 0:01 to 0:02");
+    ASSERT_EQ(lecture.captions.size(), 1);
+    EXPECT_EQ(folder.read(lecture.id, lecture.captions[0].file),
+              "WEBVTT\n\n00:00:00.100 --> 00:00:01.000\nFirst\n"
+              "\n00:00:02.000 --> 00:00:02.900\nLast\n");
+  }
+  std::string spoilt = whole;
+  for (const std::string words : {"\5First", "\4Cafe", "\4Last"}) {
+    spoilt.at(spoilt.find(words) + 1) = '\xE9';
+  }
+  write_file(file, spoilt);
+  EXPECT_TRUE(add_warned(file, "subtitle track 1 is left out: it is not UTF-8").captions.empty());
+}
+
 TEST_F(CaptionsTest, CuesThatNeverShowAreReported) {
   Warnings warnings;
   check_captions(parse_captions(kClean), 4 * kFramesPerSecond, "fr", warnings);

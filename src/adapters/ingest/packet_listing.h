@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace convoy::media {
+
+// Times are in seconds. An unknown one is far below 0.
+struct ListedPacket {
+  int stream = 0;  // As the output counts them.
+  double decoded_at = 0;
+  double shown_at = 0;
+  double length = 0;
+  std::size_t bytes = 0;
+  bool key = false;        // It decodes alone.
+  bool discarded = false;  // An edit has cut it out.
+};
+
+// Reads FFmpeg's `framecrc` format.
+class PacketListing {
+ public:
+  // Nothing if the line is no packet's.
+  std::optional<ListedPacket> read_line(std::string_view line);
+
+  const std::string& codec(int stream) { return streams_[stream].codec; }
+
+ private:
+  struct Stream {
+    double seconds_per_tick = 0;
+    std::string codec;
+  };
+
+  std::map<int, Stream> streams_;
+};
+
+}  // namespace convoy::media
