@@ -140,3 +140,12 @@ Checked by a developer (a model) who wrote neither change, against the promises.
 |---|---|---|
 | 87e2d23 | A booking ends a victim's wait for frames | The old report was wrong: the screen played on, and no frame was owed yet. But the new one let a stall of any length pass if the buffer ran out within 3 s of the failure. [Mended](bugs/checker-excused-by-players-reports.md) |
 | db823c7 | The old speed, played while a faster one waits, is reported as a change of speed | Looser. It gave the first frame 920 ms, and the answer any time. [Mended](bugs/checker-excused-by-players-reports.md) |
+
+## The audit
+
+Changed by a developer (a model) after a run with `--scale 0.6 --seed 51001` had failed on them.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `edge_full` needs a full edge | An edge that misses a stream server [says `edge_full` for a lack of slots](bugs/edge-with-one-server-stays-in-use.md). Five scenarios had 64 such refusals, all while a server was down and at least 87% of the slots were taken. As `no_slot` they would have passed | It also passes if both hold: slots are as short as `no_slot` needs, and a server was down in the last 1.5 s. `test_refusals.py` fails either alone. The five records pass this check |
+| `stalls` stopped the director at second 14 | The cluster fills until 13 and has settled at 17. Two crowded edges handed 74 viewers over at 14.01 and 14.38. A handover has 1.5 s of notice, so these were offered before the stall began | That stall is at second 23, between the other two. Its length, the load and the checks are the same. The same seed was then kept |

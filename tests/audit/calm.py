@@ -28,11 +28,13 @@ def stall(stage: Stage, *nodes: str) -> None:
 
 
 def stalls(stage: Stage) -> None:
-    stage.at(SETTLED - RECOVERY_LIMIT)
+    """None comes before the cluster has settled, as edges that fill unevenly move viewers."""
+    stage.at(SETTLED + RECORD_LAG)
+    stall(stage, stage.carrier("stream"))
+    stage.at(SETTLED + GAP / 2)
     stall(stage, "director-1", "etcd", "store-1")
-    for role, second in (("stream", SETTLED), ("edge", SETTLED + GAP)):
-        stage.at(second + RECORD_LAG)
-        stall(stage, stage.carrier(role))
+    stage.at(SETTLED + GAP + RECORD_LAG)
+    stall(stage, stage.carrier("edge"))
 
 
 def nobody_moved(stage: Stage, viewers: list[Findings]) -> list[Violation]:

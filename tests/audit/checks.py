@@ -18,6 +18,7 @@ from traffic import SETTLED
 SCARCE_SLOTS = 0.87  # The reserve is one server of 20, and samples are 0.5 s apart.
 RETAKEN_SLOTS = 0.94
 FULL_EDGE = 0.9
+SAMPLE_REACH = 1.5  # Seconds between a refusal and the shortage that explains it.
 MEMORY_GROWTH_MIB = 16
 
 
@@ -65,16 +66,25 @@ def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     missing = {row[1] for row in stage.traffic.rows_in_time()} - {v.student for v in viewers}
     broken = unless(not missing, "audit", f"{len(missing)} students are not in the record")
     full = FULL_EDGE * stage.cluster.shape.edge_capacity
-    scarce = {
-        "no_slot": [s.time for s in samples if s.taken() >= SCARCE_SLOTS],
-        "edge_full": [s.time for s in samples if s.fullest_edge >= full or s.busiest >= FULL_EDGE],
-    }
-    for viewer in viewers:
-        for at, reason, _ in viewer.refusals:
-            times = scarce.get(reason)
-            if times is not None and bisect_left(times, at - 1.5) == bisect_left(times, at + 1.5):
-                broken.append(Violation("admission", at, f"{viewer.student}: {reason}, with room"))
-    return broken
+    few_slots = [s.time for s in samples if s.taken() >= SCARCE_SLOTS]
+    full_edge = [s.time for s in samples if s.fullest_edge >= full or s.busiest >= FULL_EDGE]
+
+    def near(times: list[float], at: float) -> bool:
+        return bisect_left(times, at - SAMPLE_REACH) < bisect_left(times, at + SAMPLE_REACH)
+
+    def had_room(at: float, reason: str) -> bool:
+        if reason == "edge_full":
+            # An edge that misses a stream server cannot tell that the others lack slots too.
+            local = near(few_slots, at) and stage.history.lacks_a_server(at - SAMPLE_REACH, at)
+            return not (local or near(full_edge, at))
+        return reason == "no_slot" and not near(few_slots, at)
+
+    return broken + [
+        Violation("admission", at, f"{viewer.student}: {reason}, with room")
+        for viewer in viewers
+        for at, reason, _ in viewer.refusals
+        if had_room(at, reason)
+    ]
 
 
 def check_targets(stage: Stage, viewers: list[Findings]) -> list[Violation]:

@@ -60,6 +60,11 @@ class History:
     def never_had_quorum(self, start: float, end: float) -> bool:
         return any(lost < start and end < back for lost, back in self.without_quorum)
 
+    def lacks_a_server(self, start: float, end: float) -> bool:
+        """Whether some edge could not reach a stream server at some time in that span."""
+        outages = [(f.time, f.until or math.inf) for f in self.faults if f.stream_servers]
+        return end_of_overlap(outages, start, end) is not None
+
     def returns(self, server: str, time: float) -> int:
         """How often the stream server has come back from a failure by then."""
         backs = (f.until for f in self.faults if server in f.stream_servers and f.via is None)

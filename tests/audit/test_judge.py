@@ -20,9 +20,11 @@ from record import HEADER, checksum
 from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
 from stories import added, changed, delayed, event, honest, without
 from test_calm import HandoverTest, LettingGoTest, StallTest
+from test_refusals import RefusalTest
 from viewer import judge_viewer
 
-__all__ = ["HandoverTest", "LettingGoTest", "StallTest"]  # So that this file runs them too.
+# So that this file runs them too.
+__all__ = ["HandoverTest", "LettingGoTest", "RefusalTest", "StallTest"]
 
 SCARCITY = replace(HISTORY, without_capacity=[(15, 21)])
 BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
