@@ -46,6 +46,14 @@ struct Relayed : StoreCluster {
     EXPECT_TRUE(write(key(1), record(2)).quorum);
     return world.now() - began;
   }
+  void expect_to_spare_any_one_relay() {
+    for (Server& frozen : servers) {
+      frozen.host.freeze();
+      EXPECT_LT(time_to_save(), 50ms) << frozen.host.address();
+      frozen.host.wake();
+      world.run_for(100ms);
+    }
+  }
 
   std::deque<Server> servers;
 };
@@ -75,12 +83,7 @@ TEST(Relays, SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded) {
     cluster.world.run_for(4s);
     restarted.start();
     cluster.world.run_for(4s);
-    for (Server& frozen : cluster.servers) {
-      frozen.host.freeze();
-      EXPECT_LT(cluster.time_to_save(), 50ms);
-      frozen.host.wake();
-      cluster.world.run_for(100ms);
-    }
+    cluster.expect_to_spare_any_one_relay();
   }
 }
 
@@ -95,12 +98,7 @@ TEST(Relays, SpreadOutInASecondCutTooThoughItReachesOneReplicaAfterAnother) {
     cluster.world.run_for(600ms);
   }
   cluster.world.run_for(4s);
-  for (Server& frozen : cluster.servers) {
-    frozen.host.freeze();
-    EXPECT_LT(cluster.time_to_save(), 50ms);
-    frozen.host.wake();
-    cluster.world.run_for(100ms);
-  }
+  cluster.expect_to_spare_any_one_relay();
 }
 
 TEST(Relays, OneThatCannotRelayDoesNotDelayTheMoveFromOneThatCrashes) {
