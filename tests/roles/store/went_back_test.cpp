@@ -84,6 +84,11 @@ class TwoTabs : private PositionStore {
     FAIL() << "it is never acknowledged";
   }
 
+  // It counts the erasure's epoch up from her records.
+  void erase_through_an_earlier_release() {
+    store.write(erasure_key("ada"), erasure_above({store.read(kAda).record.value()}));
+  }
+
   std::uint64_t clock() const {
     return epoch_of_day(kToday) + (12h - slow_by + store.world.now().time_since_epoch()) / 1us;
   }
@@ -187,6 +192,23 @@ TEST(WentBackToAnEarlierRelease, ItGivesWayIfThatViewingHasSavedSince) {
 // It tells only its day, and so might have been made since.
 TEST(KnownBug, AnEarlierReleasesSaveOnOldDisksSupersedesTheOnlyDevice) {
   TwoTabs tabs(/*earlier_release=*/kToday);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << "superseded",
+                          "superseded");
+}
+
+TEST(WentBackToAnEarlierRelease, ItGivesWayIfThatReleaseHasErasedHerSince) {
+  TwoTabs tabs(kToday);
+  tabs.erase_through_an_earlier_release();
+  EXPECT_FALSE(tabs.save(tabs.second, 50'125));
+  EXPECT_EQ(tabs.store.place(), std::nullopt);
+}
+
+// The disks then hold the same records as in the test above.
+TEST(KnownBug, AnEarlierReleasesErasureOnOldDisksSupersedesTheOnlyDevice) {
+  TwoTabs tabs(kToday);
+  tabs.erase_through_an_earlier_release();
+  tabs.second = {3};
+  tabs.go_back_after_the_second_saves();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << "superseded",
                           "superseded");
 }
