@@ -80,7 +80,8 @@ void Caller::greet(Time now, const Address& address) {
 void Caller::probe(Time now, const Address& address) {
   Line& line = lines_[address];
   if (line.probing) return;
-  const auto note = [&line, stale = now + patience_](Time then, const pb::Reply* reply) {
+  const auto note = [&line, asked = now, stale = now + patience_](Time then,
+                                                                  const pb::Reply* reply) {
     line.probing = false;
     if (then > stale) return;  // It waited unread while this process was frozen.
     if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
@@ -88,7 +89,7 @@ void Caller::probe(Time now, const Address& address) {
       line.clock_offset = static_cast<std::int64_t>(clock) * 1us - then.time_since_epoch();
     }
     if (line.relayed()) return;
-    line.last_serving = then;
+    line.last_serving = {.asked = asked, .heard = then};
     line.store_served = reply->store();
   };
   line.probing = call(now, address, encode({}), note);
@@ -99,10 +100,10 @@ std::optional<Duration> Caller::clock_offset(const Address& address) const {
   return line != lines_.end() ? line->second.clock_offset : std::nullopt;
 }
 
-Time Caller::last_serving(const Address& address, std::uint64_t store) const {
+Caller::Sighting Caller::last_serving(const Address& address, std::uint64_t store) const {
   const auto line = lines_.find(address);
   const bool served = line != lines_.end() && line->second.store_served == store;
-  return served ? line->second.last_serving : Time::min();
+  return served ? line->second.last_serving : Sighting();
 }
 
 bool Caller::is_linked(const Address& address) const {

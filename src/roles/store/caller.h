@@ -32,6 +32,12 @@ class Caller final : public LinkHandler, public Actor {
     Bytes bytes;
   };
 
+  // The replica answered between these two times. A network can hold an answer for seconds.
+  struct Sighting {
+    Time asked = Time::min();
+    Time heard = Time::min();
+  };
+
   // `layout` is the owner's, and must outlive this.
   Caller(Network& network, const Layout& layout, OnLayout on_layout, Duration patience)
       : network_(network), layout_(layout), on_layout_(std::move(on_layout)), patience_(patience) {}
@@ -52,8 +58,8 @@ class Caller final : public LinkHandler, public Actor {
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
   void probe(Time now, const Address& address);
-  // When a probe last found it serving that store, with no relay between.
-  Time last_serving(const Address& address, std::uint64_t store) const;
+  // The last probe that found it serving that store, with no relay between.
+  Sighting last_serving(const Address& address, std::uint64_t store) const;
   // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
   std::optional<Duration> clock_offset(const Address& address) const;
   // The store that it named in its last answer, or kNoStore if its disk was new.
@@ -84,7 +90,7 @@ class Caller final : public LinkHandler, public Actor {
     Time heard{};  // Or when the wait began.
     Time next_dial{};
     Time next_share{};
-    Time last_serving = Time::min();
+    Sighting last_serving;
     std::uint64_t store_served = 0;
     std::optional<Duration> clock_offset;
     bool probing = false;

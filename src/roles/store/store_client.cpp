@@ -23,6 +23,11 @@ constexpr Duration kOutOfReach = 2 * kGreetingPeriod;
 constexpr Duration kLongWait = 100ms;
 constexpr Duration kPatience = 2s;
 
+// What others are told must hold however long an answer was on its way. The client's own waits go
+// by its arrival, or a slow shard would get less time than a fast one.
+constexpr auto kByQuestion = &Caller::Sighting::asked;
+constexpr auto kByArrival = &Caller::Sighting::heard;
+
 // A replica stops itself before it gives an answer that fails this. Should one come all the same,
 // it is no vote, and no reason to stop an edge.
 bool answers(std::string_view values, const auto& operations) {
@@ -66,7 +71,7 @@ Time StoreClient::hasty_deadline(Time now, const PositionKey& key) const {
   const Time latest = now + kWriteDeadline;
   if (!layout_.known() || key.student.size() > kMaxStudentBytes) return latest;
   const Shard& shard = layout_.shards[layout_.route(slot_of(encode_key(key))).source];
-  const Time reached = std::max(last_quorum(shard), last_without_layout_);
+  const Time reached = std::max(last_quorum(shard, kByArrival), last_without_layout_);
   const Duration missed_for = network_.read_until(now) - (reached + kGreetingPeriod);
   return std::clamp(latest - missed_for, now + promise::kLongestAnswer, latest);
 }
@@ -102,14 +107,18 @@ std::uint64_t StoreClient::shards_reached(Time now) const {
   static_assert(kMaxShards <= 64);
   std::uint64_t reached = 0;
   for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
-    if (reaches(now, layout_.shards[shard])) reached |= std::uint64_t{1} << shard;
+    if (reaches(now, layout_.shards[shard], kByQuestion)) {
+      reached |= std::uint64_t{1} << shard;
+    }
   }
   return reached;
 }
 
 std::optional<Time> StoreClient::last_reached() const {
   Time reached = layout_.known() ? kNever : Time::min();
-  for (const Shard& shard : layout_.shards) reached = std::min(reached, last_quorum(shard));
+  for (const Shard& shard : layout_.shards) {
+    reached = std::min(reached, last_quorum(shard, kByQuestion));
+  }
   return reached == Time::min() ? std::nullopt : std::optional(reached);
 }
 
@@ -125,14 +134,14 @@ std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::u
   return clocks[1] == 0 ? own : std::clamp(own, clocks[1], clocks[0]);
 }
 
-bool StoreClient::reaches(Time now, const Shard& shard) const {
-  return last_quorum(shard) >= network_.read_until(now) - kOutOfReach;
+bool StoreClient::reaches(Time now, const Shard& shard, Dating date) const {
+  return last_quorum(shard, date) >= network_.read_until(now) - kOutOfReach;
 }
 
-Time StoreClient::last_quorum(const Shard& shard) const {
+Time StoreClient::last_quorum(const Shard& shard, Dating date) const {
   std::array<Time, kReplicas> times;
   std::ranges::transform(shard, times.begin(), [&](const Member& member) {
-    return caller_.last_serving(member.address, layout_.store);
+    return caller_.last_serving(member.address, layout_.store).*date;
   });
   std::ranges::sort(times, std::greater());
   return times[1];
@@ -152,7 +161,7 @@ void StoreClient::try_detours(Time now) {
   caller_.end_detours(now);
   if (!layout_.known()) caller_.try_detours(now, seeds_, relays_());
   for (const Shard& shard : layout_.shards) {
-    if (reaches(now, shard)) continue;
+    if (reaches(now, shard, kByArrival)) continue;
     caller_.try_detours(now, {shard[0].address, shard[1].address, shard[2].address}, relays_());
   }
 }
@@ -165,7 +174,9 @@ void StoreClient::hear(Time now, const Layout& layout) {
 // The seeds may have left the store long ago. So once the client is bound, only the store's own
 // members can say that it is lost, and a shard that is silent may still hold its positions.
 void StoreClient::choose_store(Time now) {
-  bound_ = bound_ || shards_reached(now) != 0;
+  bound_ = bound_ || std::ranges::any_of(layout_.shards, [&](const Shard& shard) {
+             return reaches(now, shard, kByArrival);
+           });
   const std::size_t left = bound_ ? choice_.shards_left(layout_) : 0;
   const bool news = std::exchange(shards_left_, left) < left;
   if (bound_ && left < layout_.shards.size()) {
@@ -256,7 +267,7 @@ void StoreClient::ask(Time now, Batch& batch) {
 void StoreClient::insist(Time now, const Batch& batch) {
   for (const ShardVotes& voted : batch.shards) {
     const Shard& shard = layout_.shards[voted.shard];
-    if (reaches(now, shard) && now - batch.started < kLongWait) continue;
+    if (reaches(now, shard, kByArrival) && now - batch.started < kLongWait) continue;
     for (const Member& member : shard) caller_.insist(now, member.address);
   }
 }

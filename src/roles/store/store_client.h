@@ -62,6 +62,8 @@ class StoreClient final : public PositionStore, public Actor {
   const ClientStats& stats() const { return stats_; }
 
  private:
+  using Dating = Time Caller::Sighting::*;
+
   struct Operation {
     std::string key;
     Value value = kAbsent;
@@ -98,8 +100,8 @@ class StoreClient final : public PositionStore, public Actor {
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
-  Time last_quorum(const Shard& shard) const;
-  bool reaches(Time now, const Shard& shard) const;
+  Time last_quorum(const Shard& shard, Dating date) const;
+  bool reaches(Time now, const Shard& shard, Dating date) const;
   void insist(Time now, const Batch& batch);
   void wake_one(Time now, std::size_t shard);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);

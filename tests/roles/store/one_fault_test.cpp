@@ -148,6 +148,32 @@ TEST_F(OneFault, AReplicaWhoseDiskHangsSaysSoAndNeedsNoCatchUpAfterwards) {
   EXPECT_EQ(cluster.write_many(kKeys, 2), kKeys);
 }
 
+TEST_F(OneFault, AnEdgeThatWasDeafTakesHeldAnswersForNoNewsOfAQuorum) {
+  cluster.world.cut("*", "client");
+  cluster.world.run_for(600ms);
+  for (const Address& name : cluster.seeds()) cluster.world.host(name).freeze();
+  const Time lost = cluster.client_host.now();
+  cluster.world.run_for(1200ms);
+  cluster.world.heal_all();
+  cluster.world.run_for(50ms);
+  EXPECT_LE(cluster.client.last_reached(), lost);
+  EXPECT_EQ(cluster.client.shards_reached(cluster.client_host.now()), 0);
+}
+
+TEST_F(OneFault, AShardThatAnswersSlowlyStaysInReachAndSavesEveryVictim) {
+  cluster.client_host.set_distance(200ms);
+  for (const Address& name : cluster.seeds()) cluster.node(name).disk().latency = 350ms;
+  cluster.world.run_for(3s);
+  for (std::uint64_t sequence = 2; sequence < 50; ++sequence) {
+    cluster.await([&](Time now) {
+      EXPECT_EQ(cluster.client.shards_reached(now), 1);
+      cluster.client.write_in_haste(now, key(1), record(sequence),
+                                    [&](Time, const auto& got) { EXPECT_TRUE(got.quorum); });
+    });
+    cluster.world.run_for(30ms);
+  }
+}
+
 TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
   for (const Duration outage : {1100ms, 1600ms, 2600ms, 3100ms, 9000ms}) {
     cluster.world.isolate("client");

@@ -1,0 +1,47 @@
+#include "simulation/scenario.h"
+
+// An edge that hears again after the store has lost its quorum. The answers that were held for it
+// say that the store serves.
+
+namespace convoy::testing {
+namespace {
+
+// A second edge stays deaf, so a victim who is sent on may lose time there too.
+void expect_victims_to_move_once(Duration deaf_from, Duration deaf_for) {
+  Simulation simulation(kSeed,
+                        {.edges = 5, .latency = 10ms, .jitter = 200us, .viewer_distance = 40ms});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(30, 2s, 7s, 0);
+  const std::size_t audience = simulation.add({builder.build(), 18s, 0s});
+  simulation.run_until(deaf_from);
+  EdgeNode& first = cluster.busiest_edge();
+  EdgeNode& second = cluster.edges[&first == &cluster.edges[1] ? 0 : 1];
+  cluster.cut("*", first.name(), first);
+  simulation.at(deaf_from + deaf_for, [&] { cluster.repair(first); });
+  simulation.at(deaf_from + 170ms, [&] { cluster.cut("*", second.name(), second); });
+  simulation.at(15s, [&] { cluster.repair(second); });
+  for (const std::size_t index : {0, 1}) {
+    simulation.at(deaf_from + 200ms, [&, index] { cluster.freeze(cluster.replicas[index]); });
+    simulation.at(15s, [&, index] { cluster.repair(cluster.replicas[index]); });
+  }
+  while (cluster.elapsed() < 14s) {
+    simulation.run_until(cluster.elapsed() + 10ms);
+    for (const EdgeNode& edge : cluster.edges) ASSERT_FALSE(edge->member.stranded());
+  }
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_GT(simulation.findings(audience).rewinds, 0);
+  EXPECT_EQ(total(cluster, &EdgeStats::recovered), simulation.findings(audience).rewinds);
+}
+
+TEST(DeafEdge, ItsOldNewsOfTheStoreSendsNoVictimOnAndStrandsNoOtherEdge) {
+  for (Duration from = 9s; from < 9500ms; from += 100ms) {
+    for (const Duration length : {1100ms, 1400ms, 1700ms}) {
+      SCOPED_TRACE(::testing::Message() << "from " << from / 1ms << " for " << length / 1ms);
+      expect_victims_to_move_once(from, length);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace convoy::testing
