@@ -1,7 +1,7 @@
-# Recovery takes just over 3 s when faults coincide
+# Recovery took just over 3 s when faults coincide
 
-**State:** open
-**Cost:** none
+**State:** fixed for the one cause that was traced
+**Cost:** see [seed 807981](seed-807981.md)
 
 Known from the audits before 3915fcf, whose seeds belong to earlier commits. We searched for it with scenarios, at a round trip of about 90 ms:
 
@@ -12,10 +12,11 @@ Known from the audits before 3915fcf, whose seeds belong to earlier commits. We 
 | The second edge freezes just after it has admitted the victims | 24 | 3.4 s from the first failure, and 2.4 s from its own, from which the promise counts |
 | A stream server is cut inwards at 85% of the slots, with no distance | 60 | 1.8 s |
 
-So nothing was changed. The case of 3,000 victims with TLS on one core was not run.
+So nothing was changed then. The case of 3,000 victims with TLS on one core was not run.
 
-Seed 322481 at 99e1246 showed it again, with 3.4 s. An edge went deaf while the store had no quorum. Two successors in turn sent its victims away with `edge_stalled`, as if other edges could save, and the second dismissal brought a back-off. The next edge sent them back to their acknowledged places. No fix was tried. Forty scenarios with one or two deaf edges, and replicas that were cut off, killed or full, did not show it.
+Seed 322481 at 99e1246 showed it again, with 3.4 s. An edge went deaf while the store had no quorum. Two successors in turn sent its victims away with `edge_stalled`, as if other edges could save, and the second dismissal brought a back-off. The next edge sent them back to their acknowledged places. Forty scenarios with one or two deaf edges, and replicas that were cut off, killed or full, did not show it.
 
-Its log shows that the deaf edge, on hearing again, reported a quorum that the store had lost over a second earlier. `Caller::probe` dates a reply by its arrival, so held replies are the likely cause. [Seed 807981](seed-807981.md) confirmed that cause, and has a scenario.
+The deaf edge, on hearing again, reported a quorum that the store had lost over a second earlier. [Seed 807981](seed-807981.md) had the same cause, and has the fix. With it seed 322481 passes.
+A scenario needs a probe to be answered between the cut and the loss of the quorum, and a second deaf edge on the victims' route. The cases from before 3915fcf cannot be replayed, so we do not know that they had this cause.
 
-**Test.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of these. `KnownBug.RecoveryIsLateWhenAWakingEdgeReportsAQuorumThatIsGone` takes 3.4 s, and is expected to fail.
+**Tests.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of the table. `DeafEdge.ItsOldNewsOfTheStoreSendsNoVictimOnAndStrandsNoOtherEdge` has the seed's faults, and took 3.4 s without the fix.

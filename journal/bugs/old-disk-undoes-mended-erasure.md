@@ -7,6 +7,15 @@ An independent tester (a model) found it, in trying an earlier fix. 3915fcf save
 
 **Cause.** With a backup of that release, its erasure is put back as a restored one, which any live save outranks.
 
-**What failed.** It was first put back as a live one. That [kept out what she had saved afterwards](earlier-releases-erasure-has-no-copy.md), which is worse, as `erase` can be run again. A counted epoch does not prove that a backup is of this store, so such a save cannot be let through. Nothing else was tried.
+**What failed.** Both attempts mend the expected failure, and lose places instead. That is worse, as `erase` can be run again.
+
+| Attempt | Counter-example |
+|---|---|
+| Put the erasure back as a live one | It [keeps out what she saved afterwards](earlier-releases-erasure-has-no-copy.md) |
+| The same, and a backup that holds that very erasure puts her later saves back as live ones | She saves 70 and then 80, with a backup after each. Restoring both leaves 70, which now passes for a student's own save: `ErasedByAnEarlierRelease.ItsCopiesKeepOutNothingThatSheSavedAfterwards` |
+
+**Why no rank will do.** The erasure must outrank the old disk's live save, and her later save must outrank the erasure. So that later save must be live too, since every live record outranks every restored one, in 3915fcf as well.
+A live save with a counted epoch has the same bytes as one that an edge of 3915fcf has made since the loss, which no restore may replace. So it holds off every later backup.
+That leaves a new kind of record, and stored formats must stay as 3915fcf reads them.
 
 **Test.** `KnownBugOfAnEarlierErasure.AnOldDiskUndoesAnEarlierReleasesErasureThatWasMended`.

@@ -95,31 +95,5 @@ TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
                           "start at");
 }
 
-// The edge wakes to replies from before the store lost its quorum, and reports them as news. So two
-// successors in turn send its victims away, and the next on their route is cut off.
-TEST(KnownBug, RecoveryIsLateWhenAWakingEdgeReportsAQuorumThatIsGone) {
-  Simulation simulation(kSeed, {.edges = 5, .latency = 10ms, .viewer_distance = 30ms, .tls = true});
-  Cluster& cluster = simulation.cluster();
-  TraceBuilder builder(kSeed);
-  builder.add_loners(200, 1s, 5s, 0);
-  const std::size_t audience = simulation.add({builder.build(), 16s, 0s});
-  simulation.run_until(8s);
-  EdgeNode& sleeper = cluster.edges[0];
-  // Holds back the replies to one round of probes.
-  for (const StoreNode& replica : cluster.replicas)
-    cluster.cut(replica.name(), sleeper.name(), sleeper);
-  simulation.run_until(8520ms);
-  cluster.freeze(sleeper);
-  for (const std::size_t index : {0, 1}) cluster.kill(cluster.replicas[index]);
-  cluster.isolate(cluster.edges[1]);
-  simulation.at(9600ms, [&] { cluster.repair(sleeper); });
-  simulation.at(14s, [&] {
-    for (Node* node : cluster.nodes()) cluster.repair(*node);
-  });
-  simulation.finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()),
-                          "no frame for 3.");
-}
-
 }  // namespace
 }  // namespace convoy::testing
