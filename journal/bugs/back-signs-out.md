@@ -1,12 +1,13 @@
 # Back signed a student out where the browser denies storage
 
-**State:** fixed
-**Cost:** Where storage is denied, Back can still restore the last student's page, as in 3915fcf. That page has no way to learn of a later sign-in.
+**State:** fixed, and then undone on purpose
+**Cost:** Where storage is denied, Back signs the student out.
 
 Found by an independent tester (a model). [The check of a restored page](back-restores-last-student.md) brought it.
 
 **Cause.** With no storage the look-up gave no token, so the page always reloaded and lost its only copy.
 
-**Fix.** It reloads only if storage names another token.
+**What failed.** The page reloaded only if storage named another token. That [showed one student's page to the next](back-without-storage-shows-last-student.md), which is worse.
+A page with no storage cannot tell the two cases apart.
 
-**Test.** "nor does it sign out a student whose browser denies storage" in `web/test/browser/tabs.test.ts`.
+**Test.** "Back leaves a student signed in whom storage still names" in `web/test/browser/tabs.test.ts` has what remains.

@@ -84,8 +84,10 @@ export async function findToken(): Promise<string | null> {
   serveNewTabs(tab, token);
   // Back may bring the page whole from the browser's cache, after another student has signed in.
   window.addEventListener("pageshow", ({ persisted }) => {
-    // With no storage, this page has the only copy of its token and cannot know of another.
-    if (persisted && (keep(null).token ?? token) !== token) location.reload();
+    // With no storage it cannot know of that, and so gives up its token.
+    if (!persisted || keep(null).token === token) return;
+    document.body.hidden = true;
+    location.reload();
   });
   return token;
 }

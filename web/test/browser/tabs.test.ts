@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./cluster.js";
 import { launchBrowser, launchChromium, PATIENCE_MS } from "./viewer.js";
@@ -32,44 +32,63 @@ test("a link that opens in a new tab keeps its own tab's student", async (t) => 
   await stranger.getByText("Open this page from your course").waitFor();
 });
 
-test("Back does not bring the last student's sign-in out of the browser's cache", async (t) => {
+/** Waits until an expression is true in a tab, and returns its value. */
+type Until = (expression: string) => Promise<unknown>;
+
+/** Ada and then Bob sign in in one tab, and Back takes Ada's page from the browser's cache. */
+async function goBackToAda(context: TestContext, script = ""): Promise<[Until, string]> {
   const browser = await launchChromium(["--disable-back-forward-cache"]);
-  t.after(() => browser.close());
+  context.after(() => browser.close());
   const page = await browser.newPage();
-  await page.addInitScript(`addEventListener("pageshow", ({ persisted }) => {
-    if (persisted) sessionStorage.restored = true;
-  })`);
+  await page.addInitScript(`${script};
+    addEventListener("pageshow", ({ persisted }) => {
+      if (persisted) document.cookie = "restored=yes";
+    })`);
   // Playwright loses track of a page that comes from that cache.
   const devtools = await page.context().newCDPSession(page);
-  const until = async (expression: string): Promise<unknown> => {
+  const until: Until = async (expression) => {
     for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
       const answer = await devtools.send("Runtime.evaluate", { expression }).catch(() => undefined);
-      if (answer?.result.value) return answer.result.value;
+      if (answer?.result.value) return answer.result.value as unknown;
       assert(Date.now() < deadline, `never true: ${expression}`);
     }
   };
   const [ada, bob] = [await cluster.convoy("token", "ada"), await cluster.convoy("token", "bob")];
   for (const [search, token] of Object.entries({ ada, bob })) {
     await page.goto(`${cluster.origin}/?${search}#token=${token}`, { waitUntil: "networkidle" });
+    await page.locator("#synthetic a").first().waitFor();
   }
   await until("(history.back(), true)");
-  await until(`sessionStorage.restored && location.search === "?ada"`);
-  const used = await until(`document.querySelector("#synthetic a")?.checkVisibility() &&
-    (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`);
-  assert.equal(used, bob);
+  await until(`document.cookie.includes("restored") && location.search === "?ada"`);
+  return [until, bob];
+}
+
+const TOKEN_IN_USE = `document.querySelector("#synthetic a")?.checkVisibility() &&
+  (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`;
+
+test("Back does not bring the last student's sign-in out of the browser's cache", async (t) => {
+  const [until, bob] = await goBackToAda(t);
+  assert.equal(await until(TOKEN_IN_USE), bob);
 });
 
-test("nor does it sign out a student whose browser denies storage", async (t) => {
+test("nor where storage is denied, and the page cannot know who signed in last", async (t) => {
+  const denies = `Object.defineProperty(window, "sessionStorage", {
+    get() { throw new DOMException("denied", "SecurityError"); },
+  })`;
+  const [until] = await goBackToAda(t, denies);
+  const shown = await until(`${TOKEN_IN_USE} || document.querySelector("#message").textContent`);
+  assert.match(String(shown), /^Open this page from your course/);
+});
+
+test("Back leaves a student signed in whom storage still names", async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const page = await browser.newPage();
-  await page.addInitScript(`Object.defineProperty(window, "sessionStorage", {
-    get() { throw new DOMException("denied", "SecurityError"); },
-  })`);
   await page.goto(`${cluster.origin}/#token=${await cluster.convoy("token", "ada")}`);
   await page.locator("#synthetic a").first().waitFor();
   await page.evaluate(`window.same = true;
     dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true }))`);
   await sleep(1000);
   assert(await page.evaluate("window.same"), "the page was reloaded");
+  assert(await page.locator("#synthetic a").first().isVisible());
 });
