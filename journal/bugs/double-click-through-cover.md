@@ -15,6 +15,6 @@ Found by an independent tester (a model). The first click of a double click remo
 The frame's focus and the pointer's hovering were considered as proof. A cover that goes by a timer leaves the focus alone, and a finger does not hover.
 
 **What no frame can know without the browser's word.** A cover that lets presses through, or that comes back between the two presses and goes again.
-Nor whether two presses by keyboard reached a covered button: refusing them would shut out all who use no pointer.
+Nor whether two presses by keyboard reached a covered button: refusing them would shut out all who use no pointer. [What is left of that](presses-pass-through-cover.md) has tests.
 
 **Tests.** In `web/test/browser/frames.test.ts`: "a double click as the page's cover goes …", "a click as the page's cover goes …" and "nor does it take the place back …".

@@ -183,9 +183,10 @@ export class Controls implements Commands {
       play: () => this.togglePlay(),
       start: () => {
         const { session } = this.owner;
-        if (session && !this.placeNotice.stayHere(session)) return;
-        this.frame.focus();
-        this.togglePlay();
+        const plays = !session || this.placeNotice.stayHere(session);
+        // Keys pass through any cover, so the second press must not be the same key again.
+        this.frame.focus({ preventScroll: !plays });
+        if (plays) this.togglePlay();
       },
       continue: () => {
         this.frame.focus();

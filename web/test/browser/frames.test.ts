@@ -14,6 +14,9 @@ import { launchBrowser, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
 const COVER = `<button hidden style="position: fixed; inset: 0; width: 100%; height: 100%"
   onclick="this.remove()"></button>`;
+// It leaves a strip, as Chromium seldom refreshes a frame that is wholly hidden.
+const VEIL = `<div style="position: fixed; inset: 0 0 auto; height: 550px; background: navy;
+  pointer-events: none"></div>`;
 const LONG = `<div style="height: 3000px"></div>`;
 const NOTES_SOCKETS = `window.sockets = [];
   window.WebSocket = class extends WebSocket {
@@ -116,6 +119,12 @@ async function storedSeconds(student: string): Promise<number> {
   return Number(/"frame": *(\d+)/.exec(stored)?.[1]) / 25;
 }
 
+/** Fails once the player stays paused. */
+async function assertGivenUp(view: Frame, student: string): Promise<void> {
+  await until(view, "player.currentTime > 13 && player.diagnostics.saved > 13");
+  assert((await storedSeconds(student)) < 40);
+}
+
 for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: launchFirefox })) {
   describe(`in ${name}`, () => {
     let browser: Browser;
@@ -134,6 +143,18 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
       context.after(() => viewer.close());
       await viewer.page.frameLocator("iframe").locator("#frame.ready").waitFor();
       return viewer.page.frames()[1]!;
+    }
+
+    async function openUnframed(
+      context: TestContext,
+      student: string,
+      around: string,
+    ): Promise<Frame> {
+      const token = await cluster.convoy("token", student);
+      const viewer = await Viewer.open(browser, addressOf("localhost", elementFor(token) + around));
+      context.after(() => viewer.close());
+      await viewer.page.locator("#frame.ready").waitFor();
+      return viewer.page.mainFrame();
     }
 
     /** It has paused at 0:10, and had the time to read of 0:40. */
@@ -162,12 +183,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
 
     test("nor over one that the player's own page covers", async (t) => {
       const student = `student-${++students}`;
-      const token = await cluster.convoy("token", student);
-      const viewer = await Viewer.open(browser, addressOf("localhost", elementFor(token) + BAR));
-      t.after(() => viewer.close());
-      const view = viewer.page.mainFrame();
-      await view.locator("#frame.ready").waitFor();
-      await fallBehind(t, student, view);
+      const view = await fallBehind(t, student, await openUnframed(t, student, BAR));
       await click(view, "play");
       await until(view, "player.session.asked || player.currentTime > 14");
       assert((await storedSeconds(student)) > 40);
@@ -276,6 +292,39 @@ for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: 
         view,
         "!player.session.viewing.saver.superseded && player.diagnostics.saved < 40",
       );
+    });
+
+    test("a key that is pressed again and again under a cover answers nothing", async (t) => {
+      const student = `student-${++students}`;
+      const view = await openBehind(t, student, COVER.replace("hidden", ""));
+      const { keyboard } = view.page();
+      await view.locator("#start").focus();
+      for (const key of ["Enter", "Enter", "Space"]) {
+        await keyboard.press(key);
+        await sleep(2 * READING_MS);
+        await until(view, "player.paused || player.currentTime > 14");
+        assert((await storedSeconds(student)) > 40);
+      }
+      await view.page().evaluate(`document.querySelector("button").remove()`);
+      await keyboard.press("Tab");
+      await keyboard.press("Enter");
+      await until(view, "player.diagnostics?.saved < 30");
+    });
+
+    describe("KnownBug", () => {
+      test("two clicks through a cover that lets them pass give up the place unread", async (t) => {
+        const student = `student-${++students}`;
+        const view = await openBehind(t, student, VEIL);
+        await stayHere(view);
+        await assertGivenUp(view, student);
+      });
+
+      test("so does one Play through such a cover in the player's own page", async (t) => {
+        const student = `student-${++students}`;
+        const view = await fallBehind(t, student, await openUnframed(t, student, VEIL));
+        await click(view, "play");
+        await assertGivenUp(view, student);
+      });
     });
 
     test("the student can stay while the other choice is below the window", async (t) => {
