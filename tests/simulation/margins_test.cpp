@@ -89,5 +89,18 @@ TEST(KnownBug, RefusalsAreLateWhenNewcomersComeFasterThanHandshakes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "refus");
 }
 
+// Stands for a proxy that is short of processor time, and takes its handshakes in turn.
+TEST(KnownBug, AStartWaitsBehindTheHandshakesOfAFailuresVictims) {
+  Simulation simulation(kSeed, {.edges = 2, .tls = true});
+  Cluster& cluster = simulation.cluster();
+  add_viewers(simulation, "class", 60, 1s, 0, 15s);
+  const std::size_t newcomer = add_viewers(simulation, "new", 1, 5100ms, 5000, 15s);
+  simulation.run_until(5s);
+  for (EdgeNode& edge : cluster.edges) edge.host().machine().set_handshake_time(15ms);
+  cluster.kill(cluster.busiest_edge());
+  const std::string broken = broken_promises_of(simulation, {newcomer});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "a play got its first frame after");
+}
+
 }  // namespace
 }  // namespace convoy::testing
