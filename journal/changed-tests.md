@@ -149,3 +149,13 @@ Changed by a developer (a model) after a run with `--scale 0.6 --seed 51001` had
 |---|---|---|
 | `edge_full` needs a full edge | An edge that misses a stream server [says `edge_full` for a lack of slots](bugs/edge-with-one-server-stays-in-use.md). Five scenarios had 64 such refusals, all while a server was down and at least 87% of the slots were taken. As `no_slot` they would have passed | It also passes if both hold: slots are as short as `no_slot` needs, and a server was down in the last 1.5 s. `test_refusals.py` fails either alone. The five records pass this check |
 | `stalls` stopped the director at second 14 | The cluster fills until 13 and has settled at 17. Two crowded edges handed 74 viewers over at 14.01 and 14.38. A handover has 1.5 s of notice, so these were offered before the stall began | That stall is at second 23, between the other two. Its length, the load and the checks are the same. The same seed was then kept |
+
+Checked by a developer (a model) who wrote none of these changes, by reading. The failed run's records were not judged again.
+
+| Change | Verdict |
+|---|---|
+| `edge_full` for a lack of slots | Rightly looser. The old check went against [the protocol](../docs/protocol.md#refusals), where `edge_full` includes "no stream server with room" in reach. The new one needs the same shortage as `no_slot`, so nobody may be refused where they could not be before. It takes a cut between one edge and one server as a reason for every edge |
+| `stalls` | As strict for a settled cluster. The old one blamed the stall for any handover within 3 s, while the filling cluster was still making its own. The moved stall names no edge, so it excuses no rate window. No stall now meets a cluster that is still filling |
+| The waking edge's `KnownBug` became `DeafEdge.OneThatWakesReportsNoQuorumThatIsGone` | Stricter. The faults, the load and the seed are the same, and it also checks the invariants |
+
+The answer itself is honest by the protocol, and the promises ask only for a timely refusal with a time to retry. Its `short_of` still names what is short. Against 3915fcf's `no_slot` it has a cost while a dead server is in the map and slots are short. A refused player asks the other edges of its route, which takes handshakes, and is told within 470 ms instead of after one answer. In return an edge that is cut off from a server no longer keeps students from free slots.

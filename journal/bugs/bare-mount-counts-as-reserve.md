@@ -13,4 +13,6 @@ A node of 3915fcf says nothing, which counts neither way: otherwise an upgrade o
 
 Making the empty node unready was rejected. At the first ingest every edge could be unready for a moment, and a proxy would drop them all. An edge whose clock differs from the platform's still counts, as it serves victims.
 
+**Left.** By reading, `Member::spare_edge` can still name such an edge in a refusal's `also_try`. That costs a victim a handshake, and one of the three extra edges of that round. A bare edge answers `edge_full` and names another, and each round draws anew. It was not changed: the map marks such an edge as `spent`, like one that may still have room for victims.
+
 **Tests.** `Admitting.AServerOnABareMountPointHasNoRoomForAnybody` and the four of `ThreeNodes`.
