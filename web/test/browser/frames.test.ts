@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
 import { READING_MS } from "../../player/core/other-place.js";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
+import { launchBrowser, launchChromium, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
 const COVER = `<button hidden style="position: fixed; inset: 0; width: 100%; height: 100%"
@@ -125,7 +125,7 @@ async function assertGivenUp(view: Frame, student: string): Promise<void> {
   assert((await storedSeconds(student)) < 40);
 }
 
-for (const [name, launch] of Object.entries({ Chromium: launchBrowser, Firefox: launchFirefox })) {
+for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
   describe(`in ${name}`, () => {
     let browser: Browser;
     before(async () => (browser = await launch()));

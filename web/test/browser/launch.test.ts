@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
 import { Cluster } from "./cluster.js";
 import { type Link, Platform } from "./platform.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
 let platform: Platform;
@@ -101,29 +101,33 @@ after(async () => {
   await cluster?.stop();
 });
 
-test("a launch in a course page's frame plays through one address, and resumes", async () => {
-  const [viewer, frame] = await launch("ada", { course: "17", lecture: algebra });
-  assert.equal(frame.url(), `${site}/?lecture=${algebra}`);
-  await frame.locator("#start").click();
-  await until(frame, () => painted.length > 50);
-  const edge = (await frame.evaluate(() => player.diagnostics?.edge))!;
-  assert(`https://${edge}`.startsWith(`${site}/edges/`), edge);
+test(
+  "a launch in a course page's frame plays through one address, and resumes",
+  chromiumOnly("a click in another site's frame"),
+  async () => {
+    const [viewer, frame] = await launch("ada", { course: "17", lecture: algebra });
+    assert.equal(frame.url(), `${site}/?lecture=${algebra}`);
+    await frame.locator("#start").click();
+    await until(frame, () => painted.length > 50);
+    const edge = (await frame.evaluate(() => player.diagnostics?.edge))!;
+    assert(`https://${edge}`.startsWith(`${site}/edges/`), edge);
 
-  await cluster.kill(edge.split("/").at(-1)!);
-  await until(frame, () => painted.length > 200);
-  assert.notEqual(await frame.evaluate(() => player.diagnostics?.edge), edge);
-  assert(await frame.evaluate(() => painted.every((seen, index) => seen.pixels === index)));
-  await frame.evaluate(() => player.pause());
-  await until(frame, () => player.diagnostics?.saved === player.currentTime);
-  const place = await frame.evaluate(() => Math.round(player.currentTime * 25));
-  await viewer.close();
+    await cluster.kill(edge.split("/").at(-1)!);
+    await until(frame, () => painted.length > 200);
+    assert.notEqual(await frame.evaluate(() => player.diagnostics?.edge), edge);
+    assert(await frame.evaluate(() => painted.every((seen, index) => seen.pixels === index)));
+    await frame.evaluate(() => player.pause());
+    await until(frame, () => player.diagnostics?.saved === player.currentTime);
+    const place = await frame.evaluate(() => Math.round(player.currentTime * 25));
+    await viewer.close();
 
-  const [again, other] = await launch("ada", { course: "17", query: `?lecture=${algebra}` });
-  await other.locator("#start").click();
-  await until(other, () => painted.length > 0);
-  assert.equal(await other.evaluate(() => painted[0]?.frame), place);
-  await again.close();
-});
+    const [again, other] = await launch("ada", { course: "17", query: `?lecture=${algebra}` });
+    await other.locator("#start").click();
+    await until(other, () => painted.length > 0);
+    assert.equal(await other.evaluate(() => painted[0]?.frame), place);
+    await again.close();
+  },
+);
 
 test("a launch opens its own course alone, whatever the link names", async () => {
   const [viewer, frame] = await launch("bob", { course: "17", lecture: history });

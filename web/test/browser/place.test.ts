@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:30.000\nAn early cue\n";
 
@@ -295,39 +295,47 @@ test("a `start` that is set with the lecture applies to it", async (t) => {
   await viewer.page.getByText("Play from 1:30").waitFor();
 });
 
-test("a tap on the hidden seek bar only brings the controls back", async (t) => {
-  const attributes = `lecture="3" token="${await newToken()}"`;
-  const viewer = await embed(t, attributes, { width: 390, touch: true });
-  await viewer.page.locator("#start").tap();
-  await viewer.page.getByLabel("Full screen").tap();
-  await viewer.until(() => document.fullscreenElement);
-  const { x, y, width } = (await viewer.page.getByLabel("Position").boundingBox())!;
-  const barOpacity = (wanted: string): boolean =>
-    getComputedStyle(player.shadowRoot!.querySelector("#bar")!).opacity === wanted;
-  await viewer.until(barOpacity, "0");
-  await viewer.page.touchscreen.tap(x + width / 2, y + 12);
-  await viewer.until(barOpacity, "1");
-  await viewer.watch(10);
-  assert.deepEqual(await viewer.runStarts(false), [0]);
-  await viewer.page.touchscreen.tap(x + width / 2, y + 12);
-  await viewer.until(() => player.currentTime > 1700);
-});
+test(
+  "a tap on the hidden seek bar only brings the controls back",
+  chromiumOnly("touch"),
+  async (t) => {
+    const attributes = `lecture="3" token="${await newToken()}"`;
+    const viewer = await embed(t, attributes, { width: 390, touch: true });
+    await viewer.page.locator("#start").tap();
+    await viewer.page.getByLabel("Full screen").tap();
+    await viewer.until(() => document.fullscreenElement);
+    const { x, y, width } = (await viewer.page.getByLabel("Position").boundingBox())!;
+    const barOpacity = (wanted: string): boolean =>
+      getComputedStyle(player.shadowRoot!.querySelector("#bar")!).opacity === wanted;
+    await viewer.until(barOpacity, "0");
+    await viewer.page.touchscreen.tap(x + width / 2, y + 12);
+    await viewer.until(barOpacity, "1");
+    await viewer.watch(10);
+    assert.deepEqual(await viewer.runStarts(false), [0]);
+    await viewer.page.touchscreen.tap(x + width / 2, y + 12);
+    await viewer.until(() => player.currentTime > 1700);
+  },
+);
 
-test("with autoplay blocked, the lecture waits for a click and nothing is saved", async (t) => {
-  const token = await newToken();
-  // Anything that the test runs in the page counts as a click, so the page plays by itself.
-  const script = `addEventListener("ready", () => {
+test(
+  "with autoplay blocked, the lecture waits for a click and nothing is saved",
+  chromiumOnly("a page that has had no click"),
+  async (t) => {
+    const token = await newToken();
+    // Anything that the test runs in the page counts as a click, so the page plays by itself.
+    const script = `addEventListener("ready", () => {
     player.play();
     setTimeout(() => console.log("waited"), 2000);
   }, true)`;
-  const viewer = await embed(t, `lecture="${lecture}" token="${token}"`, { script });
-  await viewer.page.waitForEvent("console", (message) => message.text() === "waited");
-  await viewer.page.getByText("wants a click").waitFor();
-  assert.deepEqual(await viewer.runStarts(), []);
-  assert.equal(await storedSeconds(token, lecture), null);
-  await viewer.play();
-  await viewer.page.getByText("wants a click").waitFor({ state: "detached" });
-});
+    const viewer = await embed(t, `lecture="${lecture}" token="${token}"`, { script });
+    await viewer.page.waitForEvent("console", (message) => message.text() === "waited");
+    await viewer.page.getByText("wants a click").waitFor();
+    assert.deepEqual(await viewer.runStarts(), []);
+    assert.equal(await storedSeconds(token, lecture), null);
+    await viewer.play();
+    await viewer.page.getByText("wants a click").waitFor({ state: "detached" });
+  },
+);
 
 async function assertNothingOldShows({ page }: Viewer): Promise<void> {
   await page.getByText("An early cue").waitFor({ state: "hidden" });

@@ -7,7 +7,7 @@ import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { BARS, Cluster } from "./cluster.js";
 import { useExactLink } from "./exact-link.js";
-import { launchBrowser, type PageOptions, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, type PageOptions, Viewer } from "./viewer.js";
 
 const [SMALLEST, SHARPEST] = [480, 1920];
 
@@ -108,7 +108,7 @@ async function widthsAfter(viewer: Viewer, act: () => void): Promise<number[]> {
   return [...new Set(since.map(({ width }) => width))];
 }
 
-const chromiumOnly = { skip: process.env.TEST_BROWSER === "firefox" };
+const slowLink = chromiumOnly("a slow link");
 
 test("a pause just after the start sharpens, and Play goes on sharp from the next frame", async (t) => {
   const viewer = await open(t);
@@ -171,27 +171,23 @@ test("scrubbing before the first play shows the place, and saves nothing", async
   assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
 });
 
-test(
-  "on 5 Mbit/s slides sharpen within 5 s, and stay so at another speed",
-  chromiumOnly,
-  async (t) => {
-    const viewer = await open(t, { script: `(${useExactLink.toString()})(5000, 40)` });
-    await viewer.play();
-    await viewer.until((width) => painted.at(-1)!.width === width, SHARPEST);
-    const first = await viewer.page.evaluate(
-      (sharp) => painted.find(({ width }) => width === sharp)!,
-      SHARPEST,
-    );
-    t.diagnostic(`sharp from frame ${first.frame}, longest wait ${await viewer.longestWait()} ms`);
-    assert(first.frame < 5 * 25, `only from frame ${first.frame}`);
-    assert.deepEqual(await widthsAfter(viewer, () => (player.playbackRate = 1.5)), [SHARPEST]);
-    await pause(viewer);
-    assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
-    assert.deepEqual(await viewer.runStarts(), [0]);
-  },
-);
+test("on 5 Mbit/s slides sharpen within 5 s, and stay so at another speed", slowLink, async (t) => {
+  const viewer = await open(t, { script: `(${useExactLink.toString()})(5000, 40)` });
+  await viewer.play();
+  await viewer.until((width) => painted.at(-1)!.width === width, SHARPEST);
+  const first = await viewer.page.evaluate(
+    (sharp) => painted.find(({ width }) => width === sharp)!,
+    SHARPEST,
+  );
+  t.diagnostic(`sharp from frame ${first.frame}, longest wait ${await viewer.longestWait()} ms`);
+  assert(first.frame < 5 * 25, `only from frame ${first.frame}`);
+  assert.deepEqual(await widthsAfter(viewer, () => (player.playbackRate = 1.5)), [SHARPEST]);
+  await pause(viewer);
+  assert.deepEqual(await widthsAfter(viewer, () => void player.play()), [SHARPEST]);
+  assert.deepEqual(await viewer.runStarts(), [0]);
+});
 
-test("a link too slow for the sharp video still gets a sharp pause", chromiumOnly, async (t) => {
+test("a link too slow for the sharp video still gets a sharp pause", slowLink, async (t) => {
   const viewer = await open(t);
   await slowDown(viewer, 600);
   await viewer.play();

@@ -49,9 +49,15 @@ export function launchFirefox(): Promise<Browser> {
   });
 }
 
+const IN_FIREFOX = process.env.TEST_BROWSER === "firefox";
+
+/** The options of a test that needs what Playwright cannot do in Firefox. */
+export function chromiumOnly(need: string): { skip: string | false } {
+  return { skip: IN_FIREFOX && `it needs ${need}` };
+}
+
 export function launchBrowser(): Promise<Browser> {
-  if (process.env.TEST_BROWSER === "firefox") return launchFirefox();
-  return launchChromium();
+  return IN_FIREFOX ? launchFirefox() : launchChromium();
 }
 
 /** `ignoreDefaultArgs` are Playwright's, some of which turn off what a student's browser does. */
