@@ -34,6 +34,7 @@
 #define ACCEPT_ANY_PROPOSAL 9
 #define COUNT_A_REFUSAL_AS_A_VOTE 10
 #define REPLACE_WHAT_WAS_HEARD_IN_A_PAUSE 11
+#define TAKE_AN_OFFER_FOR_ANY_SAVE 12
 #ifndef BUG
 #define BUG NO_BUG
 #endif
@@ -60,8 +61,9 @@ typedef Edge {
   mtype step = IDLE;
   /* The connection. */
   bit device; byte epoch; byte offer; byte latest;
+  short offered; /* The other device's save that it was told of with `offer`. */
   /* The save in hand. */
-  byte sequence; bit claim; byte replaces; byte tries;
+  byte sequence; bit claim; byte replaces; byte tries; bit took_up;
   /* The store's client. `stored` is what the votes so far add up to. */
   Record request; Record stored; bit votes; bit proposed; bit refused
 };
@@ -144,7 +146,7 @@ inline tidy() {
     :: SPENT && (edge[i].step == IDLE || edge[i].step == OFFER || edge[i].step == SUPERSEDED) ->
       edge[i].step = IDLE; edge[i].device = 0; edge[i].epoch = 0; edge[i].offer = 0;
       edge[i].latest = 0; edge[i].sequence = 0; edge[i].claim = 0; edge[i].tries = 0;
-      edge[i].replaces = 0; clear(edge[i].stored)
+      edge[i].replaces = 0; edge[i].offered = 0; edge[i].took_up = 0; clear(edge[i].stored)
     :: else
     fi
   }
@@ -156,7 +158,9 @@ inline tidy() {
 #define ME edge[e]
 #define OWN TICKET(ME.epoch, ME.device)
 #define OUTRANKED (ME.stored.owner != 0 && HOLDER(ME.stored.owner) != ME.device)
-#define UNKNOWN_RIVAL (OUTRANKED && ME.stored.sequence != ME.replaces)
+#define TOOK_UP_OFFER (ME.took_up && ME.offered != 0 && \
+  (ME.offered == RANK(ME.stored) || BUG == TAKE_AN_OFFER_FOR_ANY_SAVE))
+#define UNKNOWN_RIVAL (OUTRANKED && !TOOK_UP_OFFER && ME.stored.sequence != ME.replaces)
 
 inline submit(next) { ME.step = next; clear(ME.stored) }
 
@@ -172,7 +176,7 @@ inline drop_votes(k) {
 inline drop_request() { clear(ME.request); ME.proposed = 0; drop_votes(e) }
 
 inline finish() {
-  ME.step = IDLE; ME.sequence = 0; ME.claim = 0; ME.replaces = 0; ME.tries = 0;
+  ME.step = IDLE; ME.sequence = 0; ME.claim = 0; ME.replaces = 0; ME.tries = 0; ME.took_up = 0;
   clear(ME.stored); drop_request()
 }
 
@@ -200,7 +204,7 @@ inline choose_ticket(a, b) {
 
 inline seek_ticket() {
   if
-  :: (OUTRANKED || ME.epoch == 0) && ME.claim ->
+  :: ((OUTRANKED && !TOOK_UP_OFFER) || ME.epoch == 0) && ME.claim ->
     if
     :: ME.offer > ME.epoch && ME.offer >= EPOCH(HIGHEST(ME.stored)) -> ME.step = OFFER
     :: else -> take_ticket(CLAIM)
@@ -228,6 +232,7 @@ inline hear() {
     :: else
     fi
   :: ME.step == OFFER ->
+    ME.offered = (OUTRANKED -> RANK(ME.stored) : 0);
     if
     :: IT.claiming || BUG == TAKE_UP_TICKET_WHILE_PAUSED -> IT.epoch = MAX(IT.epoch, ME.offer)
     :: else
@@ -326,7 +331,7 @@ inline vote(r) {
   choose_ticket(a, b) }
 
 inline connect(d) {
-  ME.device = d; ME.epoch = 0; ME.offer = 0; ME.latest = 0
+  ME.device = d; ME.epoch = 0; ME.offer = 0; ME.offered = 0; ME.latest = 0
 }
 
 /* The device. */
@@ -355,6 +360,7 @@ inline send(d) {
   witness[d * 16 + device[d].sequence] = heard[d];
   ME.sequence = device[d].sequence; ME.claim = device[d].claiming;
   ME.replaces = (ME.claim -> 0 : device[d].replaces);
+  ME.took_up = ME.offer != 0 && device[d].epoch == ME.offer;
   ME.latest = MAX(ME.latest, ME.sequence); ME.epoch = MAX(ME.epoch, device[d].epoch);
   if
   :: ME.epoch != 0 -> write()

@@ -71,7 +71,7 @@ struct Totals {
 
 class Race {
  public:
-  Race(std::uint32_t seed, bool foreign_tickets)
+  Race(std::uint32_t seed, bool foreign_tickets, int devices = 0)
       : seed_(seed), foreign_tickets_(foreign_tickets), world_(seed), random_(seed) {
     for (const Address& address : kReplicas) {
       replicas_.emplace_back(world_, address, std::vector(1, kReplicas));
@@ -79,7 +79,7 @@ class Race {
     for (const char* name : {"e0", "e1", "e2"}) {
       sites_.emplace_back(world_.host(name), ledger_).restart(random_());
     }
-    for (int count = any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
+    for (int count = devices != 0 ? devices : any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
       devices_.emplace_back(world_.host(fmt::format("d{}", count)), ledger_, random_());
     }
   }
@@ -105,6 +105,27 @@ class Race {
     totals.acknowledgements += ledger_.acknowledgements();
     totals.takeovers += ledger_.takeovers();
     for (const Device& device : devices_) totals.superseded += device.times_superseded();
+  }
+
+  // With no fault, two devices start `apart` on a lecture that a third has saved.
+  void expect_both_to_be_saved(Duration distance, Duration apart, bool same_edge) {
+    run_until([&] { return all_serve(); });
+    const auto play = [&](Device& device, const Address& edge) {
+      device.host().set_distance(distance);
+      device.start(edge, /*reloaded=*/false, /*continues=*/false);
+      device.save(++last_position_);
+    };
+    const auto is_saved = [](Device& device) { return device.saver().acknowledged().has_value(); };
+    play(devices_[0], "e0");
+    ASSERT_TRUE(run_until([&] { return is_saved(devices_[0]); }));
+    devices_[0].pause();
+    play(devices_[1], "e1");
+    world_.run_for(apart);
+    play(devices_[2], same_edge ? "e1" : "e2");
+    const Time began = world_.now();
+    run_until([&] { return is_saved(devices_[1]) && is_saved(devices_[2]); });
+    EXPECT_LT((world_.now() - began) / 1ms, (14 * distance + 300ms) / 1ms);
+    EXPECT_EQ(ledger_.judge(), std::vector<std::string>());
   }
 
  private:
@@ -252,6 +273,15 @@ void run_races(bool foreign_tickets) {
 TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races(false); }
 
 TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races(true); }
+
+TEST(Ownership, TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips) {
+  for (std::uint32_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    const Duration distance = seed / 100 * 25ms;
+    Race(seed, /*foreign_tickets=*/false, /*devices=*/3)
+        .expect_both_to_be_saved(distance, seed % 50 * distance / 25, seed % 100 < 50);
+  }
+}
 
 }  // namespace
 }  // namespace convoy::testing

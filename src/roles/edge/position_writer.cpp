@@ -84,7 +84,7 @@ void PositionWriter::judge_write(Time now, const PositionRecord& written) {
 }
 
 void PositionWriter::seek_ticket(Time now) {
-  if ((has_rival() || epoch_ == 0) && in_hand_->claim) {
+  if (((has_rival() && !took_up_offer()) || epoch_ == 0) && in_hand_->claim) {
     if (offer_ > epoch_ && stored_.highest_ticket() == Ticket{offer_, viewing_})
       return offer_ticket(now);
     return take_ticket(now, &PositionWriter::offer_ticket);
@@ -114,13 +114,20 @@ void PositionWriter::keep_offer(Time now) {
 void PositionWriter::offer_ticket(Time now) {
   offer_ = highest_epoch_;
   const PositionRecord rival = has_rival() ? stored_ : ticket_alone({});
-  finish(now, wire::Ticket{in_hand_->sequence, offer_, rival.place(),
-                           store::version_for_players(rival)});
+  offered_version_ = store::version_for_players(rival);
+  finish(now, wire::Ticket{in_hand_->sequence, offer_, rival.place(), offered_version_});
 }
 
 // The first try may be too low. It then costs what a read would, and its answer tells the next.
 void PositionWriter::take_ticket(Time now, Step granted) {
   if (++tickets_tried_ > kMostTickets) return fail(now);
+  if (tickets_tried_ <= 2) return write_ticket(now, granted);
+  // Another writer is at work. This round leaves its ticket the highest for as long as a save
+  // takes.
+  submit(now, ticket_alone({}), [=, this](Time then) { write_ticket(then, granted); });
+}
+
+void PositionWriter::write_ticket(Time now, Step granted) {
   const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
   const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
   const Ticket ticket{clock == 0 ? above : store::signed_from(std::max(above, clock), key_),
@@ -162,8 +169,14 @@ bool PositionWriter::has_rival() const {
 }
 
 bool PositionWriter::has_unknown_rival(Time now) const {
-  return has_rival() && !had_displaced_it(now) &&
+  return has_rival() && !took_up_offer() && !had_displaced_it(now) &&
          in_hand_->replaces != store::version_for_players(stored_);
+}
+
+// That holds though the ticket is void by now. Were it offered another, two devices would go on
+// voiding each other's while those are on their way.
+bool PositionWriter::took_up_offer() const {
+  return in_hand_->epoch == offer_ && offered_version_ == store::version_for_players(stored_);
 }
 
 // A viewing whose ticket for this record is above a save's had displaced that save in the history

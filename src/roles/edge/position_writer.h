@@ -35,6 +35,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void keep_offer(Time now);
   void offer_ticket(Time now);
   void take_ticket(Time now, Step granted);
+  void write_ticket(Time now, Step granted);
   void submit(Time now, const PositionRecord& record, std::function<void(Time)> next);
   void note(const PositionRecord& record);
   void fail(Time now);
@@ -44,6 +45,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   bool has_rival() const;
   // The same, unless the viewing has shown that it played after that one.
   bool has_unknown_rival(Time now) const;
+  // Whether the player was offered the stored save here, and played on.
+  bool took_up_offer() const;
   bool had_displaced_it(Time now) const;
   // What the clock said at that moment, or 0.
   std::uint64_t epoch_at(Time now, Time moment) const;
@@ -60,6 +63,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   std::uint64_t highest_epoch_ = 0;
   std::uint64_t epoch_ = 0;  // Of the ticket to propose under, or 0. The replicas judge it.
   std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.
+  std::uint64_t offered_version_ = 0;  // Of the rival's save that the player was told of with it.
   // The viewing's latest save that this edge knows of. Under a new ticket, an earlier one would
   // hide it.
   std::pair<std::uint64_t, Frame> latest_;
