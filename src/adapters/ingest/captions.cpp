@@ -169,6 +169,9 @@ const regex kHasOrders(R"(\[Script Info\]|^\[\d+\]\[\d*\])");
 
 // Decoding would also take "<int>" for markup, so what is read here anyway is copied.
 Cues converted(Arguments arguments, const fs::path& scratch, const std::string& codec = "") {
+  // If a cue began before the recording, FFmpeg would make every cue later by that much.
+  constexpr std::int64_t kDayMs = 86'400'000;
+  append(arguments, {"-output_ts_offset", fmt::format("{}ms", kDayMs)});
   const fs::path output = scratch / "converted.txt";
   const bool subrip = codec == "subrip" || codec == "text";
   append(arguments, {"-c:s", subrip || codec == "webvtt" ? "copy" : "webvtt"});
@@ -177,7 +180,12 @@ Cues converted(Arguments arguments, const fs::path& scratch, const std::string& 
   std::string text = read_text(output, kMaxCaptionBytes);
   for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, stand_in, sign);
   // A last cue that has no end, as in SAMI, gets one after over a thousand hours.
-  return parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 24:"));
+  Cues cues = parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 48:"));
+  for (Cue& cue : cues) {
+    cue.begin_ms = std::max(cue.begin_ms, kDayMs) - kDayMs;
+    cue.end_ms = std::max(cue.end_ms, kDayMs) - kDayMs;
+  }
+  return cues;
 }
 
 // For cues whose text has not come through parse_captions.

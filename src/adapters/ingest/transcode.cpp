@@ -68,7 +68,7 @@ std::string picture_graph(const Source& source, const std::vector<Rung>& ladder)
           : fmt::format("[late];color=black:s={}x{}:r={}[black];[black][late]overlay", canvas.width,
                         canvas.height, kFramesPerSecond);
   std::string graph = fmt::format(
-      "[0:{0}]split[all][count];[count]crop=2:2:0:0[seen];"
+      "[0:{0}]split[all][count];[count]crop=2:2:0:0:exact=1[seen];"
       "[all]{2}fps={1}:eof_action=pass,"
       "scale=w='max(2,2*round(min({3},{4}*dar+1)/2-0.01))':"
       "h='max(2,2*round(min({4},{3}/dar+1)/2-0.01))':eval=frame:flags=bicubic{5},"

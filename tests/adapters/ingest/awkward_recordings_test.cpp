@@ -399,6 +399,30 @@ TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsName
               HasSubstr("00:00:01.000 --> 00:00:02.000\nBonjour"));
 }
 
+TEST_F(AwkwardRecordingTest, CaptionsStayInStepWhenATrimFallsWithinTheFirstCue) {
+  write_file(scratch / "a.srt",
+             "1\n00:00:01,000 --> 00:00:05,000\nfirst\n\n"
+             "2\n00:00:06,000 --> 00:00:07,000\nsecond\n");
+  const fs::path whole =
+      make("whole.mp4", "-f lavfi -i color=s=96x54:r=25:d=8 -i " + (scratch / "a.srt").string() +
+                            " -g 25 -bf 0 -c:s mov_text");
+  for (const std::string codec : {"srt", "ass", "webvtt"}) {
+    const Lecture lecture =
+        add(make(codec + ".mkv", "-ss 4 -i " + whole.string() + " -map 0 -c copy -c:s " + codec));
+    EXPECT_THAT(folder.read(lecture.id, lecture.captions.at(0).file),
+                ::testing::AllOf(HasSubstr("00:00:00.000 --> 00:00:01.000\nfirst"),
+                                 HasSubstr("00:00:02.000 --> 00:00:03.000\nsecond")))
+        << codec;
+  }
+}
+
+TEST_F(AwkwardRecordingTest, ColourMayBeSharedByFourPixelsInARowAsInNtscDv) {
+  for (const std::string codec : {"dvvideo -pix_fmt yuv411p", "ffv1 -pix_fmt yuv410p"}) {
+    convert(talk("a.avi", 3, "-s 720x480 -r 30000/1001 -c:a pcm_s16le -c:v " + codec));
+    expect_in_step({2});
+  }
+}
+
 TEST_F(AwkwardRecordingTest, AWindowThatChangesShapeIsFittedBetweenBars) {
   const auto white = [&](const std::string& size) {
     return read_file(make("part.h264", "-f lavfi -i color=white:d=1:s=" + size + " -bf 0"));
