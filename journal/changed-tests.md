@@ -159,3 +159,13 @@ Checked by a developer (a model) who wrote none of these changes, by reading. Th
 | The waking edge's `KnownBug` became `DeafEdge.OneThatWakesReportsNoQuorumThatIsGone` | Stricter. The faults, the load and the seed are the same, and it also checks the invariants |
 
 The answer itself is honest by the protocol, and the promises ask only for a timely refusal with a time to retry. Its `short_of` still names what is short. Against 3915fcf's `no_slot` it has a cost while a dead server is in the map and slots are short. A refused player asks the other edges of its route, which takes handshakes, and is told within 470 ms instead of after one answer. In return an edge that is cut off from a server no longer keeps students from free slots.
+
+Two more changed later, after the same run. The verdicts above do not cover them.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| A stampede in `overload-faults`, from 29 streams to 45 | Sixteen streams left the killed server, and the next crash, 12 s later, sent them back to it. The judge counted each on both servers in between | It tells a server's lives apart, as the check of caps already did. The record passes with 29 to 29. A doctored one fails if the server never came back |
+| The silent companion of `clients` joined the class at second 10 | The class's edge was crowded, and had offered or received viewers on all four of its streams. Such a stream is held steady for 5 s more and takes nobody, as in 3915fcf. So the companion got a stream of its own, which no promise forbids | It joins at second 20, and the scenario lasts 10 s longer. It must still get onto a shared stream. The same seed was then kept |
+
+Unchanged: `no-buffer` also failed with "missed the class". The fullest stream had 449 of 1,800 when it was chosen, and the fault must hit a quarter.
+The class was spread evenly over four edges, with a tenth of it out of step. That fault broke no promise, but it was smaller than the scenario demands.

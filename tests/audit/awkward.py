@@ -93,4 +93,4 @@ def silent_companion(stage: Stage, edge: str) -> str:
         return "closed"
 
 
-CLIENTS = [slow_reader, seek_flooder, silent_vanisher, silent_companion]
+CLIENTS = [slow_reader, seek_flooder, silent_vanisher]

@@ -58,7 +58,7 @@ def streams_around(
     staying = list(until_moved(fault, victims))
     spans, whole = stream_spans(staying), stream_spans(everyone)
     lost = {hit.stream for _, hit in hits_of(fault, staying)}
-    before = {stream: slots for (stream, _), (_, _, slots) in spans.items() if stream in lost}
+    before = {stream: slots for (stream, _, _), (_, _, slots) in spans.items() if stream in lost}
     opened = [[a, a + OPENING, n] for a, _, n in map(whole.__getitem__, spans) if a > fault.time]
     after = max(most_at_once(some, fault.time, end) for some in (list(spans.values()), opened))
     return sum(before.values()), after
@@ -93,7 +93,7 @@ def check_fault(fault: Fault, viewers: list[Findings]) -> list[Violation]:
 
 def check_caps(viewers: list[Findings], slots: int, end: float) -> list[Violation]:
     by_server = defaultdict(list)
-    for (_, server), span in stream_spans(replace(v, streams=v.stays) for v in viewers).items():
+    for (_, server, _), span in stream_spans(viewers).items():
         by_server[server].append(span)
     peaks = {server: most_at_once(spans, 0, end) for server, spans in by_server.items() if server}
     return [Violation("cap", 0, f"{s} fed {n:g} streams") for s, n in peaks.items() if n > slots]

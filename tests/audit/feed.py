@@ -14,7 +14,7 @@ from record import (
 
 
 def follow_socket(events: list[Event], history: History, found: Findings) -> list[Run]:
-    lecture, server, life, acted, end = -1, "", "", False, history.end
+    lecture, server, life, acted, end = -1, "", 0, False, history.end
     due: int | None = None
     runs = [run := Run(FRAME_RATE, end=end)]
     for time, kind, values in events:
@@ -33,14 +33,13 @@ def follow_socket(events: list[Event], history: History, found: Findings) -> lis
             if due == LECTURE_FRAMES:
                 run.end = time
             slots = run.nominal / FRAME_RATE
-            found.streams.setdefault((values[1], server), [time, time, slots])[1] = time
-            found.stays.setdefault((values[1] + life, server), [time, time, slots])[1] = time
+            found.streams.setdefault((values[1], server, life), [time, time, slots])[1] = time
         elif kind in ACTIONS:
             lecture, acted = int(values[0]) if kind == "play" else lecture, True
         elif kind in ("absorbed", "refused"):
             acted = False
         elif kind == "served_by":
-            server, life = values[1], f" in life {history.returns(values[1], time)}"
+            server, life = values[1], history.returns(values[1], time)
         elif kind == "rewound":
             due = int(values[0])
         elif kind == "feed_halted" or (kind == "feed_started" and values[3] == "false"):

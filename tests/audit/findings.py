@@ -11,7 +11,8 @@ START_LIMIT = 0.5
 RECOVERY_LIMIT = 3.0
 BACK_OFF_LIMIT = 10.0  # Whoever was turned away must ask again this soon after they may.
 
-Stream = tuple[str, str]  # Its id and its server.
+# Its id, its server, and how often that had come back: a stream may leave a failed one and return.
+Stream = tuple[str, str, int]
 
 
 class Violation(NamedTuple):
@@ -69,8 +70,6 @@ class Findings:
     recovery_waits: list[float] = field(default_factory=list)
     acknowledgements: list[float] = field(default_factory=list)
     streams: dict[Stream, list[float]] = field(default_factory=dict)  # First, last, and its slots.
-    # The same, with a key of its own for a stream that returns to a server which had failed.
-    stays: dict[Stream, list[float]] = field(default_factory=dict)
     readable: dict[int, set[int]] = field(default_factory=dict)  # What a "continue" may find.
     edges: list[tuple[float, str]] = field(default_factory=list)  # From when each served them.
     losses: list[tuple[float, str]] = field(default_factory=list)  # Of the feed, with the cause.

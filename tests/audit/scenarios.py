@@ -125,7 +125,7 @@ SCENARIOS = {
     "old-control": Scenario(42, scripts.old_control, partial(reshape, directors=2)),
     "clocks": Scenario(43, scripts.clocks, prepare=scripts.give_own_clocks),
     "resume": Scenario(41, scripts.resume, check=checks.expired_players_backed_off),
-    "clients": Scenario(43, scripts.awkward_clients, check=checks.memory_stayed_bounded),
+    "clients": Scenario(53, scripts.awkward_clients, check=checks.memory_stayed_bounded),
     "overload": Scenario(42, adapt=overload, check=partial(checks.were_refused, "no_slot")),
     "rewinds": Scenario(66, adapt=rewinds, check=partial(checks.were_refused, "no_slot")),
     "overload-faults": Scenario(

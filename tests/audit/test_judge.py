@@ -252,6 +252,13 @@ class CrowdTest(unittest.TestCase):
         self.assertEqual(broken(restarted, returns=24), ["stream-1 fed 2 streams"])
         self.assertEqual(broken(CALM, returns=26), ["stream-1 fed 2 streams"])
 
+    def test_a_stream_that_returns_to_its_server_is_no_stampede(self) -> None:
+        back = added(honest(stream=1), event(26, "served_by", "edge", "stream-1"))
+        for until, broken in ((19, []), (None, ["1 streams became 2"])):
+            fault = replace(FAULT, until=until)
+            viewers = [judge_viewer("ada", back, History(31, [fault]))]
+            self.assertEqual([v.text for v in check_fault(fault, viewers)], broken)
+
     def test_companions_go_back_to_one_frame(self) -> None:
         for frames, broken in (((300, 300), 0), ((300, 351), 1)):
             viewers = [judge_viewer("ada", s.rewinding(frame), NO_QUORUM) for frame in frames]
