@@ -438,6 +438,26 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.cluster.json("lectures"), self.cluster.json("lectures", "--media", old))
         self.assertIn("not copied: 100000.", self.cluster.run("lectures", "copy", FORMAT_2, check=False).stderr)
 
+    def awaited_and_made_edits(self):
+        log = json.loads(self.store.request("GET", "lectures/changed").stdout)
+        description = json.loads(self.store.request("GET", "lectures/descriptions/100000").stdout)
+        return [closing["edit"] for closing in log["closings"]], description["lecture"]["edits"]
+
+    def test_nodes_await_no_closing_edit_that_lost_a_race(self):
+        self.cluster.run("ingest", self.recording("a", 1), "--course", "A", "--course", "B")
+        edit = ("lectures", "edit", 100000, "--remove-course", "B")
+        overtake = first("PUT descriptions", lambda: self.cluster.run(*edit) and None)
+        self.assertIn("not in the course", self.cluster.run(*edit, via=self.meddler(overtake), check=False).stderr)
+        awaited, made = self.awaited_and_made_edits()
+        self.assertEqual((awaited, len(made)), (made, 1))
+
+    def test_nodes_await_a_closing_edit_that_only_seemed_to_lose_a_race(self):
+        self.cluster.run("ingest", self.recording("a", 1), "--course", "A", "--course", "B")
+        overtake = first("PUT descriptions", "lose", lambda: self.cluster.run("lectures", "edit", 100000, "--title", "T") and None)
+        self.cluster.run("lectures", "edit", 100000, "--remove-course", "B", via=self.meddler(overtake))
+        awaited, made = self.awaited_and_made_edits()
+        self.assertEqual((awaited, len(made)), (made[:1], 2))
+
     def test_a_copy_that_another_folders_overtakes_says_so(self):
         overtake = first("PUT .*frames", lambda: self.cluster.run("lectures", "copy", COURSES) and None)
         result = self.cluster.run("lectures", "copy", FORMAT_2, via=self.meddler(overtake), check=False)

@@ -261,15 +261,20 @@ ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) cons
   }
 }
 
-void Bucket::announce(LectureId id, const std::function<void()>& write,
+void Bucket::announce(LectureId id, const std::function<bool()>& write,
                       std::optional<std::uint32_t> closing_edit) const {
   const std::uint32_t token = random_number();
   change_log([&](ChangeLog& log) { log.begin(token, id); });
   try {
-    write();
+    if (!write()) closing_edit.reset();
   } catch (const s3::Undecided& error) {
     throw UnknownOutcome(id, error.what());
   }
+  count_write(token, id, closing_edit);
+}
+
+void Bucket::count_write(std::uint32_t token, LectureId id,
+                         std::optional<std::uint32_t> closing_edit) const {
   try {
     const ChangeLog written =
         change_log([&](ChangeLog& log) { log.finish(token, id, closing_edit); });
@@ -303,8 +308,9 @@ bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) 
   // Another copy may have stored it during the upload, and an operator edited or removed it.
   bool created = false;
   announce(id, [&] {
-    if (claim_of(id) == kRemoved) return;
-    created = writer_.put_if(description_key(id), encode(lecture), std::nullopt);
+    created = claim_of(id) != kRemoved &&
+              writer_.put_if(description_key(id), encode(lecture), std::nullopt);
+    return created;
   });
   return created;
 }
@@ -326,12 +332,16 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
   std::set<std::string> files;  // That any description on the way has named.
   std::set<std::string> uploaded;
   bool overtaken = false;  // Perhaps only after a write whose answer was lost.
+  std::optional<std::uint32_t> closing_edit;
   Lecture lecture;
   try {
     for (bool written = false; !written; overtaken = true) {
       const s3::Object old = description(writer_, id);
       lecture = decode_lecture(id, old.bytes);
-      if (std::ranges::count(lecture.edits, token) != 0) break;
+      if (std::ranges::count(lecture.edits, token) != 0) {
+        if (closing_edit) count_write(random_number(), id, closing_edit);
+        break;
+      }
       files.merge(lecture.files());
       const Lecture before = lecture;
       edit(lecture);
@@ -342,9 +352,12 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         uploaded.insert(file);
         writer_.upload(file_key(id, file), draft.path() / file);
       }
-      announce(
-          id, [&] { written = writer_.put_if(description_key(id), encode(lecture), old.tag); },
-          shuts_out(before, lecture) ? std::optional(token) : std::nullopt);
+      closing_edit = shuts_out(before, lecture) ? std::optional(token) : std::nullopt;
+      const auto write = [&] {
+        written = writer_.put_if(description_key(id), encode(lecture), old.tag);
+        return written;
+      };
+      announce(id, write, closing_edit);
     }
   } catch (const UnknownOutcome&) {
     throw;
@@ -367,7 +380,12 @@ void Bucket::remove(LectureId id) const {
   for (const auto& [key, tag] : writer_.list(folder)) files.insert(key.substr(folder.size()));
   // No description has this edit.
   announce(
-      id, [&] { writer_.remove(description_key(id)); }, random_number());
+      id,
+      [&] {
+        writer_.remove(description_key(id));
+        return true;
+      },
+      random_number());
   discard(id, files);
 }
 
@@ -458,7 +476,11 @@ bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) co
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {
     // The removal may have come between create's look and its write.
-    if (created) announce(id, [&] { writer_.remove(description_key(id)); });
+    if (created)
+      announce(id, [&] {
+        writer_.remove(description_key(id));
+        return true;
+      });
     discard(id, lecture.files());
     return false;
   }

@@ -52,9 +52,13 @@ class Bucket : public Storage {
   // Throws Damaged if the store answers, but cannot give this object.
   std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
   s3::Object description(const s3::Client& client, LectureId id) const;
-  // Runs `write`, which changes the lecture's description, so that nodes learn of it.
-  void announce(LectureId id, const std::function<void()>& write,
+  // Runs `write`, which changes the lecture's description, so that nodes learn of it. They are told
+  // to await `closing_edit` only if it returns true.
+  void announce(LectureId id, const std::function<bool()>& write,
                 std::optional<std::uint32_t> closing_edit = {}) const;
+  // Only warns if it fails, as nodes go on reading a description whose write is not counted.
+  void count_write(std::uint32_t token, LectureId id,
+                   std::optional<std::uint32_t> closing_edit) const;
   ChangeLog change_log(const std::function<void(ChangeLog&)>& change) const;
   // Deletes those that `kept` does not name. It takes proof that no description ever will: that a
   // read lacks something is none, as a store may lag.
