@@ -175,9 +175,30 @@ std::optional<Source> survey_evened_sound(const Source& source, const Headers& h
   return evened;
 }
 
+// FFmpeg passes over the length that a WMV or WMA file states, if its size is far from the stated
+// one.
+void check_asf_size(const fs::path& file) {
+  constexpr std::string_view kPropertiesId = "\xA1\xDC\xAB\x8C\x47\xA9\xCF\x11\x8E\xE4";
+  constexpr std::size_t kSizeAt = 40;
+  constexpr std::size_t kFlagsAt = 88;
+  constexpr unsigned kLiveStream = 1;  // Its size and length mean nothing.
+  const std::uint64_t size = fs::file_size(file);
+  const std::string head = File(file, O_RDONLY).read(0, std::min<std::uint64_t>(size, 16 << 20));
+  const std::size_t at = head.find(kPropertiesId);
+  if (at == std::string::npos || at + kFlagsAt >= head.size()) return;
+  const auto* properties = reinterpret_cast<const unsigned char*>(head.data()) + at;
+  const std::uint64_t stated = boost::endian::load_little_u64(properties + kSizeAt);
+  if ((properties[kFlagsAt] & kLiveStream) != 0 || size >= stated) return;
+  throw std::runtime_error(
+      fmt::format("it is cut short: it should have {} bytes, and has {}", stated, size));
+}
+
 // Chapters and subtitles may end later than the recording, so a track's own length counts first.
 void check_length(const Source& source, const Headers& headers, bool damaged, Warnings& warnings) {
-  if (!headers.seconds) return;
+  if (!headers.seconds) {
+    if (headers.format == "asf") check_asf_size(source.file);
+    return;
+  }
   double declared = 0;
   for (const auto& track : {source.picture, source.sound}) {
     if (!track) continue;

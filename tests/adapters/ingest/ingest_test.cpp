@@ -190,6 +190,10 @@ TEST_F(IngestTest, TakesOtherContainers) {
   EXPECT_NEAR(add(scratch / "piped.wav").recording.frames, 75, 3);
   // As a browser records it: the header gives no length.
   EXPECT_NEAR(add(ordinary("a.webm", "-c:v libvpx -live 1 ")).recording.frames, 75, 3);
+  // The size that a live stream states means nothing.
+  std::string live = read_file(ordinary("live.wmv", "-seekable 0 "));
+  write_file(scratch / "live.wmv", live.replace(70, 4, 4, '\xFF'));
+  EXPECT_NEAR(add(scratch / "live.wmv").recording.frames, 75, 3);
 }
 
 TEST_F(IngestTest, NoiseFitsOneSlot) {
@@ -205,12 +209,14 @@ TEST_F(IngestTest, FileNamesStayFileNames) {
 }
 
 TEST_F(IngestTest, RefusesTruncatedFiles) {
-  const std::array<std::array<const char*, 3>, 5> cases{{
+  const std::array<std::array<const char*, 3>, 7> cases{{
       {"index-last.mp4", "", "not a whole video"},
       {"index-first.mp4", "-movflags faststart ", "cut short"},
       {"a.mkv", "", "cut short"},
       {"a.flv", "", "cut short"},
       {"a.mp3", "", "cut short"},
+      {"a.wmv", "", "cut short"},
+      {"a.wma", "-vn ", "cut short"},
   }};
   for (const auto& [name, options, reason] : cases) {
     SCOPED_TRACE(name);

@@ -1,0 +1,14 @@
+# An unfinished copy of a WMV or WMA file became a short lecture
+
+**State:** fixed
+**Cost:** none
+
+An independent tester (a model) found it. Of 20 s, 6 were stored, with exit 0 and no warning. 3915fcf does so too.
+
+**Cause.** FFmpeg passes over the header's length if the file's size is over 5% from the stated one, so there was no length to check.
+
+**Fix.** Where FFmpeg gives no length, a file that is smaller than its header states is refused. A live stream's header states nothing.
+
+**Test.** `IngestTest.RefusesTruncatedFiles` failed without the fix, for both kinds.
+
+The tester also noted that cut AVI, WAV, W64 and CAF files are kept with a warning, and not refused. That was not changed. One AVI whose uncopied part was zeros gave no warning, which was seen once and not followed up.
