@@ -84,7 +84,7 @@ The two deep checks of safety are still complete. They found nothing in 115 and 
 `tests/model/run` gives a model of two devices, two edges and three replicas to the model checker
 `spin`, which tries every order of their steps. Any step can be delayed and a write can miss a
 replica. A *fault* is a restart of an edge, a request that times out and arrives later, or a lost
-disk. The script also plants bugs in the model, and fails unless each is found: seven, and an eighth
+disk. The script also plants bugs in the model, and fails unless each is found, some only
 with `--deep`. These searches are complete, and find no counterexample:
 
 | Checks | Presses of play | Saves | Faults | States | Run by |

@@ -15,3 +15,4 @@ The tester suggested a random pause. That must outlast the rival's round trip, w
 
 **Tests.** `Ownership.TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips` failed in 275 of its 400 cases, and `Lockstep.TwoWritersThatRenewTogetherAreSoonBothAnswered` shows the second form.
 The model for `spin` has the new rule. With four saves it catches an edge that takes an offer for leave to displace any save.
+The sound model showed no counterexample in the first 183 million states of that search, which then ran out of its 30 GB. The searches of CI are complete, with 4% more states than before. The others of `--deep` were not run again.
