@@ -9,6 +9,15 @@ An independent tester (a model) found it, in trying an earlier fix. With retenti
 
 **Fix.** That fix is undone, and the script exits 0.
 
-**Left.** With `ERASED=1`, what the restore brings back is an erasure by 3915fcf, which tells no time either. That is [the known bug](went-back-supersedes-lone-device.md) for that release's records. No fix was tried for it.
+**An erasure.** With `ERASED=1`, what the restore brings back is an erasure by 3915fcf, whose epoch tells no time either.
 
-**Test.** The two tests of the undone fix, in [the other find](opening-makes-earlier-backup-win.md), cover the cause. None plays on afterwards.
+| Attempt | Result |
+|---|---|
+| A ticket from before the loss displaces any lower erasure | It mends the case, but a device then saves on over an erasure that 3915fcf's command made after the loss: `WentBackToAnEarlierRelease.ItGivesWayIfThatReleaseHasErasedHerSince` |
+| Replicas show such an erasure's day, and it gives way to a ticket of a later day, as [a save does](went-back-supersedes-lone-device.md) | Kept. Nothing stored changes. An answer that differs only in its day is written back, which 3915fcf's replicas and edges allow |
+
+**Left.** An erasure of the ticket's own day, as in the script, still supersedes the device until Play is pressed. No rule can mend that: the disks have the same bytes if the command ran after the loss, and then the device must stop saving.
+So does an earlier one if the lecture was opened on that day or since, as a record has only one day.
+
+**Tests.** The two tests of the undone fix, in [the other find](opening-makes-earlier-backup-win.md), cover the first cause. `WentBackToAnEarlierRelease.TheOnlyDeviceSavesOnOverAnErasureOfAnEarlierDay` fails without the second fix, and the test after it tries 300 seeded histories.
+`KnownBug.AnEarlierReleasesErasureOnOldDisksSupersedesTheOnlyDevice` shows the rest.

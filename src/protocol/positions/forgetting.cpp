@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <utility>
+
 #include "protocol/positions/clock_epoch.h"
 
 namespace convoy::store {
@@ -43,18 +45,18 @@ PositionRecord erasure_above(const std::vector<PositionRecord>& records, std::ui
 bool Forgetting::note_erasure(std::string_view key, const Value& value) {
   std::optional<PositionRecord> record = decode_value(value);
   if (!record) return false;
-  record->day = 0;
-  Value& known = erasures_.try_emplace(std::string(student_of(key)), kAbsent).first->second;
-  const Value before = known;
-  known = merged(known, encode_value(*record));
-  return known != before;
+  Erasure& known = erasures_[std::string(student_of(key))];
+  known.day = std::max(known.day, std::exchange(record->day, 0));
+  const Value before = known.tombstone;
+  known.tombstone = merged(before, encode_value(*record));
+  return known.tombstone != before;
 }
 
 void Forgetting::drop_erasures(const KeyRange& range) {
   erasures_.erase(erasures_.lower_bound(range.from), erasures_.lower_bound(range.to));
 }
 
-const Value* Forgetting::erasure_of(std::string_view key) const {
+const Forgetting::Erasure* Forgetting::erasure_of(std::string_view key) const {
   if (erasures_.empty() || is_erasure(key)) return nullptr;
   const auto found = erasures_.find(erasure_key(student_of(key)).student);
   return found == erasures_.end() ? nullptr : &found->second;
@@ -67,7 +69,7 @@ bool Forgetting::is_misdated(const PositionRecord& record) const {
 }
 
 Value Forgetting::kept(std::string_view key, const Value& value) const {
-  const Value* erasure = erasure_of(key);
+  const Erasure* erasure = erasure_of(key);
   if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
   std::optional<PositionRecord> record = decode_value(value);
   if (!record) return kAbsent;
@@ -81,8 +83,8 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
   if (written < expiry_.hide_before) record = ticket_alone(record->highest_ticket());
   if (erasure != nullptr) {
     record->day = 0;
-    const Value left = merged(encode_value(*record), *erasure);
-    if (left == *erasure) return kAbsent;
+    const Value left = merged(encode_value(*record), erasure->tombstone);
+    if (left == erasure->tombstone) return kAbsent;
     record = decode_value(left).value_or(*record);
   }
   if (misdated && !timed) record->ticket = {.epoch = epoch_of_day(expiry_.latest)};
@@ -98,8 +100,16 @@ Value Forgetting::accepted(std::string_view key, const Value& held, const Value&
 }
 
 Value Forgetting::shown(std::string_view key, const Value& value) const {
-  const Value* erasure = erasure_of(key);
-  return erasure == nullptr ? value : merged(value, *erasure);
+  const Erasure* erasure = erasure_of(key);
+  if (erasure == nullptr) return value;
+  PositionRecord record =
+      decode_value(merged(value, erasure->tombstone)).value_or(PositionRecord());
+  // Only its day tells an edge when an erasure with a counted epoch was made.
+  if (record.origin == PositionRecord::Origin::kLive && !record.place() &&
+      !tells_the_time(record.version.epoch)) {
+    record.day = std::max(record.day, erasure->day);
+  }
+  return encode_value(record);
 }
 
 }  // namespace convoy::store

@@ -46,10 +46,15 @@ class Forgetting {
   Value shown(std::string_view key, const Value& value) const;
 
  private:
-  bool is_misdated(const PositionRecord& record) const;
-  const Value* erasure_of(std::string_view key) const;
+  struct Erasure {
+    Value tombstone = kAbsent;  // With no day, so that it dates no record.
+    Day day = 0;
+  };
 
-  std::map<std::string, Value, std::less<>> erasures_;  // By erasure_key().student.
+  bool is_misdated(const PositionRecord& record) const;
+  const Erasure* erasure_of(std::string_view key) const;
+
+  std::map<std::string, Erasure, std::less<>> erasures_;  // By erasure_key().student.
   Expiry expiry_;
 };
 

@@ -186,10 +186,12 @@ bool PositionWriter::had_displaced_it(Time now) const {
   if (held <= stored_.version.epoch || !store::is_signed(held, key_)) return false;
   if (stored_.origin == PositionRecord::Origin::kRestored) return true;
   // An erasure's epoch is the student's, so it is signed for no lecture.
-  // An earlier release's save tells only its day.
-  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_) ||
-                                           stored_day_ < store::day_of_epoch(held)
-                                     : store::tells_the_time(stored_.version.epoch);
+  // An earlier release's save or erasure tells only its day, which its replicas do not show for
+  // an erasure.
+  const bool earlier_day = stored_day_ < store::day_of_epoch(held);
+  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_) || earlier_day
+                                     : store::tells_the_time(stored_.version.epoch) ||
+                                           (earlier_day && stored_day_ != 0);
   return timed && held < epoch_at(now, intact_since_);
 }
 

@@ -86,7 +86,17 @@ class TwoTabs : private PositionStore {
 
   // It counts the erasure's epoch up from her records.
   void erase_through_an_earlier_release() {
-    store.write(erasure_key("ada"), erasure_above({store.read(kAda).record.value()}));
+    store.write(erasure_key("ada"),
+                erasure_above({store.read(kAda).record.value_or(ticket_alone({}))}));
+  }
+
+  // A new second tab plays after it, today.
+  void go_back_to_an_earlier_releases_erasure(Day day) {
+    store.set_day(day);
+    erase_through_an_earlier_release();
+    store.set_day(kToday);
+    second = {3};
+    go_back_after_the_second_saves();
   }
 
   std::uint64_t clock() const {
@@ -196,6 +206,41 @@ TEST(KnownBug, AnEarlierReleasesSaveOnOldDisksSupersedesTheOnlyDevice) {
                           "superseded");
 }
 
+TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverAnErasureOfAnEarlierDay) {
+  for (const Day retention_days : {0, 90}) {
+    TwoTabs tabs(kToday - 1, retention_days);
+    tabs.go_back_to_an_earlier_releases_erasure(kToday - 1);
+    EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << retention_days;
+    EXPECT_EQ(tabs.store.place(), 50'125);
+  }
+}
+
+TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrErasedSince) {
+  for (std::uint32_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    TwoTabs tabs(kToday - 1, random_below(random, 2) == 0 ? 0 : 90);
+    tabs.go_back_to_an_earlier_releases_erasure(kToday - 1);
+    bool rival = false;
+    bool opened = false;
+    Tab old{8};
+    for (std::uint64_t steps = random_below(random, 5); steps > 0; --steps) {
+      const std::uint64_t kind = random_below(random, 6);
+      rival = rival || kind < 3;
+      opened = opened || kind == 3;
+      if (kind == 0) tabs.erase_through_an_earlier_release();
+      if (kind == 1) tabs.store.erase("ada", tabs.clock());
+      if (kind == 2) tabs.save_through_an_earlier_release(old, 70);
+      if (kind == 3) tabs.store.write(kAda, ticket_alone({signed_from(tabs.clock(), kAda), 9}));
+      if (kind == 4) tabs.store.restore(tabs.backup);
+      if (kind == 5) tabs.store.node("a0").start();
+      ASSERT_TRUE(tabs.store.run_until_ready({"a0"}));
+    }
+    // An opening moves the day, and then either answer may come.
+    if (opened && !rival) continue;
+    EXPECT_EQ(tabs.save(tabs.second, 50'125), !rival) << seed;
+  }
+}
+
 TEST(WentBackToAnEarlierRelease, ItGivesWayIfThatReleaseHasErasedHerSince) {
   TwoTabs tabs(kToday);
   tabs.erase_through_an_earlier_release();
@@ -203,12 +248,10 @@ TEST(WentBackToAnEarlierRelease, ItGivesWayIfThatReleaseHasErasedHerSince) {
   EXPECT_EQ(tabs.store.place(), std::nullopt);
 }
 
-// The disks then hold the same records as in the test above.
+// The disks then hold the same records as if it was made since.
 TEST(KnownBug, AnEarlierReleasesErasureOnOldDisksSupersedesTheOnlyDevice) {
   TwoTabs tabs(kToday);
-  tabs.erase_through_an_earlier_release();
-  tabs.second = {3};
-  tabs.go_back_after_the_second_saves();
+  tabs.go_back_to_an_earlier_releases_erasure(kToday);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tabs.save(tabs.second, 50'125)) << "superseded",
                           "superseded");
 }
