@@ -256,6 +256,14 @@ TEST(KnownBug, AnEarlierReleasesErasureOnOldDisksSupersedesTheOnlyDevice) {
                           "superseded");
 }
 
+// Its epoch is counted up from the old disks' ticket, and so tells a time before the loss.
+TEST(KnownBug, ADeviceSavesOnOverAnErasureThatAnEarlierReleasesCommandMadeSince) {
+  TwoTabs tabs;
+  tabs.erase_through_an_earlier_release();
+  EXPECT_EQ(tabs.store.place(), std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tabs.save(tabs.second, 50'125)) << "saved", "saved");
+}
+
 TEST_F(WentBack, OneReplicasRestartCostsNoTicket) {
   ASSERT_TRUE(save(second, 50'125));
   const std::uint64_t epoch = second.epoch;
