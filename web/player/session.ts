@@ -64,6 +64,8 @@ export class Session implements Environment {
   /** The viewing has met a saved place that the student must choose about. */
   private mustAsk = false;
   private readonly routeFetches = new RateLimit(3, 4000);
+  /** A viewing that a refusal has ended cannot move, so its position is no longer the student's. */
+  private soughtSinceStop = false;
   private closed = false;
   private frugal = false;
   private fetchingRoute = false;
@@ -124,7 +126,8 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    return this.viewing?.position ?? this.chosenFrame() ?? this.savedPosition;
+    const viewing = this.soughtSinceStop ? undefined : this.viewing;
+    return viewing?.position ?? this.chosenFrame() ?? this.savedPosition;
   }
 
   get speed(): number {
@@ -215,6 +218,7 @@ export class Session implements Environment {
   seek(frame: number): void {
     this.startAt(frame);
     this.sought = true;
+    this.soughtSinceStop = this.viewing?.stopped === true;
     this.options.sockets.onUsed(this);
     this.act((viewing) => viewing.seek(Math.round(frame)));
   }
@@ -384,6 +388,7 @@ export class Session implements Environment {
   private retire(): void {
     if (this.viewing) this.options.departures.add(this.record, this.viewing);
     this.viewing = undefined;
+    this.soughtSinceStop = false;
   }
 
   /** A viewing hears of it when it next needs frames, and may show what it has until then. */

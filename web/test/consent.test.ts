@@ -352,3 +352,34 @@ test("no order of clicks, links, players and devices loses a place that was not 
   }
   assert(displacements > SEEDS, `only ${displacements} places changed hands`);
 });
+
+describe("after a final refusal has ended a paused viewing", () => {
+  async function refused(page: Devices): Promise<Session> {
+    const session = await page.pausedAt(1000);
+    session.viewing!.onRefused("not_found", 0);
+    await page.run(1000);
+    return session;
+  }
+
+  test("a seek says where the next play starts", async (t) => {
+    const page = new Devices(t);
+    const session = await refused(page);
+    session.seek(5000);
+    assert.equal(session.position, 5000);
+    await page.playAdvisedly(session);
+    assert(session.position > 5000 && page.stored! >= 5000);
+  });
+
+  test("accepting an offer goes there, and does not save the old place over it", async (t) => {
+    const page = new Devices(t);
+    const session = await refused(page);
+    page.phoneSaves(9000);
+    await page.playAdvisedly(session);
+    assertAsks(page, session, 9000);
+    session.viewing!.onRefused("not_found", 0);
+    session.acceptOffer();
+    await page.playAdvisedly(session);
+    assert(page.stored! >= 9000, `${page.stored} is saved`);
+    assert(session.position > 9000);
+  });
+});
