@@ -108,7 +108,8 @@ async function run(token: string, launched: boolean): Promise<void> {
 
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
-const launched = new URLSearchParams(location.hash.slice(1)).has("token");
+const fragment = new URLSearchParams(location.hash.slice(1));
+const launched = fragment.has("token") || fragment.has("launched");
 const token = await findToken();
 if (token) await run(token, launched);
 else part("#message").textContent = keepLink();

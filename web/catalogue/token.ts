@@ -38,6 +38,12 @@ function keep(arrived: string | null): Partial<SignIn> {
   return arrived ? { token: arrived, tab } : {};
 }
 
+/** For the catalogue that this tab opens next. False if the browser denies storage. */
+export function handOver(token: string): boolean {
+  keep(token);
+  return keep(null).token === token;
+}
+
 function channelOf(tab: string): BroadcastChannel | undefined {
   return openChannel(`${TAB}.${tab}`);
 }
@@ -69,9 +75,9 @@ function serveNewTabs(tab: string, token: string): void {
 }
 
 /**
- * The student's token. It arrives as "#token=…", which browsers send to no server, and leaves the
- * address bar at once. It is kept only while a tab is open. A new tab gets it from the tab whose
- * link opened it and from no other, because those may be signed in as someone else.
+ * The student's token. A launch hands it over, or it arrives as "#token=…", which browsers send to
+ * no server, and leaves the address bar at once. It is kept only while a tab is open. A new tab gets
+ * it from the tab whose link opened it and from no other, as those may be signed in as someone else.
  */
 export async function findToken(): Promise<string | null> {
   const fragment = new URLSearchParams(location.hash.slice(1));

@@ -1,5 +1,8 @@
 // The page between the steps of an LTI launch, where the platform offers to store values for its
 // tools. It stands in for the launch's cookie, which some browsers drop in a frame.
+// It also ends a launch in a tab, whose history would keep an address that held the token.
+
+import { handOver } from "../catalogue/token.js";
 
 // A platform that offers storage may still not answer, and then the cookie has to do.
 const ANSWER_MS = 2000;
@@ -33,7 +36,11 @@ function ask(subject: string, value?: string): Promise<string> {
   }).catch(() => "");
 }
 
-if (errand.next) {
+if (errand.token) {
+  const catalogue = new URL(errand.next!, location.href);
+  if (handOver(errand.token)) catalogue.hash = "launched";
+  location.replace(catalogue);
+} else if (errand.next) {
   await ask("lti.put_data", errand.secret);
   location.replace(errand.next);
 } else {
@@ -46,5 +53,3 @@ if (errand.next) {
   }
   form.submit();
 }
-
-export {};

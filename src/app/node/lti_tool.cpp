@@ -174,14 +174,14 @@ net::HttpResponse LtiTool::log_in(net::HttpFields fields) const {
   }
   const std::string set_cookie = cookie(state, secret, auth::kTimeToReturn);
   if (frame_in(state).empty()) return redirect(std::move(url), set_cookie);
-  net::HttpResponse page = storage_page(state, {{"secret", secret}, {"next", url}});
+  net::HttpResponse page = errand_page(state, {{"secret", secret}, {"next", url}});
   page.headers["Set-Cookie"] = set_cookie;
   return page;
 }
 
 // web/launch/launch.ts does the errand: it stores the secret, or fetches it and posts the launch
-// again.
-net::HttpResponse LtiTool::storage_page(const std::string& state, net::HttpFields errand) const {
+// again, or hands the token to the catalogue.
+net::HttpResponse LtiTool::errand_page(const std::string& state, net::HttpFields errand) const {
   errand.insert(
       {{"platform", platform_.login_url}, {"frame", frame_in(state)}, {"key", cookie_name(state)}});
   std::string encoded;
@@ -225,10 +225,11 @@ void LtiTool::launch(const net::HttpRequest& request, const net::HttpReply& repl
   const Return returned{fields["id_token"], fields["state"],
                         asked_storage
                             ? fields["secret"]
-                            : find_cookie(request.header("cookie"), cookie_name(fields["state"]))};
+                            : find_cookie(request.header("cookie"), cookie_name(fields["state"])),
+                        request.header("sec-fetch-dest") == "document"};
   if (returned.secret.empty() && !asked_storage && !frame_in(returned.state).empty()) {
     return reply(
-        storage_page(returned.state, {{"id_token", returned.id_token}, {"state", returned.state}}));
+        errand_page(returned.state, {{"id_token", returned.id_token}, {"state", returned.state}}));
   }
   if (returned.secret.empty()) {
     return reply(refuse(fault::kOtherBrowser, "a launch that came without its cookie"));
@@ -275,8 +276,12 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
       tokens_.keys(net::EventLoop::now())
           .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h,
                         platform_.issuer);
-  return redirect(fmt::format("../{}#token={}", query_for(launch), token),
-                  cookie(returned.state, "", 0s));
+  std::string catalogue = fmt::format("../{}#token={}", query_for(launch), token);
+  const std::string set_cookie = cookie(returned.state, "", 0s);
+  if (!returned.in_tab) return redirect(std::move(catalogue), set_cookie);
+  net::HttpResponse page = errand_page(returned.state, {{"token", token}, {"next", catalogue}});
+  page.headers["Set-Cookie"] = set_cookie;
+  return page;
 } catch (const std::exception& error) {
   // After a wait for the keys, nothing else stands between this and the loop.
   failures_.warn(net::EventLoop::now(), fmt::format("cannot sign a student in: {}", error.what()));

@@ -25,13 +25,14 @@ class LtiTool {
   struct Return {
     std::string id_token;
     std::string state;
-    std::string secret;  // From the cookie, or the platform's storage.
+    std::string secret;   // From the cookie, or the platform's storage.
+    bool in_tab = false;  // Not in a frame, and so the browser's history lists where it leads.
   };
 
   net::HttpResponse log_in(net::HttpFields fields) const;
   void launch(const net::HttpRequest& request, const net::HttpReply& reply);
   bool is_from_own_page(const net::HttpRequest& request) const;
-  net::HttpResponse storage_page(const std::string& state, net::HttpFields errand) const;
+  net::HttpResponse errand_page(const std::string& state, net::HttpFields errand) const;
   std::variant<auth::Launch, TokenFault> verify(const Return& returned) const;
   net::HttpResponse conclude(const Return& returned,
                              const std::variant<auth::Launch, TokenFault>& verdict);

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
+import { studentOf } from "../../player/claims.js";
 import { Cluster } from "./cluster.js";
 import { type Link, Platform } from "./platform.js";
 import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
@@ -128,6 +129,48 @@ test(
     await again.close();
   },
 );
+
+test("a launch in a tab leaves no address that signs the next person in", async (t) => {
+  // The browser's history lists each address as it was before any script could change it.
+  const script = `if (location.href.startsWith("${site}/"))
+    localStorage.visited = (localStorage.visited ?? "") + " " + location.href`;
+  const viewer = await Viewer.open(browser, "about:blank", { script });
+  t.after(() => viewer.close());
+  const { page } = viewer;
+  for (const student of ["kim", "lee"]) {
+    // The last student signs out of the platform.
+    await page.context().clearCookies();
+    const link = { course: "17", lecture: algebra, newWindow: true };
+    await page.goto(platform.pageFor(student, link), { waitUntil: "commit" });
+    await page.locator("#start").waitFor();
+    const token = (await page.locator("convoy-player").getAttribute("token"))!;
+    assert(studentOf(token)?.includes(student));
+    assert.equal(page.url(), `${site}/?lecture=${algebra}`);
+  }
+  const visited = (await page.evaluate<string>("localStorage.visited")).trim().split(" ");
+  const next = await Viewer.open(browser, "about:blank");
+  t.after(() => next.close());
+  for (const address of visited.filter((each) => !each.includes("/lti/"))) {
+    await next.page.goto("about:blank");
+    await next.page.goto(address);
+    await next.page
+      .getByText(/Open the lectures from your course|Algebra/)
+      .first()
+      .waitFor();
+    assert.equal(await next.page.locator("convoy-player").count(), 0, address);
+  }
+});
+
+test("a launch in a tab that is denied storage still signs in", async (t) => {
+  const script = `Object.defineProperty(window, "sessionStorage", {
+    get() { throw new DOMException("denied", "SecurityError"); },
+  })`;
+  const viewer = await Viewer.open(browser, "about:blank", { script });
+  t.after(() => viewer.close());
+  const link = { course: "17", newWindow: true };
+  await viewer.page.goto(platform.pageFor("max", link), { waitUntil: "commit" });
+  await viewer.page.getByText("Algebra").waitFor();
+});
 
 test("a launch opens its own course alone, whatever the link names", async () => {
   const [viewer, frame] = await launch("bob", { course: "17", lecture: history });
