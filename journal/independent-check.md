@@ -515,3 +515,12 @@ The judge times a viewer's last `no_slot`, as timing the first would hide a lost
 
 The director now spreads the class evenly over the four edges. So `just-stranded` may hit barely the quarter that it must: 461 of 1,800 with seed 11. Killing a second server would exceed
 the reserve, so its script is unchanged.
+
+## In the last round
+
+39 scenarios ran once with `--scale 0.6 --seed 51001`, on six cores each of a busy machine. The build lacked the round's final fixes. **31 were kept.**
+No frame was wrong and no position lost. The other eight failed on [the audit's own mistakes](changed-tests.md#the-audit), and `no-buffer` also hit too few of the class.
+Seven faults missed their aim. The slowest was a deafened edge with TLS, at 2.69 s of the 3 allowed.
+
+`burst` ran only at `--scale 0.2`, on six cores at `0f299471`, and **failed**: 767 of the refused got in within 30 s, and 2,384 did not. With 3915fcf it was 869 and 2,285, in one run.
+That scale keeps 12 edges but leaves the rush about 25 slots, which is the likely cause. The five promises held in both.
