@@ -1,11 +1,13 @@
 // The choice of rendition, on a model link whose speed the tests set.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import type { Environment, Socket, SocketEvents } from "../player/core/environment.js";
 import { DEFAULT_LIMITS } from "../player/core/frame-buffer.js";
+import { Ladder } from "../player/core/ladder.js";
 import { type EdgeMessage, type PlayerMessage, renditionOf } from "../player/core/protocol.js";
 import { Routes } from "../player/core/routes.js";
+import { Stills } from "../player/core/stills.js";
 import { SILENCE_MS } from "../player/core/timing.js";
 import { Viewing } from "../player/core/viewing.js";
 import { Painter } from "../player/media/painter.js";
@@ -23,6 +25,7 @@ const RENDITIONS = [
   ...{ id: id!, codec: "", width: width!, height: 0 },
   ...{ mean_kbit_s: rate!, peak_kbit_s: rate! },
 }));
+const LECTURE = { id: 7, frames: 90_000, key_interval: KEY_INTERVAL, renditions: RENDITIONS };
 
 /** One frame. A key frame has a third of its interval's bytes. */
 function encode(kind: number, frame: number, rendition: number, stamp: number): ArrayBuffer {
@@ -41,20 +44,23 @@ function encode(kind: number, frame: number, rendition: number, stamp: number): 
 
 /** One edge behind one link with an endless queue. */
 class Rig implements Environment {
-  readonly viewing: Viewing;
+  /** Absent until the first play. */
+  viewing!: Viewing;
   readonly shown: { frame: number; at: number; rendition: number }[] = [];
   switches = 0;
   /** How many more times the link may fall silent for as long as a dead edge does. */
   doubtsAllowed = 0;
   /** Switches that came straight after the player's holds. */
   braked = 0;
+  private readonly routes = new Routes(this, routeTo("a"), 2 * ONE_WAY_MS);
+  private readonly ladder = new Ladder(RENDITIONS, KEY_INTERVAL, this.routes.path);
   private lastHeard?: PlayerMessage;
   private time = 0;
   private heardAt = 0;
   private linkFreeAt = 0;
   private events?: SocketEvents;
-  private stream?: { next: number; dueAt: number; rendition: number };
-  private readonly down: { at: number; data: string | ArrayBuffer }[] = [];
+  private stream?: { next: number; dueAt: number; rendition: number; leadIn: boolean };
+  private readonly down: { at: number; data: string | ArrayBuffer; to?: SocketEvents }[] = [];
   private readonly up: { at: number; message: PlayerMessage }[] = [];
   private readonly painter = new Painter(
     {
@@ -74,14 +80,41 @@ class Rig implements Environment {
   constructor(
     public kbit_s: number,
     shownWidth = 1280,
+    { plays = true } = {},
   ) {
-    this.viewing = new Viewing(this, new Routes(this, routeTo("a"), 2 * ONE_WAY_MS), {
-      lecture: { id: 7, frames: 90_000, key_interval: KEY_INTERVAL, renditions: RENDITIONS },
-      ...{ frame: 1010, near: 0, speed: 100, limits: DEFAULT_LIMITS },
+    this.ladder.shownWidth = shownWidth;
+    if (plays) this.play(1010);
+  }
+
+  play(frame: number): void {
+    this.viewing = new Viewing(this, this.routes, {
+      ...{ lecture: LECTURE, frame, near: 0, speed: 100, limits: DEFAULT_LIMITS },
+      ladder: this.ladder,
       device: { lastSequence: 0 },
       onTrouble() {},
     });
-    this.viewing.ladder.shownWidth = shownWidth;
+  }
+
+  /** Their connections share the link. As in a browser, a close takes nothing out of its queue. */
+  stills(): Stills {
+    const dial = (_edge: string, first: PlayerMessage, events: SocketEvents): Socket => {
+      assert(first.type === "play");
+      const [{ request, rendition = STANDARD }, frame] = [first, first.frame!];
+      const to = { ...events };
+      this.send({ type: "admitted", request, frame, frames: 90_000, viewing: 1, stamp: 0 }, to);
+      this.sendLeadIn(frame, rendition, to);
+      this.send(encode(1, frame, rendition, this.time), to);
+      return { send() {}, close: () => void (to.received = () => undefined) };
+    };
+    const apart = { now: () => this.now(), random: () => this.random(), dial };
+    return new Stills(apart, this.routes, this.ladder, LECTURE, assert.fail);
+  }
+
+  /** The milliseconds from now until the screen shows this frame. */
+  timeToShow(frame: number): number {
+    const began = this.time;
+    this.run(5);
+    return this.shown.find((each) => each.frame === frame && each.at >= began)!.at - began;
   }
 
   get rendition(): number {
@@ -115,13 +148,17 @@ class Rig implements Environment {
       if (this.time > this.linkFreeAt + 300) this.send({ type: "beat" });
       const { stream } = this;
       if (stream && stream.dueAt <= this.time) {
+        if (stream.leadIn) this.sendLeadIn(stream.next, stream.rendition);
+        stream.leadIn = false;
         this.send(encode(1, stream.next++, stream.rendition, stream.dueAt));
         stream.dueAt += 40;
       }
       while (this.down[0] && this.down[0].at <= this.time) {
         this.heardAt = this.time;
-        this.events!.received(this.down.shift()!.data);
+        const { data, to = this.events! } = this.down.shift()!;
+        to.received(data);
       }
+      if (!this.viewing) continue;
       this.viewing.tick();
       this.painter.refresh(this.viewing);
     }
@@ -141,11 +178,16 @@ class Rig implements Environment {
     }, 0);
   }
 
-  private send(message: EdgeMessage | ArrayBuffer): void {
+  private send(message: EdgeMessage | ArrayBuffer, to?: SocketEvents): void {
     const data = message instanceof ArrayBuffer ? message : JSON.stringify(message);
     const bytes = typeof data === "string" ? data.length : data.byteLength;
     this.linkFreeAt = Math.max(this.linkFreeAt, this.time) + (8 * bytes) / this.kbit_s;
-    this.down.push({ at: this.linkFreeAt + ONE_WAY_MS, data });
+    this.down.push({ at: this.linkFreeAt + ONE_WAY_MS, data, to });
+  }
+
+  private sendLeadIn(frame: number, rendition: number, to?: SocketEvents): void {
+    for (let lead = frame - (frame % KEY_INTERVAL); lead < frame; lead++)
+      this.send(encode(2, lead, rendition, this.time), to);
   }
 
   private answer(message: PlayerMessage): void {
@@ -159,10 +201,8 @@ class Rig implements Environment {
     if (switching) this.switches++;
     if (switching && held) this.braked++;
     this.send({ type: "admitted", request, frame, frames: 90_000, viewing: 1, stamp: this.time });
-    for (let lead = frame - (frame % KEY_INTERVAL); lead < frame && !message.patience_ms; lead++) {
-      this.send(encode(2, lead, rendition, this.time));
-    }
-    this.stream = { next: frame, dueAt: this.time + (message.patience_ms ?? 0), rendition };
+    const { patience_ms = 0 } = message;
+    this.stream = { next: frame, dueAt: this.time + patience_ms, rendition, leadIn: !patience_ms };
   }
 }
 
@@ -256,4 +296,64 @@ test("a paused seek shows the sharpest picture that the screen can use", () => {
   rig.viewing.seek(5000);
   rig.run(5);
   assert.deepEqual(rig.shown.at(-1), { ...rig.shown.at(-1), frame: 5000, rendition: SHARP });
+});
+
+/** How long Play takes on 3 Mbit/s, so many seconds after a paused seek to the end of a key interval. */
+function playAfterSeek(gap: number): number {
+  const rig = new Rig(3000);
+  rig.run(20);
+  rig.viewing.pause();
+  rig.run(3);
+  rig.viewing.seek(5045);
+  rig.viewing.tick();
+  rig.run(gap);
+  rig.viewing.resume();
+  return rig.timeToShow(5045);
+}
+
+function assertOnTime(wait: number): void {
+  assert(wait <= 500, `the first frame took ${wait} ms`);
+}
+
+test("a play straight after a paused seek does not wait for the sharp picture", () => {
+  assertOnTime(playAfterSeek(0));
+});
+
+describe("KnownBug", () => {
+  const assertLate = (wait: number): void => assert.throws(() => assertOnTime(wait), /frame took/);
+
+  test("a play waits behind a paused seek's picture that is on its way", () => {
+    assertLate(playAfterSeek(0.06));
+  });
+
+  test("the first play waits behind the cancelled picture of a scrub", () => {
+    const start = (scrubs: boolean): number => {
+      const rig = new Rig(3000, 1280, { plays: false });
+      const stills = rig.stills();
+      rig.doubtsAllowed = Infinity;
+      if (scrubs) stills.follow(5045, undefined, true);
+      rig.run(0.2);
+      stills.clear();
+      rig.play(5045);
+      return rig.timeToShow(5045);
+    };
+    assertOnTime(start(false));
+    assertLate(start(true));
+  });
+
+  test("the last seek of a held key waits behind the lead-ins of the others", () => {
+    const seek = (repeats: number): number => {
+      const rig = new Rig(3000);
+      rig.run(20);
+      rig.doubtsAllowed = Infinity;
+      for (let left = repeats; left > 0; left--) {
+        rig.viewing.seek(5045 - 125 * left);
+        rig.run(0.034);
+      }
+      rig.viewing.seek(5045);
+      return rig.timeToShow(5045);
+    };
+    assertOnTime(seek(0));
+    assertLate(seek(9));
+  });
 });

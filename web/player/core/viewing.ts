@@ -77,6 +77,8 @@ interface Jump {
   refines?: true;
   /** The frames before `target` that the player holds, and has not asked for. */
   leadIn?: Uint8Array[];
+  /** It was asked for in a pause, in a larger rendition than a play has time for. */
+  slow?: boolean;
   retryAt?: number;
   /**
    * The buffer has the video, and the request only books a slot for what follows it. With no answer
@@ -245,7 +247,7 @@ export class Viewing implements FeedListener {
     this.saver.press();
     this.actedAt = this.environment.now();
     const { jump, position: target, speed } = this;
-    if (jump) return jump.retryAt === undefined ? undefined : this.askJump(jump);
+    if (jump) return jump.retryAt !== undefined || jump.slow ? this.askJump(jump) : undefined;
     const sharper = this.options.still?.() && this.canShow(target) && this.goOn(target, speed);
     if (sharper) this.askJump({ target, speed, optional: false, refines: true });
     else this.move(target, speed, false);
@@ -674,11 +676,13 @@ export class Viewing implements FeedListener {
     const { target: frame, speed } = jump;
     const after_failure = speed > this.grantedSpeed ? undefined : jump.afterFailure;
     const [{ ladder }, now] = [this, this.environment.now()];
-    const fresh = this.paused ? ladder.forStill(now, frame) : ladder.forJump(now, frame, speed);
+    const quick = ladder.forJump(now, frame, speed);
+    const fresh = this.paused ? ladder.forStill(now, frame) : quick;
+    const slow = ladder.widthOf(fresh) > ladder.widthOf(quick);
     const held = this.paused || frame === undefined ? undefined : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
     const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
-    this.jump = { ...jump, leadIn, retryAt: undefined, booksUntil: undefined };
+    this.jump = { ...jump, leadIn, slow, retryAt: undefined, booksUntil: undefined };
     const play = { ...this.identity(), frame, speed, rendition, after_failure };
     this.feed.ask({ ...play, lead_in: leadIn && false }, this.position, true);
   }
