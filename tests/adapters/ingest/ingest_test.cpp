@@ -226,6 +226,17 @@ TEST_F(IngestTest, RefusesTruncatedFiles) {
   }
 }
 
+using KnownBugOfARecording = IngestTest;
+
+TEST_F(KnownBugOfARecording, AnUnfinishedCopyOfAnAviOrWavFileIsOnlyWarnedOf) {
+  for (const char* name : {"a.avi", "a.wav"}) {
+    const fs::path file = ordinary(name);
+    fs::resize_file(file, fs::file_size(file) / 2);
+    // It should be refused, which would throw here.
+    EXPECT_LT(add_warned(file, "breaks off").recording.frames, 50) << name;
+  }
+}
+
 TEST_F(IngestTest, KeepsAFileThatIsDamagedInTheMiddleAndSaysSo) {
   const fs::path file = ordinary("a.mp4");
   std::string bytes = read_file(file);
