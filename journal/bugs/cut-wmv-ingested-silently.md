@@ -11,4 +11,4 @@ An independent tester (a model) found it. Of 20 s, 6 were stored, with exit 0 an
 
 **Test.** `IngestTest.RefusesTruncatedFiles` failed without the fix, for both kinds.
 
-**Left.** Cut AVI, WAV, W64 and CAF files are kept with a warning, and not refused: `KnownBugOfARecording.AnUnfinishedCopyOfAnAviOrWavFileIsOnlyWarnedOf`. No fix was tried. A recorder that dies can leave a made-up size in such a header, and its file must be kept. One AVI whose uncopied part was zeros gave no warning, which was seen once and not followed up.
+**Left.** Cut AVI, WAV, W64 and CAF files are kept with a warning, and not refused: `KnownBugOfARecording.AnUnfinishedCopyOfAnAviOrWavFileIsOnlyWarnedOf`. No fix was tried. A recorder that dies can leave a made-up size in such a header, and its file must be kept.

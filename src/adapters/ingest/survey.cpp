@@ -214,6 +214,17 @@ void check_length(const Source& source, const Headers& headers, bool damaged, Wa
   warnings.push_back(lengths + "; a track that is not used may be the longer one");
 }
 
+// A copy may get its whole size first. FFmpeg passes over zeros in an AVI file without a word, and
+// the length that one states may be made up, so neither tells alone.
+bool is_unfilled_avi(const Source& source, const Headers& headers) {
+  if (headers.format != "avi" || !source.picture) return false;
+  const double declared = source.picture->seconds.value_or(0);
+  if (end_of(source.picture_spans) >= declared - kLengthSlackSeconds) return false;
+  const std::uint64_t size = fs::file_size(source.file);
+  const std::uint64_t tail = std::min<std::uint64_t>(size, 512);
+  return File(source.file, O_RDONLY).read(size - tail, tail) == std::string(tail, '\0');
+}
+
 // What the container's reader says. Decoders also complain of much that does no harm.
 bool reports_damage(const std::string& messages, const Headers& headers, const RawPackets& raw) {
   // FFmpeg takes the last, short packet of a WAV file that was written to a pipe for damage.
@@ -328,7 +339,8 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
       boost::contains(scan.result.messages, "duplicated MOOV")) {
     throw several_takes("its own clock");
   }
-  source.damaged = reports_damage(scan.result.messages, headers, raw);
+  source.damaged =
+      reports_damage(scan.result.messages, headers, raw) || is_unfilled_avi(source, headers);
   check_length(source, headers, source.damaged, warnings);
   if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
   if (headers.clock_may_jump) close_clock_jumps(source, raw, warnings);

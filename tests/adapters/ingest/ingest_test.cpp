@@ -226,7 +226,25 @@ TEST_F(IngestTest, RefusesTruncatedFiles) {
   }
 }
 
+TEST_F(IngestTest, AnAviFileWhoseEndIsStillZerosIsNotHalvedUnnoticed) {
+  const fs::path file = make("a.avi", "-f lavfi -i testsrc2=s=96x64:d=6 -c:v mjpeg");
+  const auto size = fs::file_size(file);
+  fs::resize_file(file, size + 2048);
+  EXPECT_EQ(add(file).recording.frames, 150);
+  fs::resize_file(file, size / 2);
+  fs::resize_file(file, size);
+  add_warned(file, "breaks off");
+}
+
 using KnownBugOfARecording = IngestTest;
+
+TEST_F(KnownBugOfARecording, ASecondTakeOfOggVideoIsOnlyWarnedOf) {
+  const fs::path file = scratch / "both.ogv";
+  write_file(file, read_file(ordinary("a.ogv", "-bitexact ")) +
+                       read_file(ordinary("b.ogv", "-bitexact -serial_offset 10 ")));
+  // It should have 150 frames.
+  EXPECT_NEAR(add_warned(file, "of the file is not read").recording.frames, 75, 3);
+}
 
 TEST_F(KnownBugOfARecording, AnUnfinishedCopyOfAnAviOrWavFileIsOnlyWarnedOf) {
   for (const char* name : {"a.avi", "a.wav"}) {
