@@ -238,6 +238,16 @@ TEST_F(IngestTest, AnAviFileWhoseEndIsStillZerosIsNotHalvedUnnoticed) {
 
 using KnownBugOfARecording = IngestTest;
 
+TEST_F(KnownBugOfARecording, AFewPicturesThatAnotherProgramGaveOneTimeAreLostUnnoticed) {
+  const std::string take = read_file(
+      make("a.mkv",
+           "-f lavfi -i testsrc2=s=96x54:r=30:d=21 -vf select='not(mod(n,150))' -fps_mode vfr"));
+  write_file(scratch / "joined.mkv", take + take);
+  // It should be refused, draw a warning, or last 40 s.
+  EXPECT_NEAR(add(make("copied.mkv", "-c copy", scratch / "joined.mkv")).recording.frames,
+              20 * kFramesPerSecond, kFramesPerSecond);
+}
+
 TEST_F(KnownBugOfARecording, ASecondTakeOfOggVideoIsOnlyWarnedOf) {
   const fs::path file = scratch / "both.ogv";
   write_file(file, read_file(ordinary("a.ogv", "-bitexact ")) +
