@@ -25,6 +25,21 @@ class Admitting : public EdgeBench {
     for (Frame i = 0; i < 30; ++i) play(i * 2000);
     world.run_for(2s);
   }
+  // A viewer on a narrow link seeks after a failure has left newcomers no room.
+  const Client& seek_with_the_reserve_gone() {
+    edge_host.machine().set_link(250e3, 250e3);
+    start(2, 500, {.gauges = &edge_host.machine()});
+    world.run_for(1s);
+    Client& client = play(0);
+    play(0);
+    world.run_for(3s);
+    directory.level = 0;
+    client.send(wire::Halt{});
+    world.run_for(3s);
+    client.send(seek(client, 50'000));
+    world.run_for(1s);
+    return client;
+  }
   // A student who holds video up to this frame, and has pressed play.
   Client& book(Frame frame, Duration patience, const StudentId& student) {
     return connect({.lecture = 7,
@@ -289,6 +304,11 @@ TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
 }
 
 using KnownBug = Admitting;
+
+TEST_F(KnownBug, APausedViewerCannotResumeOnTheirOwnPlaceWhileTheReserveIsGone) {
+  const Client& client = seek_with_the_reserve_gone();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(client.next(), 50'000U), "client.next()");
+}
 
 // As the players of 3915fcf do. Nothing can make one go back to the speed that it holds a place
 // for.
