@@ -105,9 +105,10 @@ Shortage Admission::book(Viewer& viewer) {
   const Work stream = work_of_receiving(request.lecture, request.play.speed);
   if (each_stream_.processor == 0) each_stream_ = stream;
   Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
+  const Shortage tightest = load.tightest();
   // Beyond its lead-in a seek costs the link nothing, unless it is to a higher rate.
   if (!grows(viewer)) load.link = 0;
-  if (load.share() > (owed ? 1 : directory_.newcomer_level())) return load.tightest();
+  if (load.share() > (owed ? 1 : directory_.newcomer_level())) return tightest;
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
   if (owed && request.play.reason == wire::PlayReason::kRecover) ++victims_;

@@ -303,6 +303,10 @@ TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
   EXPECT_EQ(streams_served(), 10U);
 }
 
+TEST_F(Admitting, ASeekThatAFullLinkRefusesDoesNotBlameTheProcessor) {
+  EXPECT_EQ(seek_with_the_reserve_gone().told<wire::Refused>().at(0).short_of, Shortage::kLink);
+}
+
 using KnownBug = Admitting;
 
 TEST_F(KnownBug, APausedViewerCannotResumeOnTheirOwnPlaceWhileTheReserveIsGone) {
