@@ -169,3 +169,25 @@ Two more changed later, after the same run. The verdicts above do not cover them
 
 Unchanged: `no-buffer` also failed with "missed the class". The fullest stream had 449 of 1,800 when it was chosen, and the fault must hit a quarter.
 The class was spread evenly over four edges, with a tenth of it out of step. That fault broke no promise, but it was smaller than the scenario demands.
+
+## From e3c0f0e to ba0b446
+
+Checked by an independent reviewer (a model), who wrote none of these changes. Verdicts come from reading, unless they say that something was run.
+No browser test or `spin` search was run. 5e11f42 and d0bb6b2 had their reader above.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The audit's stampede | A stream that returns to a server counts once | The old count was wrong. Only a server's return parts the spans, and two servers that feed a stream at once still count twice. The failed record was not judged again |
+| The audit's silent companion | It joins at second 20 | Rightly, with the same demands. But nobody now joins while edges hand viewers over. See the runs below |
+| `tabs.test.ts` | With storage denied, Back must sign out, where it had to keep the sign-in | Rightly reversed, as the old demand [showed one student's page to the next](bugs/back-without-storage-shows-last-student.md). It now uses the real cache, and a student whom storage names must stay |
+| `frames.test.ts`, `launch.test.ts`, `place.test.ts`, `reading.test.ts` | Shared set-up, and three more skips with `TEST_BROWSER=firefox` | The same assertions. CI does not set that, and skips none |
+| `renditions.test.ts` | Its edge sends a lead-in one step later, so a second request can overtake it | Run with the old timing, every older test still passes. Only the new "a play straight after a paused seek…" needs the change, and the tester's script shows its gain on a real edge |
+| Ingest's two former `KnownBug` tests | Hidden frames name their codec, and a second take must be refused | Stricter, for VP8 and for a plain join. A join that another program has copied is still lost, and has its own `KnownBug` |
+| `tests/model` | The rule for an offer that was taken up, and more memory | It follows the edge, with the same bounds and planted bugs. The model lacks the read before a third ticket, and only `--deep` plants the new bug. Planted in the real writer and run, that bug fails both random `Ownership` tests |
+| `Admitting.*`, `Relays.*`, `Requests.*` | Shared set-up | The same steps and limits |
+| The new `KnownBug` tests | | Each matches its bug, and fails once that is mended. The two of slides were run without their triggers, and then kept the rate. The two of a late admission took 621 and 552 ms. "two clicks through a cover…" would also pass if one click were enough |
+
+The old `clients` looked like a regression. With `--scale 0.6 --seed 51001`, 3915fcf kept it in three runs of three, and the build from before these changes failed it in two of two.
+But the audit starts its load at a fixed time after the nodes are ready, and so at about the same point of the director's one-second round. Ten runs of 9 s shifted that start by 0 to 0.9 s.
+3915fcf then filled its edges unevenly in five of five, and moved 110 to 228 of the class. The newer build did so in three of five, and moved 84 to 275. The code of placement is the same in both.
+So the uneven fill is not new. Those short runs had no companion, and why the builds differ with no shift was not traced.
