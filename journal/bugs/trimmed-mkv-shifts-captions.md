@@ -9,4 +9,4 @@ An independent tester (a model) found it. A Matroska file's first cue began 2.9 
 
 **Fix.** Cues pass through FFmpeg a day late, and are then moved back. One that began early is cut at 0, as in an MP4 track. Turning FFmpeg's move off was not tried, as neither text format has negative times.
 
-**Test.** `AwkwardRecordingTest.CaptionsStayInStepWhenATrimFallsWithinTheFirstCue` failed without it, for SubRip, ASS and WebVTT tracks.
+**Test.** `TrimmedCaptions.StayInStepInMatroska` failed without it, for SubRip, ASS and WebVTT tracks.

@@ -326,6 +326,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
                 .picture = choose_picture(headers, choice.picture, warnings),
                 .sound = choose_sound(file, headers, choice.sound, warnings),
                 .subtitles = headers.subtitles,
+                .start_seconds = headers.start_seconds,
                 .longest_gap_seconds = kAnyGapSeconds};
   if (source.picture && source.picture->shown.width == 0) {
     warnings.emplace_back("its picture track holds no picture that can be read");

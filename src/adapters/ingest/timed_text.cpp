@@ -79,22 +79,45 @@ std::string cue_text(std::string_view sample) {
   return text + closing;
 }
 
+// Writes the track's samples to a file, and lists them on the lecture's clock.
+std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
+                                       const fs::path& samples, Warnings& warnings) {
+  std::vector<ListedPacket> packets;
+  const auto copy = [&](Arguments arguments) {
+    append(arguments, source.input());
+    for (const auto& [format, output] :
+         {std::pair("data", output_name(samples)), std::pair("framecrc", std::string("-"))}) {
+      append(arguments, {"-copyts", "-map", fmt::format("0:{}", track.stream), "-c", "copy", "-f",
+                         format, output});
+    }
+    PacketListing listing;
+    packets.clear();
+    return ffmpeg(arguments, [&](std::string_view line) {
+      if (const auto packet = listing.read_line(line)) packets.push_back(*packet);
+    });
+  };
+  // FFmpeg's usual reading begins an edit at the next sample, which may be minutes later. Its
+  // simple one is exact, but knows only one edit.
+  if (copy({"-advanced_editlist", "0"}).messages.find("multiple edit list") != std::string::npos) {
+    copy({});
+    warnings.push_back(fmt::format(
+        "it was cut in several places, so subtitle track {} may be out of step", track.number));
+  }
+  for (ListedPacket& packet : packets) packet.shown_at -= source.start_seconds;
+  // Samples follow each other with no gap. In a file of fragments FFmpeg gives them no length.
+  for (std::size_t next = 1; next < packets.size(); ++next) {
+    ListedPacket& packet = packets[next - 1];
+    if (packet.length <= 0) packet.length = packets[next].shown_at - packet.shown_at;
+  }
+  return packets;
+}
+
 }  // namespace
 
 Cues read_timed_text(const Source& source, const Track& track, const fs::path& scratch,
                      Warnings& warnings) {
   const fs::path samples = scratch / "samples";
-  Arguments arguments = source.input();
-  for (const auto& [format, output] :
-       {std::pair("data", output_name(samples)), std::pair("framecrc", std::string("-"))}) {
-    append(arguments,
-           {"-map", fmt::format("0:{}", track.stream), "-c", "copy", "-f", format, output});
-  }
-  PacketListing listing;
-  std::vector<ListedPacket> packets;
-  ffmpeg(arguments, [&](std::string_view line) {
-    if (const auto packet = listing.read_line(line)) packets.push_back(*packet);
-  });
+  const std::vector<ListedPacket> packets = copy_samples(source, track, samples, warnings);
   if (fs::file_size(samples) > kMaxCaptionBytes) throw std::runtime_error("it is too long");
   const std::string bytes = read_file(samples);
   std::string_view rest = bytes;

@@ -39,6 +39,7 @@ struct Headers {
   std::string format;
   // Only a length that the file records, not one that FFmpeg estimates.
   std::optional<double> seconds;
+  double start_seconds = 0;  // On the file's own clock.
   bool clock_may_jump = false;
   bool unheard_track = false;   // One that is announced, and has no sound near the start.
   std::vector<Track> pictures;  // Cover art is none.

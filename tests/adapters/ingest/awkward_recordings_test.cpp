@@ -399,21 +399,55 @@ TEST_F(AwkwardRecordingTest, SubtitleTracksBecomeCaptionsAndASecondPictureIsName
               HasSubstr("00:00:01.000 --> 00:00:02.000\nBonjour"));
 }
 
-TEST_F(AwkwardRecordingTest, CaptionsStayInStepWhenATrimFallsWithinTheFirstCue) {
-  write_file(scratch / "a.srt",
-             "1\n00:00:01,000 --> 00:00:05,000\nfirst\n\n"
-             "2\n00:00:06,000 --> 00:00:07,000\nsecond\n");
-  const fs::path whole =
-      make("whole.mp4", "-f lavfi -i color=s=96x54:r=25:d=8 -i " + (scratch / "a.srt").string() +
-                            " -g 25 -bf 0 -c:s mov_text");
-  for (const std::string codec : {"srt", "ass", "webvtt"}) {
-    const Lecture lecture =
-        add(make(codec + ".mkv", "-ss 4 -i " + whole.string() + " -map 0 -c copy -c:s " + codec));
-    EXPECT_THAT(folder.read(lecture.id, lecture.captions.at(0).file),
-                ::testing::AllOf(HasSubstr("00:00:00.000 --> 00:00:01.000\nfirst"),
-                                 HasSubstr("00:00:02.000 --> 00:00:03.000\nsecond")))
-        << codec;
+class TrimmedCaptions : public IngestTest {
+ protected:
+  fs::path copy(const std::string& name, const std::string& before, const std::string& after) {
+    write_file(scratch / "a.srt",
+               "1\n00:00:01,000 --> 00:00:05,000\nfirst\n\n"
+               "2\n00:00:06,000 --> 00:00:07,000\nsecond\n");
+    const fs::path whole =
+        make("whole.mp4", "-f lavfi -i color=s=96x54:r=25:d=8 -i " + (scratch / "a.srt").string() +
+                              " -g 50 -bf 0 -c:s mov_text");
+    return make(name, before + "-i " + whole.string() + " -map 0 -c copy" + after);
   }
+
+  void expect_cues(const Lecture& lecture, const std::string& first, const std::string& second) {
+    EXPECT_EQ(folder.read(lecture.id, lecture.captions.at(0).file),
+              fmt::format("WEBVTT\n\n{}\nfirst\n\n{}\nsecond\n", first, second));
+  }
+};
+
+TEST_F(TrimmedCaptions, StayInStepInMatroska) {
+  for (const std::string codec : {"srt", "ass", "webvtt"}) {
+    expect_cues(add(copy(codec + ".mkv", "-ss 4 ", " -c:s " + codec)),
+                "00:00:00.000 --> 00:00:01.000", "00:00:02.000 --> 00:00:03.000");
+  }
+}
+
+TEST_F(TrimmedCaptions, StayInStepInMp4) {
+  // The trimmed file's own table lets its last cue run on.
+  expect_cues(add(copy("a.mp4", "-ss 3 ", "")), "00:00:00.000 --> 00:00:02.000",
+              "00:00:03.000 --> 00:00:06.000");
+}
+
+TEST_F(TrimmedCaptions, LastUntilTheNextSampleInAnMp4FileInFragments) {
+  expect_cues(add(copy("a.mp4", "", " -movflags frag_keyframe+empty_moov")),
+              "00:00:01.000 --> 00:00:05.000", "00:00:06.000 --> 00:00:07.000");
+}
+
+TEST_F(TrimmedCaptions, CountFromTheStartOfAnMp4FileWhoseClockBeginsLate) {
+  expect_cues(add(copy("a.mp4", "", " -output_ts_offset 10")), "00:00:01.000 --> 00:00:05.000",
+              "00:00:06.000 --> 00:00:07.000");
+}
+
+TEST_F(TrimmedCaptions, AreDoubtfulInAnMp4FileOfSeveralEdits) {
+  // The picture's list has an empty edit and then a whole one. The first now shows its beginning.
+  std::string bytes = read_file(copy("a.mp4", "", " -output_ts_offset 1"));
+  constexpr std::size_t kFirstMediaTime = 16;
+  bytes.replace(bytes.find("elst") + kFirstMediaTime, 4, 4, '\0');
+  write_file(scratch / "edited.mp4", bytes);
+  EXPECT_THAT(add_warned(scratch / "edited.mp4", "may be out of step").captions,
+              ::testing::SizeIs(1));
 }
 
 TEST_F(AwkwardRecordingTest, ColourMayBeSharedByFourPixelsInARowAsInNtscDv) {
