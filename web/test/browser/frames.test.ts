@@ -315,7 +315,12 @@ for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox:
       test("two clicks through a cover that lets them pass give up the place unread", async (t) => {
         const student = `student-${++students}`;
         const view = await openBehind(t, student, VEIL);
-        await stayHere(view);
+        await click(view, "start");
+        await view.getByText(/^Press again to give up/).waitFor();
+        await sleep(2 * READING_MS);
+        assert(await view.evaluate("player.paused"), "one click was enough");
+        assert((await storedSeconds(student)) > 40, "one click was enough");
+        await click(view, "start");
         await assertGivenUp(view, student);
       });
 

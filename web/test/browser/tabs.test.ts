@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { after, before, test, type TestContext } from "node:test";
+import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "./cluster.js";
 import { launchBrowser, launchChromium, PATIENCE_MS } from "./viewer.js";
@@ -91,4 +91,24 @@ test("Back leaves a student signed in whom storage still names", async (t) => {
   await sleep(1000);
   assert(await page.evaluate("window.same"), "the page was reloaded");
   assert(await page.locator("#synthetic a").first().isVisible());
+});
+
+describe("KnownBug", () => {
+  test("a plain link leaves an address that signs the next person in", async (t) => {
+    const browser = await launchBrowser();
+    t.after(() => browser.close());
+    const token = await cluster.convoy("token", "ada");
+    const ada = await browser.newPage();
+    // The browser's history lists each address as it was before any script could change it.
+    await ada.addInitScript("window.visited = location.href");
+    await ada.goto(`${cluster.origin}/#token=${token}`);
+    await ada.locator("#synthetic a").first().waitFor();
+    const visited = await ada.evaluate<string>("visited");
+    await ada.close();
+
+    const next = await browser.newPage();
+    await next.goto(visited);
+    await next.locator("#synthetic a").first().click();
+    assert.equal(await next.locator("convoy-player").getAttribute("token"), token);
+  });
 });
