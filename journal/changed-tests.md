@@ -191,3 +191,12 @@ The old `clients` looked like a regression. With `--scale 0.6 --seed 51001`, 391
 But the audit starts its load at a fixed time after the nodes are ready, and so at about the same point of the director's one-second round. Ten runs of 9 s shifted that start by 0 to 0.9 s.
 3915fcf then filled its edges unevenly in five of five, and moved 110 to 228 of the class. The newer build did so in three of five, and moved 84 to 275. The code of placement is the same in both.
 So the uneven fill is not new. Those short runs had no companion, and why the builds differ with no shift was not traced.
+
+## From ba0b446 to e8b2903
+
+Checked by an independent reviewer (a model), who wrote none of these changes, and ran the five new tests.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `AwkwardRecordingTest.CaptionsStayInStepWhenATrimFallsWithinTheFirstCue` | `TrimmedCaptions.StayInStepInMatroska` replaces it, with key frames 2 s apart where they were 1 s | Stricter. It has the same three codecs, times and cut on a key frame, and now compares the whole file |
+| The other four of `TrimmedCaptions` | New | Sound. `StayInStepInMp4` expects a cue of 1 s to last 3 s, and `ffprobe` confirms that the trimmed file's own table says so. The test of several edits checks the warning and that a track is kept, not its times |

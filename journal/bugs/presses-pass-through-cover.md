@@ -24,4 +24,4 @@ By reading, Tab and Enter, done twice under any cover of a frame, do the same.
 
 A course page avoids all of it by taking the focus and making the covered player or frame `inert`.
 
-**Tests.** In `web/test/browser/frames.test.ts`, "a key that is pressed again and again under a cover answers nothing" failed before the fix. The suite `KnownBug` there has the two open cases.
+**Tests.** In `web/test/browser/frames.test.ts`, "a key that is pressed again and again under a cover answers nothing" failed before the fix. The suite `KnownBug` there has the two open cases, and checks that in a frame the first click gives nothing up.

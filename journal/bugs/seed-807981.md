@@ -1,7 +1,7 @@
 # Recovery was late when a waking edge reported a quorum that was gone
 
 **State:** fixed
-**Cost:** after an outage of the store, an edge may report a shard back up to half a second later
+**Cost:** after an outage of the store, an edge may report a shard back up to half a second later. At a round trip of about half a second to the store, [`status` can call a shard unreached while it saves](distant-shard-reported-out-of-reach.md)
 
 Seed 807981 found it at c475f0f. Three recoveries took 3.05 to 3.09 s. It is the case of [K21](K21.md) that no scenario had shown.
 

@@ -1,6 +1,6 @@
 # Two devices that started together outbid each other's tickets, and neither was saved
 
-**State:** fixed
+**State:** partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md)
 **Cost:** one more round to the store for a save's third ticket and each later one
 
 An independent tester (a model) found it. At a round trip of 100 ms, 38 of 200 students waited over 5 s with a healthy store, some for the whole run. 3915fcf did not show it.
@@ -12,7 +12,8 @@ An independent tester (a model) found it. At a round trip of 100 ms, 38 of 200 s
 The tester suggested a random pause. That must outlast the rival's round trip, which the edge does not know, so it was not built.
 
 **A second form.** Two writers on one edge share their batches. Each one's ticket spoiled the other's save, until one gave up with `no_quorum`. From its third ticket on, a writer now reads first, which leaves the other a round to save in.
+That mends two writers that renew. Where one of them keeps taking up offers, this form is rarer but [still open](two-tabs-told-no-quorum.md).
 
-**Tests.** `Ownership.TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips` failed in 275 of its 400 cases, and `Lockstep.TwoWritersThatRenewTogetherAreSoonBothAnswered` shows the second form.
+**Tests.** `Ownership.TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips` failed in 275 of its 400 cases, and `Lockstep.TwoWritersThatRenewTogetherAreSoonBothAnswered` shows the mended part of the second form.
 The model for `spin` has the new rule. With four saves it catches an edge that takes an offer for leave to displace any save.
 The sound model showed no counterexample in the first 183 million states of that search, which then ran out of its 30 GB. The searches of CI are complete, with 4% more states than before. The others of `--deep` were not run again.

@@ -1,6 +1,6 @@
 # A launch's token stayed in the browser's history
 
-**State:** fixed for LTI launches. [A plain `/#token=` link still stays](../../docs/security.md#what-is-not-protected)
+**State:** fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md)
 **Cost:** A launch in a tab loads one more small page and its script.
 
 Found by an independent tester (a model). Ada was launched in a tab, and quit the browser. An entry of its history signed the next person in as her, and they saved over her place.

@@ -112,6 +112,37 @@ TEST(Stranded, NoEdgeIsDrainedWhenTheStoreGoesOrComesBackForAll) {
   finish_with_no_harm_to(simulation, {audience});
 }
 
+// It heals for all at once. TCP happens to resend one edge's probes then, and the others' later.
+int edges_drained_as_a_cut_of_the_store_heals(Duration backoff) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  World& world = simulation.world();
+  simulation.run_until(7s);
+  for (const std::size_t index : {0, 1}) {
+    const Address& replica = cluster.replicas[index].name();
+    for (const EdgeNode& edge : cluster.edges) world.cut(edge.name(), replica);
+    for (const StreamNode& relay : cluster.stream_servers) world.cut(relay.name(), replica);
+  }
+  simulation.run_until(10100ms);
+  for (const auto& replica : cluster.replicas) world.heal(cluster.edges[0].name(), replica.name());
+  simulation.run_until(cluster.elapsed() + 10ms);
+  world.heal_all_with_backoff(backoff);
+  int most = 0;
+  while (cluster.elapsed() < 17s) {
+    simulation.run_until(cluster.elapsed() + 10ms);
+    int drained = 0;
+    for (const EdgeNode& edge : cluster.edges) drained += edge->member.stranded() ? 1 : 0;
+    most = std::max(most, drained);
+  }
+  return most;
+}
+
+TEST(KnownBug, AHealthyEdgeIsDrainedAsACutOfTheStoreHeals) {
+  EXPECT_EQ(edges_drained_as_a_cut_of_the_store_heals(/*backoff=*/0s), 0);
+  const int drained = edges_drained_as_a_cut_of_the_store_heals(/*backoff=*/1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drained, 0), "drained");
+}
+
 // Cuts the busiest edge off from some replicas, which the others still reach. Its viewers must
 // stay, be saved, and go on from where they are when their stream server fails.
 void expect_saves_after_a_cut(Simulation& simulation, std::size_t audience, std::size_t replicas) {

@@ -188,6 +188,21 @@ TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
   }
 }
 
+// Its last answered probe was asked up to two round trips ago, which is too old to count.
+TEST(KnownBug, ADistantShardIsReportedOutOfReachWhileItSaves) {
+  StoreCluster cluster;
+  ASSERT_TRUE(cluster.write(key(1), record(1)).quorum);
+  cluster.client_host.set_distance(300ms);
+  cluster.world.run_for(3s);
+  int out_of_reach = 0;
+  for (std::uint64_t sequence = 2; sequence < 50; ++sequence) {
+    ASSERT_TRUE(cluster.write(key(1), record(sequence)).quorum);
+    if (cluster.client.shards_reached(cluster.client_host.now()) == 0) ++out_of_reach;
+    cluster.world.run_for(30ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out_of_reach, 0), "out_of_reach");
+}
+
 // The replica that restarts cannot know that its disk still has what only it and the dead one held.
 TEST(KnownBug, AShardWithADeadReplicaStopsWhenASecondRestarts) {
   StoreCluster cluster;
