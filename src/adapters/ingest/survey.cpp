@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "adapters/ingest/canvas.h"
+#include "adapters/ingest/framing.h"
 #include "adapters/ingest/matroska.h"
 #include "adapters/ingest/takes.h"
 #include "base/core/file.h"
@@ -343,6 +344,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   source.damaged =
       reports_damage(scan.result.messages, headers, raw) || is_unfilled_avi(source, headers);
   check_length(source, headers, source.damaged, warnings);
+  source.damaged |= headers.format == "avi" && avi_lacks_packets(file);
   if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
   if (headers.clock_may_jump) close_clock_jumps(source, raw, warnings);
   if (source.picture && source.picture_spans.empty()) {
@@ -360,7 +362,10 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (source.frames == 0) throw std::runtime_error("it is empty");
   warn_of_gaps(source, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
-  warn_of_unread_bytes(source, headers, raw.end_byte, warnings);
+  const auto zeros =
+      headers.format.starts_with("mov,") ? zeros_after_fragments(file) : std::nullopt;
+  warn_of_unread_bytes(source, headers, zeros ? static_cast<double>(*zeros) : raw.end_byte,
+                       warnings);
   if (source.picture) source.picture->shown = choose_canvas(source);
   return source;
 }

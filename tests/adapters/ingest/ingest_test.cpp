@@ -236,7 +236,47 @@ TEST_F(IngestTest, AnAviFileWhoseEndIsStillZerosIsNotHalvedUnnoticed) {
   add_warned(file, "breaks off");
 }
 
+TEST_F(IngestTest, AnAviFileThatIsCutBetweenTwoChunksDrawsAWarning) {
+  const fs::path file = make("a.avi", "-f lavfi -i testsrc2=s=96x64:d=6 -c:v mjpeg");
+  fs::resize_file(file, read_file(file).find("00dc", fs::file_size(file) / 2));
+  add_warned(file, "breaks off");
+}
+
+TEST_F(IngestTest, ZerosInPlaceOfAnAviFilesChunksDrawAWarning) {
+  const fs::path file = make("a.avi", "-f lavfi -i sine=d=1,apad=whole_dur=6 -c:a pcm_s16le");
+  EXPECT_EQ(add(file).recording.frames, 150) << "silence is zeros too";
+  std::string bytes = read_file(file);
+  const std::size_t third = bytes.size() / 3;
+  write_file(file, bytes.replace(third, third, third, '\0'));
+  add_warned(file, "breaks off");
+}
+
+constexpr const char* kFragments =
+    "-f lavfi -i testsrc2=s=320x180:d=6 -pix_fmt yuv420p -g 5 -movflags frag_keyframe+empty_moov";
+
+void zero_from(const fs::path& file, std::uint64_t at) {
+  const auto size = fs::file_size(file);
+  fs::resize_file(file, at);
+  fs::resize_file(file, size);
+}
+
+TEST_F(IngestTest, ZerosInPlaceOfAnMp4FilesFragmentsDrawAWarning) {
+  const fs::path file = make("a.mp4", kFragments);
+  const auto size = fs::file_size(file);
+  fs::resize_file(file, 2 * size);
+  EXPECT_EQ(add(file).recording.frames, 150) << "zeros after the index are padding";
+  zero_from(file, read_file(file).find("moof", size / 2) - 4);
+  add_warned(file, "of the file is not read");
+}
+
 using KnownBugOfARecording = IngestTest;
+
+TEST_F(KnownBugOfARecording, AFewZerosInPlaceOfTheLastFragmentGoUnnoticed) {
+  const fs::path file = make("a.mp4", kFragments);
+  zero_from(file, read_file(file).rfind("moof") - 4);
+  // It should draw a warning.
+  EXPECT_EQ(add(file).recording.frames, 145);
+}
 
 TEST_F(KnownBugOfARecording, AFewPicturesThatAnotherProgramGaveOneTimeAreLostUnnoticed) {
   const std::string take = read_file(

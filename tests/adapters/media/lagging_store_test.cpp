@@ -141,6 +141,17 @@ TEST_F(KnownBugOfALaggingStore, AReadThatLagsByTwoHarmlessEditsClosesTheLecture)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, "1"), "none");
 }
 
+TEST_F(KnownBugOfALaggingStore, AClosingEditThatIsLoggedAfterItWasPushedOutClosesTheLecture) {
+  ASSERT_EQ(title_after(kAMinute), "0");
+  for (std::uint32_t version = 2; version <= kEditsKept + 1; ++version) store.write(kId, version);
+  const std::string latest = std::to_string(kEditsKept + 1);
+  ASSERT_EQ(title_after(kAMinute), latest);
+  store.log.finish(1, kId, 0U);  // The edit that made version 1.
+  const std::string title = title_after(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, latest), "none");
+  EXPECT_EQ(title_after(kAMinute), latest);
+}
+
 TEST_F(LaggingStoreTest, ALectureIsRefusedWhileReadsLagBehindTheEditThatClosedIt) {
   ASSERT_EQ(title_after(kAMinute), "0");
   store.closed = 1;
