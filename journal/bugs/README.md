@@ -5,10 +5,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
+| [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
+| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
-| [calm-second-take-lost](calm-second-take-lost.md) | A calm, silent second take is lost after a moving one | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
+| [distant-shard-reported-out-of-reach](distant-shard-reported-out-of-reach.md) | A distant shard is reported out of reach while it saves | open | `convoy status` can say that places are not being saved while they are |
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
+| [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
+| [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
+| [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
+| [joined-ogg-video-keeps-first](joined-ogg-video-keeps-first.md) | Of joined takes of Ogg video, only the first is kept | open | none |
 | [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | partly fixed | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
@@ -16,29 +22,39 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
-| [K21](K21.md) | Recovery takes just over 3 s when faults coincide | open | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
-| [K29](K29.md) | K29: three tests each failed once | open | none |
+| [K29](K29.md) | K29: a start waits behind a failure's handshakes at a busy proxy | open | none |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | partly fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
 | [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | partly fixed | format: `changed` has the field `closings`, which earlier releases ignore and drop. While reads lag behind such an edit, the lecture is refused to everybody |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
+| [late-closing-refuses-lecture](late-closing-refuses-lecture.md) | A closing edit that is logged late closes the lecture to everyone for half a minute | open | none |
+| [late-first-frame-says-no-slot](late-first-frame-says-no-slot.md) | A first frame that misses the player's deadline is called a lack of slots | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
+| [old-command-erasure-stops-no-device](old-command-erasure-stops-no-device.md) | After a shard went back, an erasure by 3915fcf's command does not stop a device from saving | open | none |
 | [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | open | none |
 | [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | open | the lecture is refused on that node while the lag lasts, for up to half a minute |
 | [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
+| [plain-link-stays-in-history](plain-link-stays-in-history.md) | A plain link's token stays in the browser's history | open | Until the token expires, the next person at that browser can open it as the student, and save over their places |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule on the records can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
+| [presses-pass-through-cover](presses-pass-through-cover.md) | Keys and clicks that passed through a cover answered the offer beneath it | open. A repeated key is fixed | By keyboard, the second press in a frame takes a Tab first. |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | partly fixed | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
+| [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
+| [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
-| [slow-webm-refused-as-joined](slow-webm-refused-as-joined.md) | One take of slow two-pass VP8 is refused as several recordings | open | none |
+| [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
+| [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md) | one more round to the store for a save's third ticket and each later one |
+| [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | open | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | open | none |
+| [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | partly fixed | none |
+| [zeros-lose-recording-silently](zeros-lose-recording-silently.md) | Zeros from an unfinished copy lost part of a recording with no warning | partly fixed | A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy. |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
@@ -49,9 +65,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
-| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed | Where storage is denied, Back can still restore the last student's page, as in 3915fcf. That page has no way to learn of a later sign-in. |
+| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed, and then undone on purpose | Where storage is denied, Back signs the student out. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
+| [back-without-storage-shows-last-student](back-without-storage-shows-last-student.md) | With storage denied, Back showed the last student's page | fixed | Where storage is denied, Back from another page signs the student out, as a reload always did. They open the lectures from their course again. This includes a course page's frame in a browser that blocks other sites' storage. |
+| [bad-cue-drops-mp4-track](bad-cue-drops-mp4-track.md) | One bad cue dropped a whole MP4 subtitle track | fixed | none |
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
 | [bare-mount-counts-as-reserve](bare-mount-counts-as-reserve.md) | A stream server that starts on an empty folder counted as the reserve | fixed | new fields in deliveries and in a node's report. While an edge lacks the lectures or the platform's keys, the others take fewer newcomers |
@@ -59,11 +77,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [booked-speed-eats-reserve](booked-speed-eats-reserve.md) | Speeding up from the buffer used up the edges' reserve | fixed | An edge that is full for newcomers refuses more actions that play from the buffer, as it does those that do not. A player with a pass may ask up to four edges of a full cluster |
 | [booking-mints-pass](booking-mints-pass.md) | A booking gave a newcomer to a full cluster a pass | fixed | A booking with no good pass needs a free slot, even if a stream will pass |
 | [brief-silence-says-no-slot](brief-silence-says-no-slot.md) | A stream server's brief silence was answered with `no_slot` | fixed | none |
-| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | fixed while slots are free | Such a class takes more streams where the link's rate is known |
 | [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
 | [cache-folder-deleted](cache-folder-deleted.md) | A deleted cache folder stopped a stream server for good | fixed | none |
+| [calm-second-take-lost](calm-second-take-lost.md) | A calm, silent second take was lost after a moving one | fixed | ingest reads a Matroska or WebM file once more. Joined parts whose clocks run on are refused too, though FFmpeg can read some of those whole |
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
@@ -93,8 +111,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
 | [crowded-edge-refuses-resume](crowded-edge-refuses-resume.md) | A crowded edge refused every resume of students whose own edge was cut off | fixed | such a student is still refused once, and asks again within a second |
 | [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
+| [cut-avi-ingested-silently](cut-avi-ingested-silently.md) | An AVI file that was cut between two chunks was shortened with no warning | fixed | Ingest reads the head of each chunk of an AVI file once more. The time was not measured. |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
+| [cut-wmv-ingested-silently](cut-wmv-ingested-silently.md) | An unfinished copy of a WMV or WMA file became a short lecture | fixed for WMV and WMA | none |
 | [damage-after-salvage](damage-after-salvage.md) | After a salvage, a lost table went unnoticed | fixed | none |
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
@@ -156,9 +176,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [folder-error-after-commit](folder-error-after-commit.md) | A disk error after the deciding rename was reported as "cannot add" | fixed | none |
 | [font-names-shown-as-text](font-names-shown-as-text.md) | Styling orders with a font name that is not ASCII showed as text | fixed | none |
 | [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
+| [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
+| [full-link-refuses-for-processor](full-link-refuses-for-processor.md) | An edge whose link was full refused seeks and resumes for want of an idle processor | fixed | None |
 | [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | fixed | A paused player hangs up once seven other open tabs or frames of the site have been used, and dials again to play. |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
 | [halts-grow-edge](halts-grow-edge.md) | `halt` messages grew the edge without bound | fixed | none |
@@ -195,6 +217,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
+| [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed for the one cause that was traced | see [seed 807981](seed-807981.md) |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
@@ -238,6 +261,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [long-trailer-kills-node](long-trailer-kills-node.md) | One HTTP request with a long trailer ended any node | fixed | none |
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
+| [lost-edit-closes-lecture](lost-edit-closes-lecture.md) | An edit that lost a race closed the lecture for half a minute | fixed | none |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed with two or more shards | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-slides-told-as-a-second](lost-slides-told-as-a-second.md) | Thirty seconds of lost slides were told as one | fixed | none |
@@ -269,6 +293,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [no-play-event-after-lecture-change](no-play-event-after-lecture-change.md) | The next lecture had no `play` event | fixed | none |
 | [no-speaker-pauses-at-any-setting](no-speaker-pauses-at-any-setting.md) | With no sound device, any setting paused the lecture | fixed | None. |
 | [not-like-a-video](not-like-a-video.md) | Six more ways in which the element was unlike a video | fixed | `paused` is false from `play()` on, also while the lecture loads. A refused `play()` is not taken up by a later token or lecture. |
+| [ntsc-dv-refused](ntsc-dv-refused.md) | Every NTSC DV recording was refused | fixed | none |
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
 | [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covered counted as read | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, Play alone never passes over another place. The student presses one of the offer's buttons. |
@@ -311,6 +336,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
 | [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
+| [refused-play-forgets-place](refused-play-forgets-place.md) | After a refused Play, the next one started at an old seek and saved there | fixed | none |
 | [refused-starts-book-lead-ins](refused-starts-book-lead-ins.md) | Refused newcomers booked lead-ins that were never sent | fixed | A request may be refused for its lead-in after a stream has been opened for it |
 | [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge could ask the same useless relay for ever | fixed | none |
 | [relays-pile-up](relays-pile-up.md) | Two relayed links came to share a stream server, whose crash then broke the rate | fixed | a link that shares a relay asks a free one once a second, until it has moved |
@@ -366,7 +392,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-711061](seed-711061.md) | No frame on the screen for 1.7 s when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
+| [seed-807981](seed-807981.md) | Recovery was late when a waking edge reported a quorum that was gone | fixed | after an outage of the store, an edge may report a shard back up to half a second later. At a round trip of about half a second to the store, [`status` can call a shard unreached while it saves](distant-shard-reported-out-of-reach.md) |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
+| [seek-ignored-after-refusal](seek-ignored-after-refusal.md) | After a final refusal, seeks were ignored | fixed | none |
+| [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [server-without-scheme](server-without-scheme.md) | `<convoy-player server="host:port">` failed, with a misleading message | fixed | a `server` that is a relative path must begin with `.` or `/` |
 | [short-outage-fails-command](short-outage-fails-command.md) | A one-second outage of the bucket failed most lecture commands | fixed | a command takes half a minute to report a store that is away |
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -380,6 +409,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [slow-name-blocks-dials](slow-name-blocks-dials.md) | One slow look-up kept an edge from its own cluster | fixed | A name whose look-up takes over 50 ms is dialled at its last address until the answer comes. |
 | [slow-seek-never-ends](slow-seek-never-ends.md) | On a slow link, a seek with a long lead-in never played | fixed | After a lead-in, an edge that has gone deaf is noticed later, by up to four times as long as the lead-in took. |
 | [slow-share-makes-nodes-unready](slow-share-makes-nodes-unready.md) | A large library on a file server made every node unready | fixed | up to 64 short-lived threads for each look at a folder |
+| [slow-webm-refused-as-joined](slow-webm-refused-as-joined.md) | One take of slow two-pass VP8 was refused as several recordings | fixed | none |
 | [source-overwritten-during-ingest](source-overwritten-during-ingest.md) | A file that was replaced during its conversion was never ingested | fixed | ingest reads each file twice more |
 | [spare-twin-takes-name](spare-twin-takes-name.md) | After a change of director, a spare twin took the name of a working edge | fixed | a new field in a node's hello |
 | [speed-change-starts-late](speed-change-starts-late.md) | A change of speed showed its first frame after 500 ms | fixed | that run starts with up to 200 ms less cushion |
@@ -401,7 +431,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
 | [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
+| [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md) | A launch in a tab loads one more small page and its script. |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
+| [trimmed-mkv-shifts-captions](trimmed-mkv-shifts-captions.md) | A trim within a cue made all of a lecture's captions late | fixed | none |
+| [trimmed-mp4-shifts-captions](trimmed-mp4-shifts-captions.md) | A lossless trim made all the captions of an MP4 file early | fixed | a file of several edits draws a warning, and its captions are read as before |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
 | [turned-away-late-still-serves](turned-away-late-still-serves.md) | An edge that was turned away after it had a map served on | fixed | none |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |

@@ -253,7 +253,9 @@ export class Session implements Environment {
 
   private beginViewing(actedAt: number): void {
     const { lecture, position, options } = this;
-    const frame = this.viewing?.id ? position : this.chosenFrame();
+    // This one may be refused before it has a position, and the next must then start here too.
+    if (this.viewing?.id) this.startAt(position);
+    const frame = this.chosenFrame();
     const { speed, limits } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     // The viewing does not see the handshake of a connection that is waiting for it.

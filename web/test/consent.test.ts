@@ -370,6 +370,23 @@ describe("after a final refusal has ended a paused viewing", () => {
     assert(session.position > 5000 && page.stored! >= 5000);
   });
 
+  for (const start of [1000, undefined]) {
+    test(`a play that is refused too keeps the place, from a start at ${start}`, async (t) => {
+      const page = new Devices(t);
+      const session = await page.watch(start);
+      await page.run(10_000);
+      session.pause();
+      await page.run(1000);
+      const place = page.stored!;
+      session.viewing!.onRefused("not_found", 0);
+      session.play();
+      session.viewing!.onRefused("not_found", 0);
+      await page.playAdvisedly(session);
+      assert(!session.paused && session.position > place && session.position < place + 50);
+      assert(page.stored! >= place, `${page.stored} is saved over ${place}`);
+    });
+  }
+
   test("accepting an offer goes there, and does not save the old place over it", async (t) => {
     const page = new Devices(t);
     const session = await refused(page);
