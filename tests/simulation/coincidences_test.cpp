@@ -95,5 +95,40 @@ TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
                           "start at");
 }
 
+// Two edges go deaf, and the last replica of the shard dies while their viewers move. If another
+// replica returns just after, the two have never served together.
+std::vector<std::string> broken_as_the_last_replica_dies(bool another_returns) {
+  Simulation simulation(kSeed,
+                        {.edges = 4, .latency = 10ms, .jitter = 10ms, .viewer_distance = 40ms});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(60, 1s, 4s, 0);
+  const std::size_t audience = simulation.add({builder.build(), 18s, 0s});
+  const auto deafen = [&](Node& node) { cluster.cut("*", node.name(), node); };
+  simulation.run_until(6s);
+  cluster.kill(cluster.replicas[1]);
+  deafen(cluster.replicas[2]);
+  // This edge does not see the return, so it believes that others can save.
+  cluster.cut(cluster.edges[2].name(), cluster.replicas[2].name(), cluster.replicas[1]);
+  simulation.at(8900ms, [&] { deafen(cluster.edges[1]); });
+  simulation.at(9s, [&] { deafen(cluster.edges[0]); });
+  simulation.at(10500ms, [&] { cluster.kill(cluster.replicas[0]); });
+  if (another_returns) simulation.at(10770ms, [&] { cluster.repair(cluster.replicas[2]); });
+  simulation.at(15s, [&] {
+    for (Node* node : cluster.nodes()) cluster.repair(*node);
+  });
+  simulation.finish();
+  return simulation.broken_promises(audience);
+}
+
+TEST(KnownBug, TwoReplicasThatServeInTurnPassForAQuorumAndDelayARecovery) {
+  using ::testing::HasSubstr;
+  using ::testing::IsEmpty;
+  EXPECT_THAT(broken_as_the_last_replica_dies(/*another_returns=*/false), IsEmpty());
+  const auto broken = broken_as_the_last_replica_dies(/*another_returns=*/true);
+  EXPECT_THAT(broken, ::testing::Each(HasSubstr("no frame for 3.")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(broken, IsEmpty()), "resume at");
+}
+
 }  // namespace
 }  // namespace convoy::testing
