@@ -1,6 +1,6 @@
 # Recovery took just over 3 s when faults coincide
 
-**State:** fixed for the one cause that was traced
+**State:** partly fixed: of two causes that were traced, [one is open](seed-917191.md)
 **Cost:** see [seed 807981](seed-807981.md)
 
 Known from the audits before 3915fcf, whose seeds belong to earlier commits. We searched for it with scenarios, at a round trip of about 90 ms:
@@ -19,4 +19,6 @@ Seed 322481 at 99e1246 showed it again, with 3.4 s. An edge went deaf while the 
 The deaf edge, on hearing again, reported a quorum that the store had lost over a second earlier. [Seed 807981](seed-807981.md) had the same cause, and has the fix. With it seed 322481 passes.
 A scenario needs a probe to be answered between the cut and the loss of the quorum, and a second deaf edge on the victims' route. The cases from before 3915fcf cannot be replayed, so we do not know that they had this cause.
 
-**Tests.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of the table. `DeafEdge.ItsOldNewsOfTheStoreSendsNoVictimOnAndStrandsNoOtherEdge` has the seed's faults, and took 3.4 s without the fix.
+[Seed 917191](seed-917191.md) at e8b29033 took 3.03 s for another reason, which is open: two replicas that served in turn passed for a quorum.
+
+**Tests.** `Coincidences.AVictimOfTwoEdgesAndTheQuorumGoesOnInTime` keeps the worst of the table. `DeafEdge.ItsOldNewsOfTheStoreSendsNoVictimOnAndStrandsNoOtherEdge` has the seed's faults, and took 3.4 s without the fix. `KnownBug.TwoReplicasThatServeInTurnPassForAQuorumAndDelayARecovery` shows the open cause.

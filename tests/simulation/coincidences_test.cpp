@@ -122,6 +122,9 @@ std::vector<std::string> broken_as_the_last_replica_dies(bool another_returns) {
 }
 
 TEST(KnownBug, TwoReplicasThatServeInTurnPassForAQuorumAndDelayARecovery) {
+#ifdef __clang__
+  GTEST_SKIP() << "This run is known only with GCC, and another compiler may draw another.";
+#endif
   using ::testing::HasSubstr;
   using ::testing::IsEmpty;
   EXPECT_THAT(broken_as_the_last_replica_dies(/*another_returns=*/false), IsEmpty());
