@@ -22,6 +22,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
+| [K21](K21.md) | Recovery took just over 3 s when faults coincide | partly fixed: of two causes that were traced, [one is open](seed-917191.md) | see [seed 807981](seed-807981.md) |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
@@ -48,12 +49,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
 | [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
 | [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
+| [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | open | none |
+| [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
 | [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md) | one more round to the store for a save's third ticket and each later one |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | open | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | open | none |
 | [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | partly fixed | none |
+| [zeros-in-piped-avi-silent](zeros-in-piped-avi-silent.md) | Zeros in an AVI file that was written to a pipe lose that part unnoticed | open | none |
 | [zeros-lose-recording-silently](zeros-lose-recording-silently.md) | Zeros from an unfinished copy lost part of a recording with no warning | partly fixed | A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy. |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
@@ -65,6 +69,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
+| [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | fixed | none |
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed, and then undone on purpose | Where storage is denied, Back signs the student out. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
@@ -217,7 +222,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
-| [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed for the one cause that was traced | see [seed 807981](seed-807981.md) |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
@@ -433,6 +437,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md) | A launch in a tab loads one more small page and its script. |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
+| [trimmed-end-keeps-cut-captions](trimmed-end-keeps-cut-captions.md) | Captions that an edit had cut off an MP4 file's end were stored | fixed | none |
 | [trimmed-mkv-shifts-captions](trimmed-mkv-shifts-captions.md) | A trim within a cue made all of a lecture's captions late | fixed | none |
 | [trimmed-mp4-shifts-captions](trimmed-mp4-shifts-captions.md) | A lossless trim made all the captions of an MP4 file early | fixed | a file of several edits draws a warning, and its captions are read as before |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |

@@ -11,3 +11,5 @@ Found by an independent tester (a model). After an edge's death, 136 refusals sa
 **Fix.** The resource is named from the whole load. The same requests are refused as before, which is [still open](full-link-locks-out-paused-viewer.md).
 
 **Test.** `Admitting.ASeekThatAFullLinkRefusesDoesNotBlameTheProcessor` fails on the old code. The tester's script and its control exit 0.
+
+**Left.** By a tester's reading, a seek that the processor refuses now names the link if the link is fuller still. It was not run.

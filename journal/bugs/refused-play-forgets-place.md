@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying [an earlier fix](seek-ignore
 **Fix.** The position becomes the session's chosen frame when a viewing is replaced, so it outlives any number of refusals.
 
 **Test.** "a play that is refused too keeps the place", in `web/test/consent.test.ts`, failed without it.
+
+Its script and control exit 0.

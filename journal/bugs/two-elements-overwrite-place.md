@@ -12,4 +12,4 @@ Found by an independent tester (a model). When the page was left, a long-paused 
 for the same student and lecture, and no other player has the id.
 
 **Tests.** "a paused player leaves alone what another on its page has saved" in `web/test/consent.test.ts` failed before the fix.
-The script and its control exit 0.
+The script exits 0. Its control did too, until an offer had to be [on the screen](hidden-frame-reads-offer.md) to count as read. It now exits 1, as it clicks in a tab that lies behind another: that tab had 2 refreshes in 1.5 s, so it asks again and saves nothing. No acknowledged place is lost. With the tab brought to the front it exits 0.

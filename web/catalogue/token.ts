@@ -29,6 +29,7 @@ function keep(arrived: string | null): Partial<SignIn> {
       return own && expiryOf(own.token) > Date.now() ? own : (kept[0] ?? {});
     }
     const earlier = kept.filter((each) => studentOf(each.token) === studentOf(arrived));
+    for (const each of kept) if (!earlier.includes(each)) evictPages(each.tab);
     sessionStorage.setItem(EARLIER, JSON.stringify(earlier.slice(0, MOST_SIGN_INS - 1)));
     sessionStorage.setItem(TOKEN, arrived);
     sessionStorage.setItem(TAB, tab);
@@ -46,6 +47,16 @@ export function handOver(token: string): boolean {
 
 function channelOf(tab: string): BroadcastChannel | undefined {
   return openChannel(`${TAB}.${tab}`);
+}
+
+/**
+ * A page that waits in Chromium's cache for Back may never see what the tab has stored since. Any
+ * message on its channel makes the browser drop it.
+ */
+function evictPages(tab: string): void {
+  const channel = channelOf(tab);
+  channel?.postMessage("");
+  channel?.close();
 }
 
 async function askTab(tab: string): Promise<string | null> {

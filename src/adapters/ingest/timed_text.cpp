@@ -124,11 +124,14 @@ Cues read_timed_text(const Source& source, const Track& track, const fs::path& s
   Cues cues;
   Spans unreadable;
   std::string reason;
+  // A track's stated length leaves out what its edit cuts off, and may leave out a late start.
+  const double cut_at = std::max(track.seconds.value_or(HUGE_VAL),
+                                 static_cast<double>(source.frames) / kFramesPerSecond);
   for (const ListedPacket& packet : packets) {
     const std::string_view sample = take(rest, packet.bytes);
-    // An edit may have cut out the beginning.
+    // An edit may have cut out the beginning, or the end.
     const Span span{std::max(packet.shown_at, 0.0), packet.shown_at + std::max(packet.length, 0.0)};
-    if (sample.empty() || span.end <= 0) continue;
+    if (sample.empty() || span.end <= 0 || span.begin >= cut_at) continue;
     try {
       std::string text = cue_text(sample);
       if (text.empty()) continue;

@@ -440,6 +440,19 @@ TEST_F(TrimmedCaptions, CountFromTheStartOfAnMp4FileWhoseClockBeginsLate) {
               "00:00:06.000 --> 00:00:07.000");
 }
 
+TEST_F(TrimmedCaptions, EndWhereAnMp4FilesEditsEnd) {
+  std::string bytes = read_file(copy("a.mp4", "", ""));
+  constexpr std::size_t kFirstLength = 12;
+  const std::string ms_5500("\0\0\x15\x7C", 4);
+  for (std::size_t at = 0; (at = bytes.find("elst", at)) != std::string::npos; ++at) {
+    bytes.replace(at + kFirstLength, 4, ms_5500);
+  }
+  write_file(scratch / "edited.mp4", bytes);
+  const Lecture lecture = add(scratch / "edited.mp4");
+  EXPECT_EQ(folder.read(lecture.id, lecture.captions.at(0).file),
+            "WEBVTT\n\n00:00:01.000 --> 00:00:05.000\nfirst\n");
+}
+
 TEST_F(TrimmedCaptions, AreDoubtfulInAnMp4FileOfSeveralEdits) {
   // The picture's list has an empty edit and then a whole one. The first now shows its beginning.
   std::string bytes = read_file(copy("a.mp4", "", " -output_ts_offset 1"));

@@ -271,6 +271,16 @@ TEST_F(IngestTest, ZerosInPlaceOfAnMp4FilesFragmentsDrawAWarning) {
 
 using KnownBugOfARecording = IngestTest;
 
+TEST_F(KnownBugOfARecording, ZerosInAnAviFileThatWasWrittenToAPipeGoUnnoticed) {
+  std::string bytes = read_file(make("a.avi", std::string(kPicture) + "-c:v mjpeg -seekable 0"));
+  const std::size_t third = bytes.size() / 3;
+  const std::size_t from = bytes.find("00dc", third);
+  std::fill_n(&bytes[from], bytes.find("00dc", 2 * third) - from, '\0');
+  write_file(scratch / "zeros.avi", bytes);
+  // It should draw a warning, as it had 75 frames.
+  EXPECT_LT(add(scratch / "zeros.avi").recording.frames, 60);
+}
+
 TEST_F(KnownBugOfARecording, AFewZerosInPlaceOfTheLastFragmentGoUnnoticed) {
   const fs::path file = make("a.mp4", kFragments);
   zero_from(file, read_file(file).rfind("moof") - 4);

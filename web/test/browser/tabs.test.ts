@@ -35,8 +35,10 @@ test("a link that opens in a new tab keeps its own tab's student", async (t) => 
 /** Waits until an expression is true in a tab, and returns its value. */
 type Until = (expression: string) => Promise<unknown>;
 
-/** Ada and then Bob sign in in one tab, and Back takes Ada's page from the browser's cache. */
-async function goBackToAda(context: TestContext, script = ""): Promise<[Until, string]> {
+const RESTORED = `document.cookie.includes("restored")`;
+
+/** Ada and then Bob sign in in one tab, and Back takes Ada's page from the cache if it is there. */
+async function goBackToAda(context: TestContext, script: string): Promise<[Until, string]> {
   const browser = await launchChromium(["--disable-back-forward-cache"]);
   context.after(() => browser.close());
   const page = await browser.newPage();
@@ -59,7 +61,7 @@ async function goBackToAda(context: TestContext, script = ""): Promise<[Until, s
     await page.locator("#synthetic a").first().waitFor();
   }
   await until("(history.back(), true)");
-  await until(`document.cookie.includes("restored") && location.search === "?ada"`);
+  await until(`location.search === "?ada"`);
   return [until, bob];
 }
 
@@ -67,7 +69,19 @@ const TOKEN_IN_USE = `document.querySelector("#synthetic a")?.checkVisibility() 
   (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`;
 
 test("Back does not bring the last student's sign-in out of the browser's cache", async (t) => {
-  const [until, bob] = await goBackToAda(t);
+  const [until, bob] = await goBackToAda(t, "delete window.BroadcastChannel");
+  await until(RESTORED);
+  assert.equal(await until(TOKEN_IN_USE), bob);
+});
+
+test("nor where a cached page's storage is stale, as after a launch from another site", async (t) => {
+  const stale = `const [real, seen] = [sessionStorage, { ...sessionStorage }];
+    Object.defineProperty(window, "sessionStorage", { value: {
+      getItem: (key) => seen[key] ?? null,
+      setItem: (key, value) => real.setItem(key, (seen[key] = value)),
+      removeItem: (key) => (delete seen[key], real.removeItem(key)),
+    } })`;
+  const [until, bob] = await goBackToAda(t, stale);
   assert.equal(await until(TOKEN_IN_USE), bob);
 });
 
@@ -76,6 +90,7 @@ test("nor where storage is denied, and the page cannot know who signed in last",
     get() { throw new DOMException("denied", "SecurityError"); },
   })`;
   const [until] = await goBackToAda(t, denies);
+  await until(RESTORED);
   const shown = await until(`${TOKEN_IN_USE} || document.querySelector("#message").textContent`);
   assert.match(String(shown), /^Open this page from your course/);
 });
