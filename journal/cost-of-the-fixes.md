@@ -64,6 +64,8 @@ Others were reading files on that machine meanwhile.
 
 We did not trace the three that are worse. The whole night at 9e9a026, seed 8301, **failed** with 11 rate violations and four late starts, between 260 and 290 s. Others were making checkouts and reading files on that machine then.
 
+The whole night at 7cae9bad, seed 8401, alone on the machine, **passed** with no violation or refusal. It was run once. First frames took 148 ms at p99.9 and 356 ms at most, the slowest save 864 ms, and recovery 1.76 s. That p99.9 is far above the 20 ms of deddc90's nights. No old program ran beside it, so whether the machine or the fixes caused that is not known.
+
 ## Not timed
 
 Each of these may be slower: `restore`, a replica's start, salvage and `add-shard`; ingest and lists, which read whole files; scans of a media folder; cold starts from a bucket; bursts of connections.

@@ -524,3 +524,18 @@ Seven faults missed their aim. The slowest was a deafened edge with TLS, at 2.69
 
 `burst` ran only at `--scale 0.2`, on six cores at `0f299471`, and **failed**: 767 of the refused got in within 30 s, and 2,384 did not. With 3915fcf it was 869 and 2,285, in one run.
 That scale keeps 12 edges but leaves the rush about 25 slots, which is the likely cause. The five promises held in both.
+
+### The last check
+
+The cluster's code last changed before `e8b29033`. Ingest and the pages changed until `7cae9bad`. Each line is one run, and all but the last two shared the machine.
+
+| Check | At | Result |
+|---|---|---|
+| The audit, `--scale 0.6 --seed 61873` | `e8b29033` | **36 of 39 kept.** `tls-cuts` had starts of 678 and 504 ms. `letting-go` kept 710 of 2,267, just under its limit. Both had passed with seed 51001. `no-buffer` again hit too few of the class, 444 of the 450 needed. None was traced or rerun |
+| 20,000 seeds from 900,000 | `e8b29033` | **[Two failed](bugs/K22.md)** |
+| An independent tester's (a model's) own record and checker, in 15 scenarios | `e50b5916` | 328 faults, 28,831 starts, 288,417 acknowledged saves and 24 million frames, with no breach of order, rate, start, recovery, position or fraction. **It exited 1** for 168 interruptions, and marked 36 timings as doubtful. Two stream servers had been stopped with no director, could not drain, and exited after their 60 s. The checker does not count that as a fault, so those recoveries were not timed. That explanation is ours |
+| `tests/audit/upgrade.py --no-issuer`, from 3915fcf | `e50b5916` | All 135 positions were right, with no violation. Saving stopped for 0.2 s |
+| The audit's `burst`, with that seed | `7cae9bad` | Kept. Four still waited at its aim's time |
+| The night at 0.6, seed 8401 | `7cae9bad` | [Passed](cost-of-the-fixes.md#a-shortened-night) |
+
+With TLS, recoveries were slower than at `406919a`: 0.85 s against 0.49 after a kill, and 1.69 against 1.29 after a freeze. That machine was quiet and this one was not, so the cause is not known.

@@ -12,5 +12,5 @@ At 3c86032, the 6,400 seeds from 120,000 all passed, and [1582](seed-1582.md) fa
 At about 4289cdd, 3 of the 20,000 seeds from 300,000 failed, and 2 of their 400 shortage seeds. [305122](seed-305122.md), [305371](seed-305371.md) and [319400](seed-319400.md), which has the cause of 313003, are mended. [318333](seed-318333.md) is open.
 At 99e1246, 4 of the 10,000 from 320,000 failed, and none of their 200 shortage seeds. [Three had one cause](seed-320563.md), which is mended, and 322481 is the mended cause of [K21](K21.md).
 At c475f0f, 3 of the 20,000 from 800,000 failed. [807981](seed-807981.md) is mended, and [800194](seed-800194.md) and [813074](seed-813074.md) are open.
-At e8b29033, a sweep from 900,000 found [909171](seed-909171.md) and [917191](seed-917191.md), which are traced and open.
+At e8b29033, 2 of the 20,000 from 900,000 failed, and none of their 400 shortage seeds: [909171](seed-909171.md) and [917191](seed-917191.md), which are traced and open.
 The two earlier fixes that only a seed tests still have no scenario.

@@ -4,6 +4,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
+| [back-past-another-page-signs-in-last-student](back-past-another-page-signs-in-last-student.md) | Back past another page of the same site is still signed in as the last student | open | none |
+| [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | partly fixed | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
@@ -11,6 +13,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
 | [distant-shard-reported-out-of-reach](distant-shard-reported-out-of-reach.md) | A distant shard is reported out of reach while it saves | open | `convoy status` can say that places are not being saved while they are |
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
+| [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | open | none |
 | [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
@@ -52,6 +55,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | open | none |
 | [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
+| [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | open | none |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
 | [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md) | one more round to the store for a save's third ticket and each later one |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | open | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
@@ -69,7 +73,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
-| [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | fixed | none |
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed, and then undone on purpose | Where storage is denied, Back signs the student out. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
@@ -437,7 +440,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md) | A launch in a tab loads one more small page and its script. |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
-| [trimmed-end-keeps-cut-captions](trimmed-end-keeps-cut-captions.md) | Captions that an edit had cut off an MP4 file's end were stored | fixed | none |
+| [trimmed-end-keeps-cut-captions](trimmed-end-keeps-cut-captions.md) | Captions that an edit had cut off an MP4 file's end were stored | fixed | [a warning for fragmented files](fragmented-mp4-late-cues-unwarned.md) |
 | [trimmed-mkv-shifts-captions](trimmed-mkv-shifts-captions.md) | A trim within a cue made all of a lecture's captions late | fixed | none |
 | [trimmed-mp4-shifts-captions](trimmed-mp4-shifts-captions.md) | A lossless trim made all the captions of an MP4 file early | fixed | a file of several edits draws a warning, and its captions are read as before |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |

@@ -1,6 +1,6 @@
 # In Chromium, Back after the next student's launch was still signed in as the last
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** none
 
 An independent tester (a model) found it. Ada and then Bob were launched in one tab from another site, and Back gave Ada's page with her token, in four ways of four. 3915fcf shows it too.
@@ -8,7 +8,7 @@ An independent tester (a model) found it. Ada and then Bob were launched in one 
 **Cause.** A page from the back-forward cache checks the tab's storage for a later sign-in. Its copy of that storage was stale, probably as it belongs to another process.
 
 **Fix.** A new student's sign-in sends a message on each earlier sign-in's channel, and Chromium drops a cached page that is sent one. The check of the storage stays, for browsers that do not.
-The tester's script then gave Bob in all four ways. Their longer script did not show the bug before the fix either. No tester has tried the fix.
+The tester's script then gave Bob in all four ways. Their longer script did not show the bug before the fix either. [With another page of the site between](back-past-another-page-signs-in-last-student.md), the bug remains.
 
 **Left.** The tester also saw Back, a reload and Forward give one student's token for another of their courses. That was not traced, or tried again.
 

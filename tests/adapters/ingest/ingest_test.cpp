@@ -269,6 +269,18 @@ TEST_F(IngestTest, ZerosInPlaceOfAnMp4FilesFragmentsDrawAWarning) {
   add_warned(file, "of the file is not read");
 }
 
+using KnownBugOfCaptions = IngestTest;
+
+TEST_F(KnownBugOfCaptions, CuesPastTheEndOfAFragmentedMp4FileDrawNoWarning) {
+  write_file(scratch / "a.srt",
+             "1\n00:00:01,000 --> 00:00:02,000\nshown\n\n"
+             "2\n00:00:30,000 --> 00:00:32,000\nlate\n");
+  const std::string words = kPicture + ("-i " + (scratch / "a.srt").string()) + " -c:s mov_text";
+  add_warned(make("whole.mp4", words), "never show");
+  // It should draw the same warning.
+  add(make("fragments.mp4", words + " -g 30 -movflags frag_keyframe+empty_moov"));
+}
+
 using KnownBugOfARecording = IngestTest;
 
 TEST_F(KnownBugOfARecording, ZerosInAnAviFileThatWasWrittenToAPipeGoUnnoticed) {
