@@ -13,3 +13,4 @@ for the same student and lecture, and no other player has the id.
 
 **Tests.** "a paused player leaves alone what another on its page has saved" in `web/test/consent.test.ts` failed before the fix.
 The script exits 0. Its control did too, until an offer had to be [on the screen](hidden-frame-reads-offer.md) to count as read. It now exits 1, as it clicks in a tab that lies behind another: that tab had 2 refreshes in 1.5 s, so it asks again and saves nothing. No acknowledged place is lost. With the tab brought to the front it exits 0.
+An independent tester (a model) confirmed that, and found no test here that leaves both tabs and reads the store again. "leaving a tab that was left behind", in `web/test/browser/place.test.ts`, now does. It has had no second reader.

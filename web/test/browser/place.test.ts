@@ -54,6 +54,17 @@ async function leaveOffAt(viewer: Viewer, seconds: number): Promise<number> {
   return viewer.pauseAndSave();
 }
 
+test("leaving a tab that was left behind does not save its place over the later one", async (t) => {
+  const token = await newToken();
+  const first = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(first, 41);
+  const second = await embed(t, `lecture="3" token="${token}"`);
+  const there = await leaveOffAt(second, 141);
+  for (const { page } of [second, first]) await page.goto("about:blank");
+  await first.page.waitForTimeout(1000);
+  assert.equal(await storedSeconds(token, 3), there);
+});
+
 for (const choice of ["the other", "this"]) {
   test(`a tab that was left behind offers the later place, and saves ${choice} one`, async (t) => {
     const token = await newToken();
