@@ -126,8 +126,17 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    const viewing = this.soughtSinceStop ? undefined : this.viewing;
-    return viewing?.position ?? this.chosenFrame() ?? this.savedPosition;
+    return this.standing?.position ?? this.chosenFrame() ?? this.savedPosition;
+  }
+
+  /** The frame that belongs on the screen. */
+  get pictured(): number {
+    return this.standing?.pictured ?? this.position;
+  }
+
+  /** The viewing, if it stands where the student is. */
+  private get standing(): Viewing | undefined {
+    return this.soughtSinceStop ? undefined : this.viewing;
   }
 
   get speed(): number {
@@ -341,7 +350,7 @@ export class Session implements Environment {
     if (!stands || !this.displayed || this.closed || position >= lecture.frames)
       return this.stills.clear();
     const mayFetch = paused && !viewing?.awaitsPicture;
-    this.stills.follow(viewing?.pictured ?? position, viewing?.buffer, mayFetch);
+    this.stills.follow(this.pictured, viewing?.buffer, mayFetch);
   }
 
   /** Where a first viewing starts. Absent leaves that to the store. */

@@ -135,7 +135,7 @@ export class Controls implements Commands {
 
   stepFrame(direction: 1 | -1): void {
     this.owner.session?.pause();
-    this.seek(({ viewing, position }) => (viewing?.pictured ?? position) + direction);
+    this.seek(({ pictured }) => pictured + direction);
   }
 
   seekToShare(share: number): void {
@@ -224,6 +224,9 @@ export class Controls implements Commands {
         this.scrubbing = false;
       });
     }
+    // The system has taken the touch, to scroll or for a call.
+    for (const type of ["pointercancel", "touchcancel"])
+      this.scrub.addEventListener(type, () => (this.scrubbing = false));
   }
 
   private ignoreTapsOnHiddenControls(): void {

@@ -3,7 +3,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { Cluster, TONE_HERTZ } from "./cluster.js";
-import { launchBrowser, shareStream, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, shareStream, Viewer } from "./viewer.js";
 
 const TITLE = `<img src=x onerror="alert(1)"> & "Fourier"`;
 const CAPTIONS = `WEBVTT
@@ -85,6 +85,32 @@ test("a drag along the scrub bar seeks once, where it ends", async (t) => {
     starts.map((frame) => Math.round(frame / 50)),
     [0, 40],
   );
+});
+
+test("a cancelled touch on the bar leaves the time running", chromiumOnly("touch"), async (t) => {
+  const attributes = `lecture="${lecture}" token="${await newToken()}"`;
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes, { touch: true });
+  t.after(() => viewer.close());
+  await viewer.play();
+  const { page } = viewer;
+  const { x, y, width } = (await page.getByLabel("Position").boundingBox())!;
+  const screen = await page.context().newCDPSession(page);
+  const touchPoints = [{ x: x + width / 2, y: y + 12 }];
+  await screen.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints });
+  await page.locator("#now", { hasText: /1:[12]/ }).waitFor();
+  await screen.send("Input.dispatchTouchEvent", { type: "touchCancel", touchPoints: [] });
+  await viewer.watch(5);
+  assert.match(await page.locator("#now").innerText(), /^0:/);
+  assert.deepEqual(await viewer.runStarts(), [0]);
+});
+
+test("a step by one frame counts from a seek, after the lecture was closed for a moment", async (t) => {
+  const viewer = await embed(t, `lecture="${lecture}"`);
+  await viewer.play();
+  await viewer.pauseAndSave();
+  await viewer.page.evaluate(() => player.session!.viewing!.onRefused("not_found", 0));
+  for (const key of ["5", ".", "."]) await viewer.page.keyboard.press(key);
+  assert.equal(await viewer.page.evaluate(() => player.currentTime), 2002 / 25);
 });
 
 test("speed changes keep every frame, the pitch, and the sound in step", async (t) => {
