@@ -18,7 +18,7 @@ from pathlib import Path
 from threading import Event
 
 from bare import LECTURE, Viewer, require, require_saved
-from cluster import Cluster, Shape
+from cluster import Cluster, Shape, address_of
 
 Positions = dict[tuple[str, int], int]
 VIEWERS = 300
@@ -75,7 +75,8 @@ def serve(cluster: Cluster, issuer: str) -> None:
 
 
 def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
-    """Leaves every kind of record, in tables and in logs, and one replica without the last."""
+    """Leaves every kind of record, in tables and in logs, and one replica of each shard behind."""
+    stores = cluster.roles["store"]
     students = [f"student-{n}" for n in range(40)] + ['José 李, "Jr"', "x" * 128]
     keys = [(student, lecture) for lecture in (0, 7, 11999) for student in students]
     positions = {key: 1 + 701 * n for n, key in enumerate(keys)}
@@ -86,33 +87,36 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
         save(cluster, UNDER_OTHER_ISSUER)
         serve(cluster, FIRST_ISSUER)
     operate(cluster, "backup", cluster.folder / "lost.backup")
-    cluster.kill(*cluster.roles["store"])
-    for node in cluster.roles["store"]:
+    cluster.kill(*stores)
+    for node in stores:
         cluster.swap_disk(node, None)
-    cluster.start(*cluster.roles["store"])
-    cluster.await_ready(*cluster.roles["store"])
+    cluster.start(*stores)
+    cluster.await_ready(*stores)
     operate(cluster, "restore", cluster.folder / "lost.backup")
-    operate(cluster, "erase", ERASED)
-    save(cluster, dict(list(positions.items())[::2]) | {(RETURNED, 7): 6})
+    operate(cluster, "add-shard", *map(address_of, stores[3:]))
+    save(cluster, dict(list(positions.items())[::2]) | {(RETURNED, 7): 6, (ERASED, 0): 8})
     positions[RETURNED, 7] = 6
     require_all(cluster, positions | {("only-opened", 7): 0})
-    for node in cluster.roles["store"]:
+    operate(cluster, "backup", cluster.folder / "earlier.backup")
+    for node in stores:
         restart(cluster, node)
-    cluster.kill("store-3")
+    cluster.kill(*stores[2::3])
+    operate(cluster, "erase", ERASED)
     later = {key: position // 2 for key, position in list(positions.items())[::4]}
     save(cluster, later)
     positions |= later
     operate(cluster, "backup", cluster.folder / "positions.backup")
-    cluster.kill("store-1", "store-2")
-    cluster.reap(*cluster.roles["store"])
+    cluster.kill(*cluster.up("store"))
+    cluster.reap(*stores)
     if sample:
-        for node in cluster.roles["store"]:
+        for node in stores:
             shutil.copytree(cluster.folder / node, sample / node)
-        shutil.copy(cluster.folder / "positions.backup", sample)
+        for name in ("earlier.backup", "positions.backup"):
+            shutil.copy(cluster.folder / name, sample)
         rows = (f"{lecture} {frame} {student}\n" for (student, lecture), frame in positions.items())
         (sample / "positions.txt").write_text("".join(rows))
-    cluster.start(*cluster.roles["store"])
-    cluster.await_ready(*cluster.roles["store"])
+    cluster.start(*stores)
+    cluster.await_ready(*stores)
     return positions
 
 
@@ -183,7 +187,7 @@ def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
 def run(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["hostname", "localhost"], check=True)
-    shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=2 * VIEWERS, edges=3)
+    shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=2 * VIEWERS, edges=3, spare_stores=3)
     cluster = Cluster(options.old.resolve(), folder, shape)
     issuers = not options.no_issuer
     if issuers:
