@@ -187,11 +187,16 @@ std::string back_up(Console& console, const std::string& path) {
   BackupFileWriter file(path);
   const Backup job(
       console.session(),
-      [&](const std::string& entries) { console.guard([&] { file.append(entries); }); },
+      [&](const std::string& entries) {
+        console.guard([&] { file.append(entries); });
+        console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
+      },
       epoch_now());
   std::string message = console.run();
   file.finish();
-  return message;
+  if (path != kStandardStream) return message;
+  std::cerr << message << '\n';
+  return {};
 }
 
 // An earlier release's backup may not say whose students it holds.
@@ -270,10 +275,10 @@ Command::Action define(CLI::App& app) {
   auto* add = app.add_subcommand("add-shard", "Move a share of the positions to three new nodes");
   add->add_option("nodes", options->shard)->required()->expected(kReplicas)->check(address);
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");
-  backup->add_option("file", options->file)->required();
+  backup->add_option("file", options->file, "Or - for standard output")->required();
   auto* put_back =
       app.add_subcommand("restore", "Write a backup's positions, keeping any that are newer");
-  put_back->add_option("file", options->file)->required();
+  put_back->add_option("file", options->file, "Or - for standard input")->required();
   put_back->add_option(
       "--issuer", options->issuer,
       "Its students' course platform, if the backup does not say. `none` for one with no issuer");

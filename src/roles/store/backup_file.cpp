@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <boost/endian/buffers.hpp>
@@ -35,15 +36,24 @@ fs::path require_unused(fs::path path) {
   return path;
 }
 
+void require(bool done, std::string_view action) {
+  if (!done)
+    throw std::system_error(errno, std::generic_category(), fmt::format("cannot {}", action));
+}
+
 }  // namespace
 
-BackupFileWriter::BackupFileWriter(fs::path path)
-    : path_(require_unused(std::move(path))),
-      partial_path_(fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()())),
-      file_(partial_path_, O_WRONLY | O_CREAT | O_EXCL) {
-  // It says who watched what.
-  fs::permissions(partial_path_, fs::perms::owner_read | fs::perms::owner_write);
-  file_.append(fmt::format("{}{}", kMagic, kVersion));
+BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)) {
+  if (path_ != kStandardStream) {
+    partial_path_ =
+        fmt::format("{}.{:08x}.partial", require_unused(path_).string(), std::random_device()());
+    file_.emplace(partial_path_, O_WRONLY | O_CREAT | O_EXCL);
+    // It says who watched what.
+    fs::permissions(partial_path_, fs::perms::owner_read | fs::perms::owner_write);
+  } else if (::isatty(STDOUT_FILENO) != 0) {
+    throw std::runtime_error("a backup is not text: send standard output to a file or a pipe");
+  }
+  write(fmt::format("{}{}", kMagic, kVersion));
 }
 
 BackupFileWriter::~BackupFileWriter() {
@@ -60,29 +70,45 @@ void BackupFileWriter::append_block(const std::string& entries) {
   BlockHeader header;
   header.bytes = entries.size();
   header.checksum = checksum_;
-  file_.append({reinterpret_cast<const char*>(&header), sizeof header});
-  file_.append(entries);
+  write({reinterpret_cast<const char*>(&header), sizeof header});
+  write(entries);
+}
+
+void BackupFileWriter::write(std::string_view bytes) {
+  if (file_) return file_->append(bytes);
+  require(std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() &&
+              std::fflush(stdout) == 0,
+          "write to standard output");
 }
 
 void BackupFileWriter::finish() {
   append_block({});
-  file_.sync();
+  if (!file_) return;
+  file_->sync();
   fs::rename(partial_path_, require_unused(path_));
   File(fs::absolute(path_).parent_path(), O_RDONLY).sync();
 }
 
 BackupFileReader::BackupFileReader(const fs::path& path)
-    : path_(path), file_(path, O_RDONLY), size_(fs::file_size(path)) {
-  rewind();
+    : name_(path == kStandardStream ? "standard input" : path.string()),
+      file_(path == kStandardStream ? stdin : std::fopen(path.c_str(), "rbe"), std::fclose) {
+  require(file_ != nullptr, "open " + name_);
+  if (std::ftell(file_.get()) != 0) {
+    copy_.reset(std::tmpfile());
+    require(copy_ != nullptr, "make a temporary file");
+  }
+  read_header();
   while (const std::optional<std::string> entries = next()) summary_.add(*entries);
-  rewind();
+  if (copy_) file_ = std::move(copy_);
+  require(std::fseek(file_.get(), 0, SEEK_SET) == 0, "read " + name_ + " again");
+  read_header();
 }
 
-void BackupFileReader::rewind() {
-  offset_ = 0;
+void BackupFileReader::read_header() {
   checksum_ = 0;
-  if (size_ < kMagic.size() || take(kMagic.size()) != kMagic)
-    refuse("is not a backup of positions");
+  for (const char expected : kMagic) {
+    if (take(1)[0] != expected) refuse("is not a backup of positions");
+  }
   const std::string version = take(kVersion.size());
   if (version != kVersion && version != kFirstVersion)
     refuse("has a format that this version cannot read");
@@ -96,18 +122,22 @@ std::optional<std::string> BackupFileReader::next() {
   checksum_ = chain(checksum_, entries);
   if (checksum_ != header.checksum.value() || !unpack_entries(entries)) refuse("is damaged");
   if (!entries.empty()) return entries;
-  if (offset_ != size_) refuse("has data after its end");
+  if (std::fgetc(file_.get()) != EOF) refuse("has data after its end");
   return std::nullopt;
 }
 
-std::string BackupFileReader::take(std::size_t bytes) {
-  if (bytes > size_ - offset_) refuse("is cut short");
-  offset_ += bytes;
-  return file_.read(offset_ - bytes, bytes);
+std::string BackupFileReader::take(std::size_t size) {
+  std::string bytes(size, '\0');
+  const bool whole = std::fread(bytes.data(), 1, size, file_.get()) == size;
+  require(std::ferror(file_.get()) == 0, "read " + name_);
+  if (!whole) refuse("is cut short");
+  require(!copy_ || std::fwrite(bytes.data(), 1, size, copy_.get()) == size,
+          "copy the backup to a temporary file");
+  return bytes;
 }
 
 void BackupFileReader::refuse(std::string_view reason) const {
-  throw std::runtime_error(fmt::format("{} {}", path_.string(), reason));
+  throw std::runtime_error(fmt::format("{} {}", name_, reason));
 }
 
 }  // namespace convoy::store

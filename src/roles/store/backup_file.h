@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -10,6 +12,9 @@
 // The backup format of docs/positions.md. Everything here throws std::runtime_error on failure.
 
 namespace convoy::store {
+
+// As a file's name, it stands for standard output or input.
+inline constexpr std::string_view kStandardStream = "-";
 
 // The file appears under its name only when it is complete and synced.
 class BackupFileWriter {
@@ -23,10 +28,11 @@ class BackupFileWriter {
 
  private:
   void append_block(const std::string& entries);
+  void write(std::string_view bytes);
 
   std::filesystem::path path_;
   std::filesystem::path partial_path_;
-  File file_;
+  std::optional<File> file_;  // Nothing for standard output.
   std::uint64_t checksum_ = 0;
 };
 
@@ -40,15 +46,16 @@ class BackupFileReader {
   std::optional<std::string> next();
 
  private:
-  void rewind();
+  using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+  void read_header();
   std::string take(std::size_t bytes);
   [[noreturn]] void refuse(std::string_view reason) const;
 
-  std::filesystem::path path_;
-  File file_;
-  std::uint64_t size_;
+  std::string name_;
+  Stream file_;
+  Stream copy_{nullptr, std::fclose};  // Of a pipe, which can be read only once.
   BackupSummary summary_;
-  std::uint64_t offset_ = 0;
   std::uint64_t checksum_ = 0;
 };
 

@@ -117,6 +117,18 @@ TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
   }
 }
 
+TEST_F(StoreProcesses, ABackupGoesThroughAPipe) {
+  const auto piped = [&](const std::string& filter) {
+    const std::string line =
+        fmt::format(R"(cd {1} && {0} positions backup - "$@" | {2} | {0} positions restore - "$@")",
+                    CONVOY_PROGRAM, folder.path().string(), filter);
+    return run({"/bin/sh", "-c", line, "sh"});
+  };
+  EXPECT_THAT(piped("cat"), HasSubstr("restored 5000 positions"));
+  EXPECT_THAT(piped("head -c 9000"), HasSubstr("standard input is cut short"));
+  EXPECT_FALSE(fs::exists(folder.path() / "-"));
+}
+
 TEST_F(StoreProcesses, ABackupBringsBackAStoreThatLostEveryDisk) {
   const std::string file = folder.path() / "backup";
   EXPECT_THAT(positions({"backup", file}), HasSubstr("backed up 5000 positions"));
