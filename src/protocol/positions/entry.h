@@ -1,12 +1,14 @@
 #pragma once
 
-#include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
+#include "protocol/positions/fact.h"
 #include "protocol/positions/record.h"
 
 // The one encoding of positions, shared by the wire, the disks and backups (docs/positions.md).
@@ -32,30 +34,42 @@ KeyName name_of(std::string_view key);
 // Sorts after every key of the slots before `slot` and before all others. `slot` may be kSlots.
 std::string slot_boundary(Slot slot);
 
-// Values have no order of their own: combine them with `merged`.
-inline constexpr std::size_t kValueBytes = 48;
-using Value = std::array<unsigned char, kValueBytes>;
-inline constexpr Value kAbsent{};
+// What can be written to a key. An update is never stored as such.
+using Written = std::variant<PositionRecord, PlaceUpdate, Fact>;
 
-Value encode_value(const PositionRecord& record);
+// Values have no order of their own: combine them with `merged`. One with a single place needs no
+// allocation.
+using Value = boost::container::small_vector<unsigned char, 56>;
+inline const Value kAbsent{0};
+
+Value encode_value(const Written& written);
+// Each gives nothing for a value of another kind.
 std::optional<PositionRecord> decode_value(const Value& value);
-// What players call the record's save or erasure: below 2^53, and 0 if it has neither.
-std::uint64_t version_for_players(const std::optional<PositionRecord>& record);
-// A value in either format that has been stored. Nothing if it is malformed.
+std::optional<PlaceUpdate> decode_update(const Value& value);
+std::optional<Fact> decode_fact(const Value& value);
+// Takes the value with which `bytes` begins. Nothing if it is malformed, or of an earlier format.
+std::optional<Value> take_value(std::string_view& bytes);
+// The same, if nothing follows it.
 std::optional<Value> parse_value(std::string_view bytes);
+// Values one after another. Nothing if any is malformed.
+std::optional<std::vector<Value>> unpack_values(std::string_view bytes);
+inline std::size_t count_values(std::string_view bytes) {
+  return unpack_values(bytes).value_or(std::vector<Value>()).size();
+}
 Value merged(const Value& one, const Value& other);
 inline bool includes(const Value& whole, const Value& part) { return merged(whole, part) == whole; }
-// That of its last write, or 0.
-std::uint16_t day_of(const Value& value);
+// That of a record's last write, or 0.
+Day day_of(const Value& value);
+// Gives that day to a record or an update that has none.
+Value dated(const Value& value, Day day);
+// Whether it is an update.
 bool is_proposal(const Value& value);
-// Whether a replica may answer a write of `sent` with `answer`. It may turn down a proposal, and
-// one that names its day can be too old to keep.
+// Whether a replica may answer a write of `sent` with `answer`. It may turn down an update, and
+// what names its day can be too old to keep.
 bool honours(const Value& answer, const Value& sent);
 inline std::string_view bytes_of(const Value& value) {
   return {reinterpret_cast<const char*>(value.data()), value.size()};
 }
-// The value at `index` in a string of values.
-Value value_at(std::string_view values, std::size_t index = 0);
 
 // A view into packed entries.
 struct Entry {

@@ -5,7 +5,7 @@
 
 #include "base/core/promises.h"
 #include "base/core/time.h"
-#include "protocol/positions/record.h"
+#include "protocol/positions/entry.h"
 
 namespace convoy {
 
@@ -19,10 +19,11 @@ class PositionStore {
   struct Result {
     bool quorum = false;
     // With a quorum: all that its replicas held, merged, and now durable. That includes the write,
-    // unless it is a proposal that they all turned down.
+    // unless it is an update that they all turned down.
     std::optional<PositionRecord> record;
-    // The key's shard has not gone back in time since, as by the loss of two disks.
+    // The key's shard has not gone back in time since, as by the loss of most of its disks.
     Time intact_since = Time::min();
+    std::optional<Fact> fact;  // In place of `record`, if that is what the key holds.
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
   };
@@ -31,18 +32,15 @@ class PositionStore {
   virtual ~PositionStore() = default;
   // Without a quorum, the callback comes by `deadline`.
   virtual void read(Time now, const PositionKey& key, Time deadline, Callback done) = 0;
-  virtual void write(Time now, const PositionKey& key, const PositionRecord& record,
+  virtual void write(Time now, const PositionKey& key, const store::Written& written,
                      Callback done) = 0;
   // For a victim, whose time is partly spent: an outage that is known is not waited out again.
-  virtual void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+  virtual void write_in_haste(Time now, const PositionKey& key, const store::Written& written,
                               Callback done) {
-    write(now, key, record, std::move(done));
+    write(now, key, written, std::move(done));
   }
-  // New tickets begin here if they can, so that two records that share no history can be
-  // ordered. While the store keeps its guarantee, no save's safety rests on it.
-  virtual std::uint64_t epoch_by_the_clock(Time /*now*/, const PositionKey& /*key*/) const {
-    return 0;
-  }
+  // The time, as well as it is known. While the store keeps its data, no save's safety rests on it.
+  virtual WallTime clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }
 };
 
 }  // namespace convoy

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <compare>
 #include <limits>
 #include <optional>
-#include <tuple>
+#include <vector>
 
 #include "base/core/types.h"
 
-// What the store keeps for one student and lecture. docs/positions.md, "Which device owns a
-// position", gives the rules.
+// What the store keeps for one student and lecture. docs/positions.md gives the rules.
 
 namespace convoy {
 
@@ -19,79 +18,74 @@ struct PositionKey {
   auto operator<=>(const PositionKey&) const = default;
 };
 
-// One viewing's right to save. It is granted when a quorum has it and holds no higher one.
-struct Ticket {
-  std::uint64_t epoch = 0;
-  std::uint64_t viewing = 0;
-  auto operator<=>(const Ticket&) const = default;
-};
+// Microseconds since 1970, or 0 if unknown.
+using WallTime = std::uint64_t;
+// Since 1970, in UTC.
+using Day = std::uint16_t;
 
-// The ticket that a save was made under, and its place among that viewing's saves.
-struct PositionVersion {
-  std::uint64_t epoch = 0;
-  std::uint64_t viewing = 0;
-  std::uint64_t sequence = 0;
-  auto operator<=>(const PositionVersion&) const = default;
-};
-
-// The position of a record that was erased.
+// The frame of a place that has been forgotten. It outranks the same save's real one.
 inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 
-// Three parts, of which a replica keeps the highest of each: a save, a ticket and a day.
-struct PositionRecord {
-  // Ranks saves before their versions do. A backup's tickets mean nothing to the present store.
-  // A proposed save is never stored as such: see `accepted`.
-  enum class Origin : std::uint8_t { kNone, kRestored, kLive, kProposed };
+// One viewing's latest save.
+struct Place {
+  std::uint64_t viewing = 0;
+  std::uint64_t sequence = 0;
+  Frame frame = 0;
+  WallTime time = 0;
+  std::uint32_t client = 0;  // Names the browser, so that its reloads push out only its own places.
+  auto operator<=>(const Place&) const = default;
+};
 
-  PositionVersion version;
-  Frame position = 0;
-  Origin origin = Origin::kLive;
-  Ticket ticket;
-  std::uint16_t day = 0;  // Of the last write, since 1970. 0 if unknown. It orders nothing.
+inline constexpr std::size_t kMostPlaces = 4;
+// Of different viewings. The first is where the student left off.
+using Places = boost::container::static_vector<Place, kMostPlaces>;
+
+// Names one list of places. Only its author writes that list, and only once.
+struct Revision {
+  // When the record's unbroken history began. It moves after an erasure, or if data may have been
+  // lost, so that nothing from before can win.
+  WallTime generation = 0;
+  std::uint64_t counter = 0;
+  std::uint32_t author = 0;
+  auto operator<=>(const Revision&) const = default;
+};
+
+struct PositionRecord {
+  Places places;
+  Revision revision;
+  Revision reserved = revision;  // Higher while somebody is making the next list.
+  WallTime erased = 0;           // The generation of the student's latest erasure.
+  Day day = 0;                   // Of the last write, or 0. It orders nothing.
 
   bool operator==(const PositionRecord&) const = default;
 
+  // The places that are not forgotten.
+  Places shown() const;
   // Where the student left off.
-  std::optional<Frame> place() const {
-    const bool saved = origin != Origin::kNone && position != kNoPosition;
-    return saved ? std::optional(position) : std::nullopt;
-  }
-  // The ticket of the save. It is the lowest if there is none, or only a restored one.
-  Ticket owner() const {
-    return origin == Origin::kLive ? Ticket{version.epoch, version.viewing} : Ticket{};
-  }
-  Ticket highest_ticket() const { return std::max(ticket, owner()); }
-  // A restored save's counts too, so that what follows it still does in the next backup.
-  std::uint64_t highest_epoch() const { return std::max(ticket.epoch, version.epoch); }
+  std::optional<Frame> place() const;
+  // No list that leaves out what this record shows can be on its way.
+  bool settled() const { return reserved == revision; }
 };
 
-inline PositionRecord ticket_alone(const Ticket& ticket) {
-  return {.origin = PositionRecord::Origin::kNone, .ticket = ticket};
-}
+// The usual save. It advances its viewing's place in whatever list a replica holds, and adds none.
+struct PlaceUpdate {
+  Place place;
+  Day day = 0;
+  bool operator==(const PlaceUpdate&) const = default;
+};
 
-// What a replica that holds `held` merges for `sent`. A proposed save counts only under the
-// record's highest ticket, so one that was given for another student, lecture or store, or before
-// the record expired, is worth nothing.
-inline std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
-                                              PositionRecord sent) {
-  if (sent.origin != PositionRecord::Origin::kProposed) return sent;
-  sent.origin = PositionRecord::Origin::kLive;
-  return held && held->highest_ticket() == sent.owner() ? std::optional(sent) : std::nullopt;
-}
-
-// Outranks `highest`, and every save under a ticket that it knows of. No viewing has the id 0.
-inline PositionRecord tombstone_above(const PositionRecord& highest) {
-  return {.version = {.epoch = highest.highest_ticket().epoch + 1}, .position = kNoPosition};
+inline PositionRecord reservation(const Revision& revision) { return {.reserved = revision}; }
+// Outranks every list of an earlier generation.
+inline PositionRecord erasure_at(WallTime generation) {
+  return {.revision = {.generation = generation}, .erased = generation};
 }
 
 // Commutative, associative and idempotent, so replicas agree whatever order writes come in.
-inline PositionRecord merged(const PositionRecord& one, const PositionRecord& other) {
-  PositionRecord both = std::ranges::max(one, other, {}, [](const PositionRecord& record) {
-    return std::tie(record.origin, record.version, record.position);
-  });
-  both.ticket = std::max(one.ticket, other.ticket);
-  both.day = std::max(one.day, other.day);
-  return both;
-}
+PositionRecord merged(const PositionRecord& one, const PositionRecord& other);
+// What a replica that holds `held` merges for `update`.
+std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
+                                       const PlaceUpdate& update);
+// While there are too many, the client with the most loses its last. The first place stays.
+Places with_room(std::vector<Place> places);
 
 }  // namespace convoy

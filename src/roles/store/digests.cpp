@@ -14,7 +14,8 @@ std::vector<std::uint64_t> digest(const std::vector<Entry>& entries, std::size_t
   if (buckets == 0) return digests;
   for (const Entry& entry : entries) {
     const std::uint64_t key_hash = hash_key(entry);
-    digests[key_hash % buckets] += XXH3_64bits_withSeed(entry.value.data(), kValueBytes, key_hash);
+    digests[key_hash % buckets] +=
+        XXH3_64bits_withSeed(entry.value.data(), entry.value.size(), key_hash);
   }
   return digests;
 }

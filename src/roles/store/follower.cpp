@@ -118,15 +118,15 @@ void Follower::merge_gathered(Time now) {
     return rest(!read_all_ ? now
                            : now + (gathered_.empty() ? std::max(period, kIdlePause) : period));
   }
-  surroundings_.disk.merge(
-      std::move(page), [weak = weak_from_this()](Time then, const auto& values) {
-        const auto self = weak.lock();
-        if (!self) return;
-        if (!values) return self->surroundings_.on_disk_error(then);
-        if (!self->level_)
-          self->surroundings_.stats.positions_fetched += values->size() / kValueBytes;
-        self->merge_gathered(then);
-      });
+  surroundings_.disk.merge(std::move(page),
+                           [weak = weak_from_this()](Time then, const auto& values) {
+                             const auto self = weak.lock();
+                             if (!self) return;
+                             if (!values) return self->surroundings_.on_disk_error(then);
+                             if (!self->level_)
+                               self->surroundings_.stats.positions_fetched += count_values(*values);
+                             self->merge_gathered(then);
+                           });
 }
 
 void Follower::rest(Time until) {

@@ -55,23 +55,22 @@ void IssuerStore::read(Time now, const PositionKey& key, Time deadline, Callback
          });
 }
 
-void IssuerStore::write(Time now, const PositionKey& key, const PositionRecord& record,
-                        Callback done) {
+void IssuerStore::write(Time now, const PositionKey& key, const Written& written, Callback done) {
   scoped(now, key, now + kWriteDeadline, std::move(done),
-         [this, record](Time then, const PositionKey& stored, Callback callback) {
-           client_.write(then, stored, record, std::move(callback));
+         [this, written](Time then, const PositionKey& stored, Callback callback) {
+           client_.write(then, stored, written, std::move(callback));
          });
 }
 
-void IssuerStore::write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+void IssuerStore::write_in_haste(Time now, const PositionKey& key, const Written& written,
                                  Callback done) {
   scoped(now, key, now + promise::kLongestAnswer, std::move(done),
-         [this, record](Time then, const PositionKey& stored, Callback callback) {
-           client_.write_in_haste(then, stored, record, std::move(callback));
+         [this, written](Time then, const PositionKey& stored, Callback callback) {
+           client_.write_in_haste(then, stored, written, std::move(callback));
          });
 }
 
-std::uint64_t IssuerStore::epoch_by_the_clock(Time now, const PositionKey& key) const {
+WallTime IssuerStore::clock(Time now, const PositionKey& key) const {
   return client_.agreed_epoch(now, {first_.stored_id(issuer_, key.student), key.lecture},
                               epoch_now());
 }

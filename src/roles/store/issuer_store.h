@@ -14,11 +14,10 @@ class IssuerStore final : public PositionStore, public Actor {
   IssuerStore(StoreClient& client, const std::string& issuer);
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const PositionRecord& record,
-             Callback done) override;
-  void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
+  void write_in_haste(Time now, const PositionKey& key, const Written& written,
                       Callback done) override;
-  std::uint64_t epoch_by_the_clock(Time now, const PositionKey& key) const override;
+  WallTime clock(Time now, const PositionKey& key) const override;
   Time poll(Time now) override;
 
  private:

@@ -76,7 +76,7 @@ void Pull::apply(Time now, std::size_t piece, const pb::Reply* reply) {
     const auto self = weak.lock();
     if (!self) return;
     if (!values) return self->surroundings_.on_disk_error(then);
-    self->surroundings_.stats.positions_fetched += values->size() / kValueBytes;
+    self->surroundings_.stats.positions_fetched += count_values(*values);
     self->pass(then, piece, end);
   });
 }

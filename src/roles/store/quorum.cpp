@@ -7,7 +7,9 @@ namespace convoy::store {
 
 std::optional<Vote> vote_in(const pb::Reply& reply) {
   if (!reply.ok() || reply.crash_vector_size() != kReplicas) return std::nullopt;
-  Vote vote{.values = reply.values()};
+  auto values = unpack_values(reply.values());
+  if (!values) return std::nullopt;
+  Vote vote{.values = *std::move(values)};
   std::ranges::copy(reply.crash_vector(), vote.crash_vector.begin());
   return vote;
 }

@@ -23,7 +23,7 @@ using CrashVector = std::array<Incarnation, kReplicas>;
 // One replica's answer to a batch.
 struct Vote {
   CrashVector crash_vector{};
-  std::string values;
+  std::vector<Value> values;
 };
 
 using Votes = std::array<std::optional<Vote>, kReplicas>;

@@ -78,10 +78,11 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     merging_bytes_ -= bytes;
     if (!values) on_disk_error(now);
     if (!values || !can_honour(ticket)) return refuse();
-    invariant(values->size() == sent.size() * kValueBytes, "the disk answers every entry");
+    const auto stored = unpack_values(*values).value_or(std::vector<Value>());
+    invariant(stored.size() == sent.size(), "the disk answers every entry");
     invariant(phase() == Phase::kServing, "only a replica that has caught up votes");
     for (std::size_t i = 0; i < sent.size(); ++i) {
-      invariant(honours(value_at(*values, i), sent[i]), "a replica votes for what it has stored");
+      invariant(honours(stored[i], sent[i]), "a replica votes for what it has stored");
       ++(sent[i] == kAbsent ? stats_.reads : stats_.writes);
     }
     pb::Reply reply = reply_with_crash_vector();

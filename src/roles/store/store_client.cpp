@@ -30,13 +30,10 @@ constexpr auto kByArrival = &Caller::Sighting::heard;
 
 // A replica stops itself before it gives an answer that fails this. Should one come all the same,
 // it is no vote, and no reason to stop an edge.
-bool answers(std::string_view values, const auto& operations) {
-  if (values.size() != operations.size() * kValueBytes) return false;
-  for (std::size_t i = 0; i < operations.size(); ++i) {
-    const std::optional<Value> value = parse_value(values.substr(i * kValueBytes, kValueBytes));
-    if (!value || !honours(*value, operations[i].value)) return false;
-  }
-  return true;
+bool answers(const std::vector<Value>& values, const auto& operations) {
+  return std::ranges::equal(values, operations, [](const Value& value, const auto& operation) {
+    return honours(value, operation.value);
+  });
 }
 
 }  // namespace
@@ -52,17 +49,16 @@ void StoreClient::read(Time now, const PositionKey& key, Time deadline, Callback
   submit(now, key, {.deadline = deadline, .done = std::move(done), .is_read = true});
 }
 
-void StoreClient::write(Time now, const PositionKey& key, const PositionRecord& record,
-                        Callback done) {
+void StoreClient::write(Time now, const PositionKey& key, const Written& written, Callback done) {
   submit(
       now, key,
-      {.value = encode_value(record), .deadline = now + kWriteDeadline, .done = std::move(done)});
+      {.value = encode_value(written), .deadline = now + kWriteDeadline, .done = std::move(done)});
 }
 
-void StoreClient::write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+void StoreClient::write_in_haste(Time now, const PositionKey& key, const Written& written,
                                  Callback done) {
   const Time deadline = hasty_deadline(now, key);
-  submit(now, key, {.value = encode_value(record), .deadline = deadline, .done = std::move(done)});
+  submit(now, key, {.value = encode_value(written), .deadline = deadline, .done = std::move(done)});
 }
 
 // The wait for a quorum counts from the first greeting that found none, so a victim does not sit
@@ -280,9 +276,8 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
   voted.waiting[seat.index] = false;
   // The pause doubles, or repeats would take the time that a busy replica has left.
   if (reply != nullptr && reply->busy()) batch.rests_until = now + (now - batch.started);
-  if (reply == nullptr || !answers(reply->values(), batch.operations)) return;
-  std::optional<Vote> vote = vote_in(*reply);
-  if (!vote) return;
+  std::optional<Vote> vote = reply == nullptr ? std::nullopt : vote_in(*reply);
+  if (!vote || !answers(vote->values, batch.operations)) return;
   restarts_[seat.shard].note(now, *vote);
   voted.votes[seat.index] = std::move(vote);
 
@@ -323,9 +318,9 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     bool unanimous = true;
     const bool proposed = is_proposal(operation.value);
     if (!operation.writing_back) {
-      operation.value = value_at(quorum.front()->values, i);
+      operation.value = quorum.front()->values[i];
       for (const Vote* vote : quorum) {
-        const Value value = value_at(vote->values, i);
+        const Value& value = vote->values[i];
         unanimous = unanimous && value == operation.value;
         operation.value = merged(operation.value, value);
       }
@@ -383,8 +378,8 @@ void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   invariant(operation.done && stats_.pending > 0, "each operation is answered once");
   --stats_.pending;
   ++(!quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
-  const Result result{quorum, decode_value(quorum ? operation.value : kAbsent),
-                      operation.intact_since};
+  const Value& value = quorum ? operation.value : kAbsent;
+  const Result result{quorum, decode_value(value), operation.intact_since, decode_fact(value)};
   std::exchange(operation.done, nullptr)(now, result);
 }
 

@@ -38,9 +38,8 @@ class StoreClient final : public PositionStore, public Actor {
   StoreClient(Network& network, std::vector<Address> seeds);
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const PositionRecord& record,
-             Callback done) override;
-  void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
+  void write_in_haste(Time now, const PositionKey& key, const Written& written,
                       Callback done) override;
   Time poll(Time now) override;
 

@@ -1,0 +1,61 @@
+#include "protocol/positions/record.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace convoy {
+
+Places PositionRecord::shown() const {
+  Places shown;
+  std::ranges::copy_if(places, std::back_inserter(shown),
+                       [](const Place& place) { return place.frame != kNoPosition; });
+  return shown;
+}
+
+std::optional<Frame> PositionRecord::place() const {
+  const Places all = shown();
+  return all.empty() ? std::nullopt : std::optional(all.front().frame);
+}
+
+PositionRecord merged(const PositionRecord& one, const PositionRecord& other) {
+  const auto [low, high] = std::minmax(one, other, [](const auto& left, const auto& right) {
+    return std::pair(left.revision, left.places.size()) <
+           std::pair(right.revision, right.places.size());
+  });
+  PositionRecord both = high;
+  if (low.revision == high.revision) {
+    for (std::size_t slot = 0; slot < low.places.size(); ++slot) {
+      both.places[slot] = std::max(low.places[slot], high.places[slot]);
+    }
+  }
+  both.reserved = std::max(one.reserved, other.reserved);
+  both.erased = std::max(one.erased, other.erased);
+  both.day = std::max(one.day, other.day);
+  return both;
+}
+
+std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
+                                       const PlaceUpdate& update) {
+  if (!held) return std::nullopt;
+  PositionRecord record = *held;
+  const auto own = std::ranges::find(record.places, update.place.viewing, &Place::viewing);
+  if (own == record.places.end() || own->sequence >= update.place.sequence) return std::nullopt;
+  own->sequence = update.place.sequence;
+  own->frame = update.place.frame;
+  own->time = std::max(own->time, update.place.time);
+  record.day = update.day;
+  return record;
+}
+
+Places with_room(std::vector<Place> places) {
+  while (places.size() > kMostPlaces) {
+    const auto last = std::ranges::max_element(
+        places.rbegin(), std::prev(places.rend()), {}, [&](const Place& place) {
+          return std::ranges::count(places, place.client, &Place::client);
+        });
+    places.erase(std::prev(last.base()));
+  }
+  return {places.begin(), places.end()};
+}
+
+}  // namespace convoy
