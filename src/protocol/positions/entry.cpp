@@ -25,13 +25,13 @@ void append_big_endian(std::string& text, Number number) {
   text.append(reinterpret_cast<const char*>(&number), sizeof number);
 }
 
+}  // namespace
+
 bool is_key(std::string_view key) {
   constexpr std::size_t kFixedBytes = kSlotBytes + kLectureBytes;
   return key.size() >= kFixedBytes && key.size() <= kFixedBytes + kMaxStudentBytes &&
          slot_of(key) < kSlots;
 }
-
-}  // namespace
 
 std::string encode_key(const PositionKey& key) {
   const bool names_slot = key.lecture == kErasures && key.student.size() >= kSlotBytes;

@@ -23,6 +23,7 @@ inline constexpr Slot kSlots = 4096;
 
 // Requires a student of at most kMaxStudentBytes.
 std::string encode_key(const PositionKey& key);
+bool is_key(std::string_view key);
 PositionKey decode_key(std::string_view key);
 std::string_view student_of(std::string_view key);
 LectureId lecture_of(std::string_view key);

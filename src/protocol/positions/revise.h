@@ -20,6 +20,7 @@ struct Revising {
   PositionStore::Result known;  // An earlier answer for this key, if any. It saves a round.
   WallTime clock = 0;           // The time at the call. 0 asks the store.
   bool in_haste = false;
+  Day day = 0;  // With 0 the replicas date the record today.
 };
 
 // `store` must outlive the callback.

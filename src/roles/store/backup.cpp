@@ -4,32 +4,33 @@
 
 namespace convoy::store {
 
-Backup::Backup(Session& session, std::function<void(const std::string&)> keep,
-               std::uint64_t epoch_now)
-    : session_(session),
-      keep_(std::move(keep)),
-      reader_(session, {{slot_boundary(0), slot_boundary(kSlots)}}),
-      epoch_at_start_(epoch_now) {
-  session_.await_layout([this](Time now) { read(began_ = now); });
+Backup::Backup(Session& session, Ledger& ledger, std::function<void(const std::string&)> keep)
+    : session_(session), ledger_(ledger), scan_(session, ledger), keep_(std::move(keep)) {
+  const auto take = [this](const std::string& entries) {
+    positions_ += std::ranges::count_if(unpack_trusted(entries), is_position);
+    keep_(entries);
+  };
+  session_.await_layout([this, take](Time now) {
+    scan_.run(began_ = now, take, std::bind_front(&Backup::finish, this));
+  });
 }
 
-void Backup::read(Time now) {
-  session_.set_activity(fmt::format("reading from two replicas of each shard: {} positions ({}%)",
-                                    positions_, reader_.percent_done()));
-  reader_.next(now, [this](Time then, const std::optional<std::string>& entries) {
-    if (!entries) {
-      const std::uint64_t began =
-          session_.client().agreed_epoch(began_, kSourceOfBackup, epoch_at_start_);
-      std::string source;
-      append_entry(source, encode_key(kSourceOfBackup),
-                   encode_value(ticket_alone({began, session_.layout().store})));
-      keep_(source);
-      return session_.end(true, fmt::format("backed up {} positions", positions_));
-    }
-    positions_ += std::ranges::count_if(unpack_trusted(*entries), is_position);
-    keep_(*entries);
-    read(then);
-  });
+void Backup::finish(Time /*now*/, const LedgerScan::Findings& found) {
+  const std::uint64_t store = session_.layout().store;
+  const Fact source{{{kSourceStore, store}, {kSourceTime, session_.clock(began_, kSourceOfBackup)}}};
+  std::string last;
+  append_entry(last, encode_key(kLedgerOfStore), encode_value(Fact{{{0, found.ledger_since}}}));
+  append_entry(last, encode_key(kSourceOfBackup), encode_value(source));
+  keep_(last);
+  std::string report = fmt::format("backed up {} positions", positions_);
+  // A backup is worth having even so.
+  if (!found.trouble.empty()) {
+    report += "\nbut a restore also needs the ledger of erasures: " + found.trouble;
+  } else if (!ledger_.covers(store, found.ledger_since)) {
+    report += "\nbut a restore also needs the store's ledger of erasures, which is not " +
+              ledger_.name();
+  }
+  session_.end(true, report);
 }
 
 }  // namespace convoy::store

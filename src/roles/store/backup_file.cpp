@@ -9,7 +9,7 @@
 #include <cstring>
 #include <random>
 
-#include "protocol/positions/entry.h"
+#include "protocol/positions/old_formats.h"
 
 namespace convoy::store {
 namespace {
@@ -17,8 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
-constexpr std::string_view kVersion = "2\n";
-constexpr std::string_view kFirstVersion = "1\n";  // Its values are in format 1.
+constexpr std::string_view kVersion = "3\n";  // 1 and 2 differ only in their values.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {
@@ -110,7 +109,7 @@ void BackupFileReader::read_header() {
     if (take(1)[0] != expected) refuse("is not a backup of positions");
   }
   const std::string version = take(kVersion.size());
-  if (version != kVersion && version != kFirstVersion)
+  if (version != kVersion && version != "1\n" && version != "2\n")
     refuse("has a format that this version cannot read");
 }
 
@@ -118,10 +117,11 @@ std::optional<std::string> BackupFileReader::next() {
   BlockHeader header;
   std::memcpy(&header, take(sizeof header).data(), sizeof header);
   if (header.bytes.value() > kMaxBlockBytes) refuse("is damaged");
-  std::string entries = take(header.bytes.value());
+  const std::string entries = take(header.bytes.value());
   checksum_ = chain(checksum_, entries);
-  if (checksum_ != header.checksum.value() || !unpack_entries(entries)) refuse("is damaged");
-  if (!entries.empty()) return entries;
+  std::optional<std::string> upgraded = upgraded_entries(entries);
+  if (checksum_ != header.checksum.value() || !upgraded) refuse("is damaged");
+  if (!entries.empty()) return upgraded;
   if (std::fgetc(file_.get()) != EOF) refuse("has data after its end");
   return std::nullopt;
 }

@@ -9,7 +9,7 @@
 #include "base/core/file.h"
 #include "roles/store/restore.h"
 
-// The backup format of docs/positions.md. Everything here throws std::runtime_error on failure.
+// The backup format of docs/backups.md. Everything here throws std::runtime_error on failure.
 
 namespace convoy::store {
 

@@ -2,27 +2,30 @@
 
 #include <fmt/format.h>
 
-#include <limits>
 #include <memory>
 #include <utility>
 
 namespace convoy::store {
 namespace {
 
-using Origin = PositionRecord::Origin;
 using Result = PositionStore::Result;
 
 constexpr char kEndOfPrefix = '\x1f';
-constexpr std::uint16_t kNeverExpires = std::numeric_limits<std::uint16_t>::max();
 
 std::string prefix_of(IssuerId issuer) { return fmt::format("{:016x}{}", issuer, kEndOfPrefix); }
 
-// As a ballot it is proposed and then live. Once it is chosen it is stored as restored.
-PositionRecord record_of(const FirstIssuer& first, Origin origin, std::uint64_t ballot = 0) {
-  return {.version = {ballot, first.id, first.shares_with_no_issuer ? 0U : 1U},
-          .position = kNoPosition,
-          .origin = origin,
-          .day = kNeverExpires};
+std::uint64_t ballot_for(const FirstIssuer& first, std::uint64_t round) {
+  return issuer_ballot(round, first.id, first.shares_with_no_issuer);
+}
+
+Fact choice_of(const FirstIssuer& first) { return {{{ballot_for(first, kChosenRound), first.id}}}; }
+
+// What the highest ballot names, if it is of `least_round` or later.
+std::optional<FirstIssuer> issuer_in(const std::optional<Fact>& fact, std::uint64_t least_round) {
+  if (!fact || fact->entries.empty()) return std::nullopt;
+  const auto [ballot, id] = *fact->entries.rbegin();
+  if (round_of(ballot) < least_round) return std::nullopt;
+  return FirstIssuer{id, ballot % 2 == 0};
 }
 
 // kFirstIssuer, and then a key in each shard.
@@ -38,8 +41,8 @@ std::vector<PositionKey> keys_in(const Layout& layout) {
   return keys;
 }
 
-// The choice is single-decree Paxos on kFirstIssuer: a ticket is a promise, and a proposal under it
-// is accepted unless a higher one has come.
+// The choice is single-decree Paxos on kFirstIssuer: a proposal is chosen if no replica of
+// its quorum has promised a higher ballot.
 class Search : public std::enable_shared_from_this<Search> {
  public:
   Search(StoreClient& client, std::optional<FirstIssuer> candidate, IssuerCallback done)
@@ -67,27 +70,25 @@ class Search : public std::enable_shared_from_this<Search> {
 
   void on_read(Time now, const Result& result) {
     all_answered_ = all_answered_ && result.quorum;
-    if (result.record && result.record->origin == Origin::kRestored) {
-      return end(now, {true, first_issuer_in(result.record)});
-    }
-    if (result.record) ballots_ = *result.record;
+    if (const auto chosen = issuer_in(result.fact, kChosenRound)) return end(now, {true, chosen});
+    if (result.fact) ballots_ = *result.fact;
     if (--awaited_ > 0) return;
     if (!all_answered_) return end(now, {});
-    if (const auto proposed = first_issuer_in(ballots_)) candidate_ = proposed;
+    if (const auto proposed = issuer_in(ballots_, 1)) candidate_ = proposed;
     if (!candidate_) return end(now, {.known = true});
-    take_ticket(now, *candidate_);
+    propose(now, *candidate_);
   }
 
-  void take_ticket(Time now, const FirstIssuer& first) {
-    PositionRecord ticket = ticket_alone({ballots_.highest_ticket().epoch + 1, first.id});
-    ticket.day = kNeverExpires;
-    write(now, ticket, [=, this](Time then) {
-      if (first_issuer_in(ballots_).value_or(first) != first) return end(then, {});
-      write(then, record_of(first, Origin::kProposed, ticket.ticket.epoch), [=, this](Time later) {
-        const bool chosen =
-            ballots_.owner() == ticket.ticket && ballots_.highest_ticket() == ticket.ticket;
-        chosen ? spread(later, first_issuer_in(ballots_).value_or(first)) : end(later, {});
-      });
+  void propose(Time now, const FirstIssuer& first) {
+    const std::uint64_t ballot = ballot_for(first, round_of(ballots_.entries[kPromisedBallot]) + 1);
+    const auto stands = [=, this] {
+      return ballots_.entries[kPromisedBallot] == ballot &&
+             issuer_in(ballots_, 1).value_or(first) == first;
+    };
+    write(now, {{{kPromisedBallot, ballot}}}, [=, this](Time then) {
+      if (!stands()) return end(then, {});
+      write(then, {{{ballot, first.id}}},
+            [=, this](Time later) { stands() ? spread(later, first) : end(later, {}); });
     });
   }
 
@@ -96,7 +97,7 @@ class Search : public std::enable_shared_from_this<Search> {
     const std::vector<PositionKey> keys = keys_in(client_.layout());
     awaited_ = keys.size();
     for (const PositionKey& key : keys) {
-      client_.write(now, key, record_of(first, Origin::kRestored),
+      client_.write(now, key, choice_of(first),
                     [self = shared_from_this(), first](Time then, const Result& result) {
                       if (!result.quorum) return self->end(then, {});
                       if (--self->awaited_ == 0) self->end(then, {true, first});
@@ -104,12 +105,12 @@ class Search : public std::enable_shared_from_this<Search> {
     }
   }
 
-  void write(Time now, const PositionRecord& record, std::function<void(Time)> next) {
+  void write(Time now, const Fact& fact, std::function<void(Time)> next) {
     client_.write(
-        now, kFirstIssuer, record,
+        now, kFirstIssuer, fact,
         [self = shared_from_this(), next = std::move(next)](Time then, const Result& result) {
-          if (!result.record || !self->in_same_store()) return self->end(then, {});
-          self->ballots_ = *result.record;
+          if (!result.fact || !self->in_same_store()) return self->end(then, {});
+          self->ballots_ = *result.fact;
           next(then);
         });
   }
@@ -126,7 +127,7 @@ class Search : public std::enable_shared_from_this<Search> {
   std::uint64_t store_ = 0;
   std::size_t awaited_ = 0;
   bool all_answered_ = true;
-  PositionRecord ballots_ = ticket_alone({});
+  Fact ballots_;
 };
 
 }  // namespace
@@ -157,9 +158,9 @@ bool is_about_first_issuer(std::string_view student) {
   return student.starts_with(kFirstIssuer.student);
 }
 
-std::optional<FirstIssuer> first_issuer_in(const std::optional<PositionRecord>& record) {
-  if (!record || record->origin == Origin::kNone) return std::nullopt;
-  return FirstIssuer{record->version.viewing, record->version.sequence == 0};
+void note_first_issuer(std::optional<FirstIssuer>& first, const Entry& entry) {
+  if (!is_about_first_issuer(student_of(entry.key))) return;
+  if (const auto chosen = issuer_in(decode_fact(entry.value), kChosenRound)) first = chosen;
 }
 
 void find_first_issuer(Time now, StoreClient& client, std::optional<FirstIssuer> candidate,
@@ -169,7 +170,7 @@ void find_first_issuer(Time now, StoreClient& client, std::optional<FirstIssuer>
 
 void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first) {
   for (const PositionKey& key : keys_in(client.layout())) {
-    client.write(now, key, record_of(first, Origin::kRestored), [](Time, const Result&) {});
+    client.write(now, key, choice_of(first), [](Time, const Result&) {});
   }
 }
 

@@ -3,10 +3,11 @@
 #include <optional>
 #include <string>
 
+#include "protocol/positions/own_facts.h"
 #include "roles/store/store_client.h"
 
 // Keeps each course platform's students apart, since two platforms give the same id to different
-// people (docs/positions.md, "Course platforms"). The first issuer that a store meets keeps its ids
+// people (docs/backups.md, "Course platforms"). The first issuer that a store meets keeps its ids
 // as they are, which is how 0.3.0 stored them. Any other's ids get a prefix.
 
 namespace convoy::store {
@@ -22,7 +23,7 @@ struct FirstIssuer {
   IssuerId id = 0;
   // In a store that chose before a platform with no issuer was told apart.
   bool shares_with_no_issuer = false;
-  bool operator==(const FirstIssuer&) const = default;
+  auto operator<=>(const FirstIssuer&) const = default;
 
   bool gives_plain_ids_to(IssuerId issuer) const;
   StudentId stored_id(IssuerId issuer, const StudentId& student) const;
@@ -33,14 +34,9 @@ struct FirstIssuer {
 // A stored id, as its platform knows it.
 StudentId without_prefix(const StudentId& stored);
 
-// Where the choice is made. Each shard then gets a copy. No student's id has a control character.
-inline const PositionKey kFirstIssuer{
-    "\x1f"
-    "first issuer",
-    0};
 bool is_about_first_issuer(std::string_view student);
-// What such a record names, if anything.
-std::optional<FirstIssuer> first_issuer_in(const std::optional<PositionRecord>& record);
+// Takes the entry's choice, if it holds one.
+void note_first_issuer(std::optional<FirstIssuer>& first, const Entry& entry);
 
 struct IssuerAnswer {
   bool known = false;

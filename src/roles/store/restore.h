@@ -1,11 +1,8 @@
 #pragma once
 
-#include <map>
-
-#include "protocol/positions/forgetting.h"
-#include "roles/store/bulk.h"
-#include "roles/store/erasure_copies.h"
-#include "roles/store/first_issuer.h"
+#include "base/core/random.h"
+#include "protocol/positions/revise.h"
+#include "roles/store/ledger.h"
 
 namespace convoy::store {
 
@@ -15,59 +12,63 @@ struct BackupSummary {
   void add(std::string_view entries);
 
   std::optional<std::uint64_t> store;  // Its source's identity, if it says.
-  std::uint64_t began = 0;             // As an epoch, if it says.
-  std::optional<FirstIssuer> first_issuer;
-  Forgetting forgetting;
+  WallTime began = 0;
+  WallTime ledger_since = 0;
+  Naming first_issuer;
   // The plain ids may be two platforms'. If the store parts those, they go to this one.
   std::optional<IssuerId> preferred_issuer;
-  LostErasures::Erasures erasures;
+  Erasures erasures;
+  Forgetting forgetting;
 };
 
-// Writes a backup's positions into a store of any layout, keeping any that are newer, and ends the
-// session. docs/positions.md, "Backup and restore", gives the rules.
+// Writes a backup's positions into a store of any layout, beside those that are there, and ends the
+// session. docs/backups.md gives the rules.
 class Restore {
  public:
   // `next` gives checked, packed entries, or nothing at the end. It starts at the session's next
-  // poll.
-  Restore(Session& session, BackupSummary summary,
-          std::function<std::optional<std::string>()> next);
+  // poll, and refuses a ledger that does not cover the backup unless `without_ledger` is set.
+  Restore(Session& session, Ledger& ledger, BackupSummary summary,
+          std::function<std::optional<std::string>()> next, std::uint32_t seed, bool without_ledger = false);
 
  private:
-  // Calls back with whether the entry is dealt with.
   using Done = BulkWriter::StepDone;
 
   void begin(Time now);
-  void choose_names(FirstIssuer source, const FirstIssuer& own);
-  void mend_erasures(Time now);
+  void scan(Time now);
+  void mend_erasures(Time now, const LedgerScan::Findings& found);
+  // What the store keeps of a record of its own, once it has the erasures.
+  Places spared(const StudentId& student, const PositionRecord& stored) const;
   void write_page(Time now);
   void restore(Time now, const Entry& entry, const Done& done);
   // `stored` is the store's latest answer.
-  void mend(Time now, const Entry& entry, const PositionKey& key, const PositionRecord& backed_up,
-            const PositionStore::Result& stored, const PositionStore::Callback& finish,
-            bool ticket_written = false);
-  bool is_own_backup() const;
-  // What to write for a record of the backup, if the store lacks it.
-  std::optional<PositionRecord> to_write(std::string_view key, const PositionRecord& backed_up,
-                                         const PositionRecord& stored) const;
-  bool shows_a_step_back(const PositionRecord& backed_up, const PositionRecord& stored) const;
+  void join(Time now, const PositionKey& key, const PositionRecord& backed_up,
+            const PositionStore::Result& stored, const Done& done, bool written = false);
+  Places joined(const PositionRecord& stored, const PositionRecord& backed_up) const;
   void count(const PositionRecord& backed_up, const PositionRecord& stored);
+  Revising revising(Time now, const PositionKey& key);
   std::string report() const;
 
   Session& session_;
+  Ledger& ledger_;
   BackupSummary backup_;
   std::function<std::optional<std::string>()> next_;
-  std::optional<LostErasures> lost_erasures_;
-  BulkWriter erasure_writer_{session_};
+  Random random_;
+  LedgerScan scan_{session_, ledger_};
+  BulkWriter plain_writer_{session_};
+  BulkWriter sparer_;
   BulkWriter writer_;
-  std::set<StudentId> not_erased_;
-  // Empty unless the store and the backup give the plain ids to different issuers.
-  std::function<StudentId(const StudentId&)> rename_;
+  Naming naming_;        // The store's.
+  bool renames_ = false;  // The store and the backup give the plain ids to different issuers.
+  FirstIssuer source_;  // If it renames.
+  bool own_ = false;      // The backup is of this store.
+  std::string erased_students_records_;
+  Erasures store_erasures_;
+  Forgetting retention_;
   std::uint64_t restored_ = 0;
+  std::uint64_t kept_below_ = 0;
   std::uint64_t outranked_ = 0;
-  std::uint64_t in_doubt_ = 0;
   std::uint64_t erased_ = 0;
   std::uint64_t expired_ = 0;
-  std::uint64_t erasures_left_out_ = 0;
 };
 
 }  // namespace convoy::store

@@ -38,6 +38,13 @@ class Session final : public Actor {
   void await_layout(Task task);
   void at(Time when, Task task) { timers_.emplace(when, std::move(task)); }
 
+  // Tells it what this machine's clock says now.
+  void set_clock(Time now, WallTime time) { clock_offset_ = time * 1us - now.time_since_epoch(); }
+  // The time, by that and the clocks of the key's replicas.
+  WallTime clock(Time now, const PositionKey& key) const {
+    return client_.agreed_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
+  }
+
   void note_progress(Time now) { stall_deadline_ = now + kStallLimit; }
   // What it does or waits for, which is also the reason given if it stalls.
   void set_activity(std::string activity) { activity_ = std::move(activity); }
@@ -58,6 +65,7 @@ class Session final : public Actor {
   StoreClient client_;
   std::multimap<Time, Task> timers_;
   Time stall_deadline_;
+  Duration clock_offset_{};
   std::string activity_ = "waiting for a store node that knows the layout";
   std::optional<Outcome> outcome_;
 };

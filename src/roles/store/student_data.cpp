@@ -4,9 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "protocol/positions/forgetting.h"
-#include "roles/store/erasure_copies.h"
-#include "roles/store/first_issuer.h"
+#include "protocol/positions/clock_epoch.h"
 
 namespace convoy::store {
 namespace {
@@ -18,6 +16,13 @@ Json date_of(Day day) {
   return fmt::format("{:%F}", fmt::gmtime(std::chrono::seconds(std::chrono::days(day)).count()));
 }
 
+Json row_of(const Place& place) {
+  const auto seconds = static_cast<std::time_t>(place.time / 1'000'000);
+  return {{"frame", place.frame},
+          {"seconds", place.frame / double{kFramesPerSecond}},
+          {"time", seconds == 0 ? Json() : Json(fmt::format("{:%FT%TZ}", fmt::gmtime(seconds)))}};
+}
+
 }  // namespace
 
 StudentData::StudentData(Session& session, Action action, StudentId student, Options options)
@@ -27,6 +32,27 @@ StudentData::StudentData(Session& session, Action action, StudentId student, Opt
       options_(std::move(options)),
       ids_{student_, options_.unused_id.value_or(student_)} {
   session_.await_layout([this](Time now) { read_afresh(now); });
+}
+
+// A store has one ledger, or each of two machines would know only its own erasures.
+void StudentData::check_ledger(Time now) {
+  session_.set_activity("asking the store whether it has a ledger of erasures");
+  const auto erase_unless_troubled = [this](Time then, const LedgerScan::Findings& found) {
+    found.trouble.empty() ? read_afresh(then) : session_.end(false, found.trouble);
+  };
+  const auto take = [=, this](Time then, const PositionStore::Result& result) {
+    if (!result.quorum) return check_ledger(then);
+    if (ledger_since_in(result.fact) != 0 && !options_.new_ledger) {
+      return session_.end(
+          false, fmt::format("nothing was erased, as the store's ledger of erasures is not {}. Run "
+                             "this where that is, or name it with --ledger FILE. If it is lost, "
+                             "pass --new-ledger",
+                             options_.ledger->name()));
+    }
+    scan_.emplace(session_, *options_.ledger)
+        .run(then, [](const std::string&) {}, erase_unless_troubled, options_.new_ledger);
+  };
+  session_.client().read(now, kLedgerOfStore, now + PositionStore::kWriteDeadline, take);
 }
 
 void StudentData::read_afresh(Time now) {
@@ -41,7 +67,7 @@ void StudentData::read_afresh(Time now) {
 }
 
 void StudentData::read(Time now) {
-  session_.set_activity("reading from two replicas of the student's shard");
+  session_.set_activity("reading from a quorum of the student's shard");
   reader_.value().next(now, [this](Time then, const std::optional<std::string>& entries) {
     if (!entries) return act(then);
     take(*entries);
@@ -54,8 +80,12 @@ void StudentData::act(Time now) {
   if (records_.empty() && !options_.if_unknown.empty())
     return session_.end(false, options_.if_unknown);
   if (action_ == Action::kExport) return session_.end(true, describe());
+  if (!options_.ledger->covers(session_.layout().store)) return check_ledger(now);
   const std::map<PositionKey, PositionRecord> left = remaining();
-  if (erased_ && left.empty()) return copy_erasures(now, erased_->size());
+  if (erased_ && left.empty()) {
+    return session_.end(true, fmt::format("erased {} position{} of {}", erased_->size(),
+                                          erased_->size() == 1 ? "" : "s", without_prefix(student_)));
+  }
   if (!erased_) erased_.emplace();
   for (const auto& [key, record] : left) {
     if (record.place()) erased_->insert(key);
@@ -87,11 +117,10 @@ std::string StudentData::describe() const {
               {"opened", Json::array()}};
   for (const auto& [key, record] : remaining()) {
     Json row{{"lecture", key.lecture}};
-    if (const std::optional<Frame> frame = record.place()) {
-      row["frame"] = *frame;
-      row["seconds"] = *frame / double{kFramesPerSecond};
-    }
+    const Places places = record.shown();
+    if (!places.empty()) row.update(row_of(places.front()));
     row["day"] = date_of(record.day);
+    for (std::size_t i = 1; i < places.size(); ++i) row["others"].push_back(row_of(places[i]));
     if (key.student != student_) row["unused"] = true;
     report[record.place() ? "positions" : "opened"].push_back(row);
   }
@@ -101,36 +130,24 @@ std::string StudentData::describe() const {
 // It is written even if nothing was found, since a backup or an old disk may hold something.
 void StudentData::erase(Time now, std::set<StudentId>::const_iterator id) {
   if (id == ids_.end()) return read_afresh(now);
-  session_.set_activity("writing to two replicas of the student's shard");
-  std::vector<PositionRecord> all;
-  all.reserve(records_.size());
-  for (const auto& [key, value] : records_)
-    all.push_back(decode_value(value).value_or(PositionRecord()));
+  session_.set_activity("writing to a quorum of the student's shard");
+  const PositionKey key = erasure_key(*id);
+  const WallTime clock = session_.clock(now, {*id, 0});
+  WallTime latest = clock;
+  for (const auto& [name, value] : records_) {
+    const PositionRecord record = decode_value(value).value_or(PositionRecord());
+    latest = std::max({latest, record.reserved.generation, record.erased});
+    for (const Place& place : record.places) latest = std::max(latest, place.time);
+  }
+  try {
+    options_.ledger->add({{key.student, clock}}, options_.naming);
+  } catch (const std::exception& error) {
+    return session_.end(false, error.what());
+  }
   const auto done = [this, id](Time then, const PositionStore::Result& result) {
     erase(then, result.quorum ? std::next(id) : id);
   };
-  const std::uint64_t clock = session_.client().agreed_epoch(now, {*id, 0}, options_.epoch_now);
-  session_.client().write(now, erasure_key(*id), erasure_above(all, clock), done);
-}
-
-// The erasure already holds, so another shard's outage does not put it off.
-void StudentData::copy_erasures(Time now, std::size_t erased) {
-  const std::uint64_t clock =
-      session_.client().agreed_epoch(now, {student_, 0}, options_.epoch_now);
-  std::string copies;
-  for (const auto& [key, value] : records_) {
-    const std::optional<PositionRecord> erasure = decode_value(value);
-    if (!erasure || !is_erasure(key)) continue;
-    for (const PositionKey& copy : copies_of(decode_key(key), session_.layout()))
-      append_entry(copies, encode_key(copy), encode_value(as_copy(*erasure, clock)));
-  }
-  const std::string report = fmt::format("erased {} position{} of {}", erased,
-                                         erased == 1 ? "" : "s", without_prefix(student_));
-  session_.set_activity(fmt::format(
-      "copying the erasure to two replicas of every other shard. It has {}, but a restore could "
-      "undo that: run it again when every shard is back",
-      report));
-  copier_.write(now, std::move(copies), [this, report](Time) { session_.end(true, report); });
+  session_.client().write(now, key, erasure_at(latest + 1), done);
 }
 
 }  // namespace convoy::store

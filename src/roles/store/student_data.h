@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "roles/store/bulk.h"
+#include "roles/store/ledger.h"
 
 namespace convoy::store {
 
@@ -13,17 +13,20 @@ class StudentData {
   enum class Action : std::uint8_t { kExport, kErase };
 
   struct Options {
-    std::uint64_t epoch_now = 0;
+    Naming naming;
     // If set, it fails with this rather than act on a student of whom the store knows nothing.
     std::string if_unknown;
     // Another stored id of the same person, which no edge uses any more.
     std::optional<StudentId> unused_id;
+    Ledger* ledger = nullptr;  // An erasure needs one.
+    bool new_ledger = false;   // It takes the place of the store's, which is lost.
   };
 
   // It starts at the session's next poll. An export's message is its JSON.
   StudentData(Session& session, Action action, StudentId student, Options options);
 
  private:
+  void check_ledger(Time now);
   void read_afresh(Time now);
   void read(Time now);
   void act(Time now);
@@ -31,7 +34,6 @@ class StudentData {
   std::map<PositionKey, PositionRecord> remaining() const;
   std::string describe() const;
   void erase(Time now, std::set<StudentId>::const_iterator id);
-  void copy_erasures(Time now, std::size_t erased);
 
   Session& session_;
   Action action_;
@@ -41,7 +43,7 @@ class StudentData {
   std::optional<BulkReader> reader_;
   std::optional<std::set<PositionKey>> erased_;  // Those with a position, once it has begun.
   std::map<std::string, Value> records_;         // With the student's erasure, if there is one.
-  BulkWriter copier_{session_};
+  std::optional<LedgerScan> scan_;
 };
 
 }  // namespace convoy::store

@@ -1,0 +1,185 @@
+#include "roles/store/ledger.h"
+
+#include <fmt/chrono.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <sstream>
+
+#include "protocol/positions/clock_epoch.h"
+
+namespace convoy::store {
+namespace {
+
+constexpr std::string_view kHeader = "convoy-erasures 1";
+
+std::string with_checksum(std::string_view line) {
+  return fmt::format("{} {:08x}", line, static_cast<std::uint32_t>(name_of(line).first));
+}
+
+bool are_alike(const Naming& one, const Naming& other) {
+  return !one || !other || one->id == other->id;
+}
+
+}  // namespace
+
+void note_erasure(Erasures& erasures, const Entry& entry) {
+  const auto erasure = is_erasure(entry.key) ? decode_value(entry.value) : std::nullopt;
+  if (!erasure) return;
+  const WallTime latest = erasure->day == 0 ? kLatestEpoch : epoch_of_day(erasure->day + 1) - 1;
+  erasures[StudentId(student_of(entry.key))] = std::min(erasure->erased, latest);
+}
+
+WallTime ledger_since_in(const std::optional<Fact>& fact) {
+  return fact && fact->entries.contains(0) ? fact->entries.at(0) : 0;
+}
+
+Ledger::Ledger(std::string name, std::string_view text, Append append)
+    : name_(std::move(name)), append_(std::move(append)), exists_(!text.empty()) {
+  std::istringstream lines{std::string(text)};
+  std::string line;
+  for (int number = 1; std::getline(lines, line); ++number) {
+    boost::trim(line);
+    // Two commands that begin a ledger together each write the header.
+    if (line == kHeader || (number > 1 && (line.empty() || take(line)))) continue;
+    throw std::runtime_error(
+        number == 1 ? fmt::format("{} is no ledger of erasures that this version can read", name_)
+                    : fmt::format("line {} of the ledger {} is damaged", number, name_));
+  }
+}
+
+bool Ledger::take(std::string_view line) {
+  if (line != with_checksum(line.substr(0, line.rfind(' ')))) return false;
+  std::istringstream words{std::string(line)};
+  std::string kind;
+  WallTime time = 0;
+  std::uint64_t id = 0;
+  words >> kind >> time >> std::hex >> id;
+  if (kind == "store") {
+    stores_[id].insert(time);
+    return !words.fail();
+  }
+  FirstIssuer first{id};
+  std::string hash;
+  words >> first.shares_with_no_issuer >> hash;
+  constexpr std::size_t kHashDigits = 36;
+  if (kind != "erased" || words.fail() || hash.size() != kHashDigits ||
+      !std::ranges::all_of(hash, [](unsigned char digit) { return std::isxdigit(digit) != 0; })) {
+    return false;
+  }
+  WallTime& known = erasures_[id == 0 ? Naming() : first][boost::algorithm::unhex(hash)];
+  known = std::max(known, time);
+  return true;
+}
+
+void Ledger::write(const std::vector<std::string>& lines) {
+  if (lines.empty()) return;
+  std::string text = exists_ ? "" : fmt::format("{}\n", kHeader);
+  for (const std::string& line : lines) {
+    take(with_checksum(line));
+    text += with_checksum(line) + '\n';
+  }
+  append_(text);
+  exists_ = true;
+}
+
+bool Ledger::covers(std::uint64_t store, WallTime since) const {
+  const auto found = stores_.find(store);
+  return found != stores_.end() && (since == 0 || found->second.contains(since));
+}
+
+WallTime Ledger::erased_at(const StudentId& stored, const Naming& naming) const {
+  WallTime latest = 0;
+  for (const auto& [theirs, erasures] : erasures_) {
+    const StudentId id = are_alike(theirs, naming) ? stored : theirs->translated(stored, *naming);
+    const auto found = erasures.find(erasure_key(id).student);
+    if (found != erasures.end()) latest = std::max(latest, found->second);
+  }
+  return latest;
+}
+
+Erasures Ledger::erasures_under(const Naming& naming) const {
+  Erasures all;
+  for (const auto& [theirs, erasures] : erasures_) {
+    if (!are_alike(theirs, naming)) continue;
+    for (const auto& [hash, time] : erasures) all[hash] = std::max(all[hash], time);
+  }
+  return all;
+}
+
+std::string Ledger::describe() const {
+  const Erasures all = erasures_under({});
+  if (all.empty()) return fmt::format("the ledger {} has no erasure", name_);
+  const WallTime last = std::ranges::max(all, {}, &Erasures::value_type::second).second;
+  return fmt::format("the ledger {} has {} erased student{}, the last on {:%F at %R} UTC", name_,
+                     all.size(), all.size() == 1 ? "" : "s",
+                     fmt::gmtime(static_cast<std::time_t>(last / 1'000'000)));
+}
+
+void Ledger::add(const Erasures& erasures, const Naming& naming) {
+  const FirstIssuer first = naming.value_or(FirstIssuer());
+  std::vector<std::string> lines;
+  for (const auto& [hash, time] : erasures) {
+    lines.push_back(fmt::format("erased {} {:016x} {:d} {}", time, first.id,
+                                first.shares_with_no_issuer, boost::algorithm::hex_lower(hash)));
+  }
+  write(lines);
+}
+
+void Ledger::add_missing(Erasures erasures, const Naming& naming) {
+  const Erasures known = erasures_under(naming);
+  std::erase_if(erasures, [&](const auto& erasure) {
+    const auto found = known.find(erasure.first);
+    return found != known.end() && day_of_epoch(found->second) >= day_of_epoch(erasure.second);
+  });
+  add(erasures, naming);
+}
+
+WallTime Ledger::cover(std::uint64_t store, WallTime stored, WallTime clock) {
+  if (covers(store, stored)) return stored != 0 ? stored : *stores_[store].rbegin();
+  const WallTime since = std::max(clock, stored + 1);
+  write({fmt::format("store {} {:016x}", since, store)});
+  return since;
+}
+
+void LedgerScan::run(Time now, OnPage on_page, Done done, bool replace_other_ledger) {
+  on_page_ = std::move(on_page);
+  done_ = std::move(done);
+  replace_other_ledger_ = replace_other_ledger;
+  read(now);
+}
+
+void LedgerScan::read(Time now) {
+  session_.set_activity(
+      fmt::format("reading from a quorum of each shard ({}%)", reader_.percent_done()));
+  reader_.next(now, [this](Time then, const std::optional<std::string>& entries) {
+    if (!entries) return finish(then);
+    for (const Entry& entry : unpack_trusted(*entries)) {
+      note_erasure(found_.erasures, entry);
+      note_first_issuer(found_.naming, entry);
+      if (student_of(entry.key) == kLedgerOfStore.student)
+        found_.ledger_since = ledger_since_in(decode_fact(entry.value));
+    }
+    on_page_(*entries);
+    read(then);
+  });
+}
+
+void LedgerScan::finish(Time now) {
+  const std::uint64_t store = session_.layout().store;
+  found_.first_day_kept = reader_.first_day_kept();
+  WallTime& since = found_.ledger_since;
+  std::string entry;
+  try {
+    if (since == 0 || ledger_.covers(store, since) || replace_other_ledger_) {
+      ledger_.add_missing(found_.erasures, found_.naming);
+      since = ledger_.cover(store, since, session_.clock(now, kLedgerOfStore));
+      append_entry(entry, encode_key(kLedgerOfStore), encode_value(Fact{{{0, since}}}));
+    }
+  } catch (const std::exception& error) {
+    found_.trouble = error.what();
+  }
+  writer_.write(now, entry, [this](Time then) { done_(then, found_); });
+}
+
+}  // namespace convoy::store

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "roles/store/bulk.h"
+#include "roles/store/first_issuer.h"
+
+// An erasure must outlive the store, or an earlier backup would bring the student back. So each is
+// first written to a text file that is kept with the backups (docs/backups.md).
+
+namespace convoy::store {
+
+// A hash is of a stored id, which means a person only under that store's choice of first issuer.
+// Nothing stands for a store that had not chosen.
+using Naming = std::optional<FirstIssuer>;
+
+// A time for each erasure_key().student.
+using Erasures = std::map<StudentId, WallTime>;
+// Takes the entry, if it is an erasure.
+void note_erasure(Erasures& erasures, const Entry& entry);
+
+class Ledger {
+ public:
+  // Adds whole lines to the file and syncs it, or throws.
+  using Append = std::function<void(const std::string&)>;
+
+  // Throws std::runtime_error if `text` is damaged. It is empty if there is no file yet.
+  Ledger(std::string name, std::string_view text, Append append);
+
+  const std::string& name() const { return name_; }
+  // Whether it has every erasure of that store. `since` is the store's kLedgerOfStore, if known.
+  bool covers(std::uint64_t store, WallTime since = 0) const;
+  // When the student who has that id under `naming` was last erased, or 0.
+  WallTime erased_at(const StudentId& stored, const Naming& naming) const;
+  Erasures erasures_under(const Naming& naming) const;
+  // How many it has, and the last one's date.
+  std::string describe() const;
+
+  // Each of these throws what `append` does.
+  void add(const Erasures& erasures, const Naming& naming);
+  // Adds only those of a later day than it has. A store's times may be ahead of the clock.
+  void add_missing(Erasures erasures, const Naming& naming);
+  // Returns the store's kLedgerOfStore from now on.
+  WallTime cover(std::uint64_t store, WallTime stored, WallTime clock);
+
+ private:
+  bool take(std::string_view line);
+  void write(const std::vector<std::string>& lines);
+
+  std::string name_;
+  Append append_;
+  bool exists_;
+  std::map<std::uint64_t, std::set<WallTime>> stores_;
+  std::map<Naming, Erasures> erasures_;
+};
+
+// Reads the whole store. Then it gives the ledger the store's erasures, and makes it the store's
+// ledger, unless that is another.
+class LedgerScan {
+ public:
+  struct Findings {
+    Erasures erasures;
+    Naming naming;
+    WallTime ledger_since = 0;
+    Day first_day_kept = 0;
+    std::string trouble;  // Why the ledger was not written.
+  };
+  using OnPage = std::function<void(const std::string& entries)>;
+  using Done = std::function<void(Time, const Findings&)>;
+
+  LedgerScan(Session& session, Ledger& ledger) : session_(session), ledger_(ledger) {}
+  // Requires that the session knows a layout.
+  void run(Time now, OnPage on_page, Done done, bool replace_other_ledger = false);
+
+ private:
+  void read(Time now);
+  void finish(Time now);
+
+  Session& session_;
+  Ledger& ledger_;
+  BulkReader reader_{session_, {{slot_boundary(0), slot_boundary(kSlots)}}};
+  BulkWriter writer_{session_};
+  OnPage on_page_;
+  Done done_;
+  bool replace_other_ledger_ = false;
+  Findings found_;
+};
+
+// Entry 0 of a fact, or 0.
+WallTime ledger_since_in(const std::optional<Fact>& fact);
+
+}  // namespace convoy::store
