@@ -105,16 +105,13 @@ void Driver::issue(Time now, Time due, std::uint64_t index, bool write) {
 void Driver::judge(std::uint64_t index, std::uint32_t floor,
                    const std::optional<PositionRecord>& record) {
   Ledger::Line& line = ledger_[index];
-  const std::uint32_t sequence = record ? record->version.sequence : 0;
-  PositionRecord written = Ledger::record(index, sequence);
-  // A restore gives epochs of its own.
-  if (record && record->origin == PositionRecord::Origin::kRestored) {
-    written.version.epoch = record->version.epoch;
-  }
+  const Places places = record ? record->shown() : Places();
+  const std::uint32_t sequence = places.empty() ? 0 : places[0].sequence;
+  const Place written = Ledger::record(index, sequence).places[0];
   if (sequence < floor) {
     ++tally_.lost;
-  } else if (record && (sequence > line.sent || record->version != written.version ||
-                        record->place() != written.position)) {
+  } else if (!places.empty() && (sequence > line.sent || places[0].viewing != written.viewing ||
+                                 places[0].frame != written.frame)) {
     ++tally_.wrong;
   } else {
     line.acknowledged = std::max(line.acknowledged, sequence);

@@ -33,8 +33,10 @@ PositionKey Ledger::key(std::uint64_t index) const {
 }
 
 PositionRecord Ledger::record(std::uint64_t index, std::uint32_t sequence) {
-  return {{.epoch = 1, .viewing = scramble(index, 0) >> 11, .sequence = sequence},
-          static_cast<Frame>(scramble(index, sequence) % 90'000)};
+  return {.places = {{.viewing = scramble(index, 0) >> 11,
+                      .sequence = sequence,
+                      .frame = static_cast<Frame>(scramble(index, sequence) % 90'000)}},
+          .revision = {.generation = 1, .counter = 1}};
 }
 
 }  // namespace convoy::store_load

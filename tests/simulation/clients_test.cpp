@@ -117,10 +117,9 @@ Frame OneStudent::saved_position() {
   Frame position = 0;
   EdgeNode& edge = cluster.edges.back();
   edge.host().post({}, [&](Time now) {
-    edge->store.read(now, {"s0", 0}, now + wire::kLongestAnswer,
-                     [&](Time, const PositionStore::Result& result) {
-                       position = result.record.value_or(PositionRecord{}).position;
-                     });
+    edge->store.read(
+        now, {"s0", 0}, now + wire::kLongestAnswer,
+        [&](Time, const PositionStore::Result& result) { position = result.place().value_or(0); });
   });
   simulation.run_until(cluster.elapsed() + 1s);
   return position;

@@ -6,8 +6,8 @@
 #include "app/node/numbers.h"
 #include "app/site/lecture_site.h"
 #include "app/site/token_refusal.h"
-#include "protocol/positions/entry.h"
 #include "protocol/routing/short_route.h"
+#include "roles/edge/position_writer.h"
 
 namespace convoy::node {
 namespace {
@@ -21,6 +21,14 @@ std::optional<LectureId> lecture_to_start(std::string_view path) {
   if (!path.ends_with(kSuffix)) return std::nullopt;
   path.remove_suffix(kSuffix.size());
   return parse_number<LectureId>(path);
+}
+
+nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
+  auto places = nlohmann::json::array();
+  for (const auto& [frame, viewing, time] : places_for_players(record.value_or(PositionRecord()))) {
+    places.push_back({{"frame", frame}, {"viewing", viewing}, {"time", time}});
+  }
+  return places;
 }
 
 }  // namespace
@@ -71,8 +79,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                                      {"position", nullptr},
                                      {"time", std::time(nullptr)}};
                 if (const auto place = result.place()) start["position"] = *place;
-                if (const auto version = store::version_for_players(result.record))
-                  start["version"] = version;
+                if (result.quorum) start["places"] = describe_places(result.record);
                 reply({.body = start.dump()});
               });
 }

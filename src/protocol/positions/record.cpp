@@ -40,9 +40,9 @@ std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held
   PositionRecord record = *held;
   const auto own = std::ranges::find(record.places, update.place.viewing, &Place::viewing);
   if (own == record.places.end() || own->sequence >= update.place.sequence) return std::nullopt;
-  own->sequence = update.place.sequence;
-  own->frame = update.place.frame;
-  own->time = std::max(own->time, update.place.time);
+  const WallTime time = std::max(own->time, update.place.time);
+  *own = update.place;
+  own->time = time;
   record.day = update.day;
   return record;
 }

@@ -34,7 +34,6 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
     if (next.reserved != own_) return give_way(now);
     next.places = task_.edit(now, next).value_or(next.shown());
     next.revision = own_;
-    next.day = 0;
     write(now, next, &Reviser::conclude);
   }
 
@@ -54,7 +53,8 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
     write(now, reservation(record().reserved), &Reviser::wait);
   }
 
-  void write(Time now, const PositionRecord& record, void (Reviser::*next)(Time)) {
+  void write(Time now, PositionRecord record, void (Reviser::*next)(Time)) {
+    record.day = task_.day;
     const auto send = task_.in_haste ? &PositionStore::write_in_haste : &PositionStore::write;
     (store_.*send)(now, task_.key, record,
                    [self = shared_from_this(), next](Time then, const Result& result) {

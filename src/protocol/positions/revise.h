@@ -20,6 +20,7 @@ struct Revising {
   PositionStore::Result known;  // An earlier answer for this key, if any. It saves a round.
   WallTime clock = 0;           // The time at the call. 0 asks the store.
   bool in_haste = false;
+  Day day = 0;  // Of its writes, for retention. 0 is today.
 };
 
 // `store` must outlive the callback.

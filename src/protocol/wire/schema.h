@@ -50,7 +50,9 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("interrupted", save.interrupted);
   io.required("epoch", save.epoch);
   io.optional("claim", save.claim);
-  io.optional("replaces", save.replaces);
+  io.optional("from", save.from);
+  io.optional("client", save.client);
+  io.optional("pressed_ms", save.pressed_ago);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -118,7 +120,6 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("due_in_ms", admitted.due_in);
   io.optional("stamp", admitted.stamp);
   io.optional("pass", admitted.pass);
-  io.optional("version", admitted.version);
 }
 
 void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }
@@ -132,24 +133,33 @@ void fields(auto& io, Is<Refused> auto& refused) {
   io.optional("also_try", refused.also_try);
 }
 
+void fields(auto& io, Is<KeptPlace> auto& place) {
+  io.required("frame", place.frame);
+  io.required("viewing", place.viewing);
+  io.required("time", place.time);
+}
+
 void fields(auto& io, Is<Saved> auto& saved) {
   io.required("sequence", saved.sequence);
   io.required("position", saved.position);
   io.required("epoch", saved.epoch);
+  io.optional("places", saved.places);
 }
 
 void fields(auto& io, Is<Unsaved> auto& unsaved) {
   io.required("sequence", unsaved.sequence);
   io.required("reason", unsaved.reason);
   io.optional("position", unsaved.position);
-  io.optional("version", unsaved.version);
+  io.optional("kept", unsaved.kept);
+  io.optional("epoch", unsaved.epoch);
+  io.optional("places", unsaved.places);
 }
 
 void fields(auto& io, Is<Ticket> auto& ticket) {
   io.required("sequence", ticket.sequence);
   io.required("epoch", ticket.epoch);
   io.optional("position", ticket.position);
-  io.optional("version", ticket.version);
+  io.optional("places", ticket.places);
 }
 
 void fields(auto& io, Is<Source> auto& source) { io.required("server", source.server); }

@@ -30,9 +30,11 @@ struct Save {
   std::uint64_t sequence = 0;
   Frame position = 0;
   std::optional<Frame> interrupted;
-  std::uint64_t epoch = 0;  // The player's ticket, or 0.
+  std::uint64_t epoch = 0;  // The highest that the player has kept, or 0.
   bool claim = false;
-  std::uint64_t replaces = 0;  // A `version` that the player was told, and has played after.
+  std::optional<Frame> from;  // Of the stored place from which the viewing continued.
+  std::uint32_t client = 0;
+  std::optional<Duration> pressed_ago;
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -124,8 +126,7 @@ struct Admitted {
   std::uint64_t viewing = 0;
   Duration due_in{};
   std::string pass;
-  Stamp stamp = 0;            // For a play that reports.
-  std::uint64_t version = 0;  // Of the stored save, for a play that named no frame.
+  Stamp stamp = 0;  // For a play that reports.
 };
 
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.
@@ -158,10 +159,20 @@ struct Refused {
 
 struct Ended {};
 
+// Where one of the student's viewings left off.
+struct KeptPlace {
+  Frame frame = 0;
+  std::uint64_t viewing = 0;
+  std::uint64_t time = 0;  // Of the save, in seconds since 1970, or 0.
+  bool operator==(const KeptPlace&) const = default;
+};
+
+// Each answer to a save has the other viewings' places, the latest first.
 struct Saved {
   std::uint64_t sequence = 0;
   Frame position = 0;
   std::uint64_t epoch = 0;
+  std::vector<KeptPlace> places;
 };
 
 enum class UnsavedReason : std::uint8_t { kNoQuorum, kSuperseded };
@@ -169,15 +180,17 @@ enum class UnsavedReason : std::uint8_t { kNoQuorum, kSuperseded };
 struct Unsaved {
   std::uint64_t sequence = 0;
   UnsavedReason reason = UnsavedReason::kNoQuorum;
-  std::optional<Frame> position;  // What the device that superseded this one has saved.
-  std::uint64_t version = 0;      // Of that save.
+  std::optional<Frame> position;  // The first place, which is another viewing's.
+  bool kept = false;              // The save is stored all the same, behind that one.
+  std::uint64_t epoch = 0;
+  std::vector<KeptPlace> places;
 };
 
 struct Ticket {
   std::uint64_t sequence = 0;
   std::uint64_t epoch = 0;
-  std::optional<Frame> position;  // Another device's, which a save under this ticket displaces.
-  std::uint64_t version = 0;      // Of that save.
+  std::optional<Frame> position;  // The first place, which a save with this epoch overtakes.
+  std::vector<KeptPlace> places;
 };
 
 // Names the stream server behind the frames, so that a client's record shows whom a failure hit.

@@ -126,6 +126,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.request = {play, now};
+  // It was written before the admission, so nothing limits how long it has been on its way.
+  if (auto& save = viewer.request->play.save) save->pressed_ago.reset();
   viewer.request->play.switching =
       play.switching && play.reason != PlayReason::kHandover && viewer.seat.stream() != nullptr;
   if (const auto refusal = check_at_door(now, viewer, play))
@@ -134,8 +136,9 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   const Shedding::Fate fate = shedding_.fate_of(now, viewer);
   if (fate == Shedding::Fate::kGoes) {
     // The word that it was let go is stuck behind the frames on its old connection.
+    const std::optional<wire::Save> save = viewer.request->play.save;
     admit(now, viewer, {});
-    if (play.save) handle(now, viewer, *play.save);
+    if (save) handle(now, viewer, *save);
     return shedding_.let_go(now, viewer);
   }
   if (fate == Shedding::Fate::kWaits)
@@ -230,8 +233,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .viewing = viewing,
                               .due_in = due_in,
                               .pass = entitlements_.on_admitted(now, viewer, request),
-                              .stamp = play.reports ? wire::stamp_of(now) : 0,
-                              .version = request.version});
+                              .stamp = play.reports ? wire::stamp_of(now) : 0});
   routes_.send_if_owed(now, viewer);
 }
 

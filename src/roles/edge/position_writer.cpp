@@ -3,42 +3,46 @@
 #include <utility>
 
 #include "base/core/invariant.h"
-#include "protocol/positions/clock_epoch.h"
-#include "protocol/positions/entry.h"
+#include "protocol/positions/revise.h"
 
 namespace convoy {
 namespace {
 
-// Only a rival's ticket makes an attempt fail, and each of the rival's saves takes a bounded few.
-constexpr int kMostTickets = 16;
+// A ticket is a random step above the player's epoch, which tells it from another edge's.
+constexpr std::uint64_t kLongestStep = 4096;
 
-// Sooner than it must be, so that a victim's save, which is in haste, seldom has to.
-// Spread over a minute, as a rolling restart of the store renews all tickets together.
-Duration renewal_age(std::uint64_t viewing) {
-  return store::kTicketLife - 1min - std::chrono::seconds(viewing % 60);
-}
-
-// A player keeps its highest epoch, so a new ticket must be above even a void one. One that is made
-// up must still leave room for the tickets that follow.
-std::uint64_t if_plausible(std::uint64_t epoch) {
-  return epoch <= wire::kLargestInteger / 2 ? epoch : 0;
+bool is_first(std::uint64_t viewing, const Places& places) {
+  return !places.empty() && places.front().viewing == viewing;
 }
 
 }  // namespace
 
-PositionWriter::PositionWriter(PositionStore& store, PositionKey key, std::uint64_t viewing,
-                               Answer answer)
-    : store_(store), key_(std::move(key)), viewing_(viewing), answer_(std::move(answer)) {
+std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
+                                                std::uint64_t viewing) {
+  std::vector<wire::KeptPlace> places;
+  for (const Place& place : record.shown()) {
+    if (viewing != 0 && place.viewing == viewing) continue;
+    places.push_back({place.frame, place.viewing & wire::kLargestInteger, place.time / (1s / 1us)});
+  }
+  return places;
+}
+
+PositionWriter::PositionWriter(Time now, PositionStore& store, Random& random, PositionKey key,
+                               std::uint64_t viewing, Answer answer)
+    : store_(store),
+      random_(random),
+      key_(std::move(key)),
+      viewing_(viewing),
+      answer_(std::move(answer)),
+      opened_(now) {
   invariant(viewing != 0, "a viewing has an id");
 }
 
-void PositionWriter::on_admitted(Time now, const wire::Play& play, std::uint64_t seen) {
-  highest_epoch_ = std::max(highest_epoch_, seen);
+void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> saved) {
   in_haste_ = play.reason == wire::PlayReason::kRecover && play.save;
   if (play.reason != wire::PlayReason::kStart) return;
-  invariant(!busy_, "a start has a writer of its own");
-  busy_ = true;
-  take_ticket(now, &PositionWriter::keep_offer);
+  began_at_ = saved ? saved : play.frame;
+  default_client_ = began_at_.value_or(0);
 }
 
 void PositionWriter::save(Time now, const wire::Save& save) {
@@ -47,164 +51,129 @@ void PositionWriter::save(Time now, const wire::Save& save) {
 }
 
 void PositionWriter::begin_next(Time now) {
-  in_hand_ = std::exchange(waiting_, std::nullopt);
-  busy_ = in_hand_.has_value();
-  if (!busy_) return;
-  tickets_tried_ = 0;
-  latest_ = std::max(latest_, {in_hand_->sequence, in_hand_->position});
-  epoch_ = std::max(epoch_, in_hand_->epoch);
-  if (epoch_ != 0) return write(now);
-  if (!has_rival()) return seek_ticket(now);
-  // It will be told the rival's position, which may have moved or gone since the last answer.
-  submit(now, ticket_alone({}), [this](Time then) { seek_ticket(then); });
-}
-
-void PositionWriter::write(Time now) {
-  const PositionRecord record{{epoch_, viewing_, latest_.first}, latest_.second};
-  PositionRecord proposal = record;
-  proposal.origin = PositionRecord::Origin::kProposed;
-  submit(now, proposal, [this, record](Time then) { judge_write(then, record); });
-}
-
-// With a higher ticket about, a rival's save may be half written, and would surface later. The
-// answer rules that out for `written` alone: a later save in it may have been on only one replica
-// when they were asked.
-void PositionWriter::judge_write(Time now, const PositionRecord& written) {
-  if (stored_.highest_ticket() == written.owner() && stored_.owner() == written.owner() &&
-      stored_.version >= written.version) {
-    const Duration life = in_haste_ ? store::kTicketLife : renewal_age(viewing_);
-    // Under an older one, a restore would take this for a save from before the store went back.
-    const bool stale = written.version.epoch < epoch_at(now, std::max(now - life, intact_since_));
-    if (stale) return take_ticket(now, &PositionWriter::judge_renewal);
-    const PositionRecord& saved = stored_.version == written.version ? stored_ : written;
-    return finish(now, wire::Saved{saved.version.sequence, saved.position, saved.version.epoch});
-  }
-  // The viewing may have saved under a higher ticket through another edge.
-  stored_.highest_ticket() == Ticket{epoch_, viewing_} ? write(now) : seek_ticket(now);
-}
-
-void PositionWriter::seek_ticket(Time now) {
-  if (((has_rival() && !took_up_offer()) || epoch_ == 0) && in_hand_->claim) {
-    if (offer_ > epoch_ && stored_.highest_ticket() == Ticket{offer_, viewing_})
-      return offer_ticket(now);
-    return take_ticket(now, &PositionWriter::offer_ticket);
-  }
-  if (has_unknown_rival(now)) return judge_renewal(now);
-  take_ticket(now, &PositionWriter::judge_renewal);
-}
-
-// The answer that granted the ticket showed every save that a lower one can have acknowledged.
-void PositionWriter::judge_renewal(Time now) {
-  if (!has_unknown_rival(now)) {
-    epoch_ = stored_.ticket.epoch;
-    return write(now);
-  }
-  if (in_hand_->claim) return seek_ticket(now);
-  finish(now, wire::Unsaved{in_hand_->sequence, wire::UnsavedReason::kSuperseded, stored_.place(),
-                            store::version_for_players(stored_)});
-}
-
-// With no rival's save to displace, it is as good as a renewal.
-void PositionWriter::keep_offer(Time now) {
-  (has_rival() ? offer_ : epoch_) = stored_.ticket.epoch;
-  begin_next(now);
-}
-
-// Only the player knows whether it is still playing, now that the ticket is granted.
-void PositionWriter::offer_ticket(Time now) {
-  offer_ = highest_epoch_;
-  const PositionRecord rival = has_rival() ? stored_ : ticket_alone({});
-  offered_version_ = store::version_for_players(rival);
-  finish(now, wire::Ticket{in_hand_->sequence, offer_, rival.place(), offered_version_});
-}
-
-// The first try may be too low. It then costs what a read would, and its answer tells the next.
-void PositionWriter::take_ticket(Time now, Step granted) {
-  if (++tickets_tried_ > kMostTickets) return fail(now);
-  if (tickets_tried_ <= 2) return write_ticket(now, granted);
-  // Another writer is at work. This round leaves its ticket the highest for as long as a save
-  // takes.
-  submit(now, ticket_alone({}), [=, this](Time then) { write_ticket(then, granted); });
-}
-
-void PositionWriter::write_ticket(Time now, Step granted) {
-  const std::uint64_t above = std::max(highest_epoch_, if_plausible(epoch_)) + 1;
-  const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
-  const Ticket ticket{clock == 0 ? above : store::signed_from(std::max(above, clock), key_),
-                      viewing_};
-  submit(now, ticket_alone(ticket), [=, this](Time then) {
-    invariant(stored_.ticket >= ticket, "the answer to a ticket includes it");
-    const bool highest = stored_.highest_ticket() == ticket &&
-                         (stored_.version.epoch < ticket.epoch || stored_.owner() == ticket);
-    if (!highest) return take_ticket(then, granted);
-    std::invoke(granted, *this, then);
-  });
-}
-
-void PositionWriter::submit(Time now, const PositionRecord& record,
-                            std::function<void(Time)> next) {
+  busy_ = waiting_.has_value();
+  if (!waiting_) return;
+  in_hand_ = *std::exchange(waiting_, std::nullopt);
+  // These nearly always change the list, so an update would be a round wasted.
+  if (began_at_ || (overtakes_ && in_hand_.epoch == offer_)) return revise_list(now);
   const auto write = in_haste_ ? &PositionStore::write_in_haste : &PositionStore::write;
-  (store_.*write)(now, key_, record,
-                  [self = shared_from_this(), next = std::move(next)](
-                      Time then, const PositionStore::Result& result) {
-                    if (!result.quorum) return self->fail(then);
-                    self->intact_since_ = result.intact_since;
-                    self->note(result.record.value_or(ticket_alone({})));
-                    next(then);
-                  });
+  (store_.*write)(now, key_, PlaceUpdate{place_to_save(now)}, then(&PositionWriter::judge_update));
 }
 
-void PositionWriter::note(const PositionRecord& record) {
-  const bool same_save = record.version == stored_.version && record.origin == stored_.origin;
-  stored_day_ = same_save ? std::min(stored_day_, record.day) : record.day;
-  stored_ = record;
-  highest_epoch_ = record.highest_epoch();
-  if (record.version.viewing != viewing_) return;
-  epoch_ = std::max(epoch_, record.owner().epoch);
-  latest_ = std::max(latest_, {record.version.sequence, record.position});
+// Unless the record is settled, somebody has read it to make the next list, and may have missed the
+// save. A victim does not wait for a new generation: the next save brings it.
+void PositionWriter::judge_update(Time now) {
+  const PositionRecord record = known_.record.value_or(PositionRecord());
+  const std::optional<Places> wanted = with_save(now, record);
+  const bool stale = !in_haste_ && record.revision.generation <
+                                       least_generation(now, store_.clock(now, key_), known_);
+  const bool done = !wanted || (*wanted == record.shown() && record.settled() && !stale);
+  done ? answer(now) : revise_list(now);
 }
 
-bool PositionWriter::has_rival() const {
-  return (stored_.place() || stored_.owner() != Ticket{}) && stored_.version.viewing != viewing_;
+void PositionWriter::revise_list(Time now) {
+  const auto edit = [this](Time then, const PositionRecord& record) {
+    std::optional<Places> places = with_save(then, record);
+    const bool moves_up = in_hand_.claim || !is_first(viewing_, record.shown());
+    if (places && is_first(viewing_, *places) && moves_up) first_since_ = places->front().time;
+    return places;
+  };
+  revise(now, store_,
+         {.key = key_,
+          .author = static_cast<std::uint32_t>(random_()),
+          .edit = edit,
+          .done = then(&PositionWriter::answer),
+          .known = known_,
+          .in_haste = in_haste_});
 }
 
-bool PositionWriter::has_unknown_rival(Time now) const {
-  return has_rival() && !took_up_offer() && !had_displaced_it(now) &&
-         in_hand_->replaces != store::version_for_players(stored_);
+Place PositionWriter::place_to_save(Time now) const {
+  return {viewing_, in_hand_.sequence, in_hand_.position, store_.clock(now, key_),
+          in_hand_.client != 0 ? in_hand_.client : default_client_};
 }
 
-// That holds though the ticket is void by now. Were it offered another, two devices would go on
-// voiding each other's while those are on their way.
-bool PositionWriter::took_up_offer() const {
-  return in_hand_->epoch == offer_ && offered_version_ == store::version_for_players(stored_);
+std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& record) const {
+  const Places stored = record.shown();
+  const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
+  const bool listed = own != stored.end();
+  const auto source = std::ranges::find_if(stored, [&](const Place& place) {
+    return place.viewing != viewing_ && (!listed || in_hand_.claim) &&
+           (place.frame == in_hand_.from || place.frame == began_at_);
+  });
+  if (!listed && source == stored.end() && !follows_erasure(now, record)) return std::nullopt;
+
+  Place saved = place_to_save(now);
+  saved.time = std::max(saved.time, listed ? own->time : record.erased + 1);
+  if (listed && own->sequence >= saved.sequence) saved = *own;
+
+  std::vector<Place> places(stored.begin(), stored.end());
+  const bool moves_up =
+      !is_first(viewing_, stored) &&
+      (stored.empty() || source == stored.begin() || follows(now, stored.front()));
+  if (moves_up) {
+    // Whatever the clocks say, it is then later than any epoch that an earlier first was given.
+    const WallTime earlier = stored.empty() ? 0 : stored.front().time;
+    saved.time = std::max({saved.time, earlier + 1, record.revision.generation + 1});
+    std::erase_if(places, [&](const Place& place) { return place.viewing == viewing_; });
+    places.insert(places.begin(), saved);
+  } else if (listed) {
+    places[own - stored.begin()] = saved;
+  } else {
+    places.insert(places.begin() + 1, saved);
+  }
+  if (source != stored.end()) std::erase(places, *source);
+  return with_room(std::move(places));
 }
 
-// A viewing whose ticket for this record is above a save's had displaced that save in the history
-// that was lost. A live save or erasure is of that history if its ticket is from before the loss.
-bool PositionWriter::had_displaced_it(Time now) const {
-  const std::uint64_t held = in_hand_->epoch;
-  if (held <= stored_.version.epoch || !store::is_signed(held, key_)) return false;
-  if (stored_.origin == PositionRecord::Origin::kRestored) return true;
-  // An erasure's epoch is the student's, so it is signed for no lecture.
-  // An earlier release's save or erasure tells only its day, which its replicas do not show for
-  // an erasure.
-  const bool earlier_day = stored_day_ < store::day_of_epoch(held);
-  const bool timed = stored_.place() ? store::is_signed(stored_.version.epoch, key_) || earlier_day
-                                     : store::tells_the_time(stored_.version.epoch) ||
-                                           (earlier_day && stored_day_ != 0);
-  return timed && held < epoch_at(now, intact_since_);
+// A save may have been on its way for any time, but it was written after its connection's
+// admission.
+bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) const {
+  if (in_hand_.epoch >= record.erased) return true;
+  if (!in_hand_.pressed_ago) return false;
+  return store_.clock(now, key_) > record.erased + (now - opened_ + *in_hand_.pressed_ago) / 1us;
 }
 
-std::uint64_t PositionWriter::epoch_at(Time now, Time moment) const {
-  if (moment == Time::min()) return 0;
-  const std::uint64_t clock = store_.epoch_by_the_clock(now, key_);
-  return clock - std::min<std::uint64_t>(clock, (now - std::min(moment, now)) / 1us);
+// Either it took up a ticket that was given after that save, or the shard may have gone back in
+// time to before the viewing became first.
+bool PositionWriter::follows(Time now, const Place& place) const {
+  if (in_hand_.epoch == offer_ && overtakes_ == place) return true;
+  return place.time < in_hand_.epoch &&
+         in_hand_.epoch < least_generation(now, store_.clock(now, key_), known_);
 }
 
-// A save that has waited for the start's ticket has waited for a quorum long enough.
-void PositionWriter::fail(Time now) {
-  if (!in_hand_) in_hand_ = std::exchange(waiting_, std::nullopt);
-  in_hand_ ? finish(now, wire::Unsaved{in_hand_->sequence}) : begin_next(now);
+void PositionWriter::answer(Time now) {
+  const PositionRecord record = known_.record.value_or(PositionRecord());
+  const Places stored = record.shown();
+  const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
+  const bool kept = own != stored.end();
+  if (kept) began_at_.reset();
+  overtakes_.reset();
+  std::vector<wire::KeptPlace> others = places_for_players(record, viewing_);
+  const auto epoch = [&](WallTime least) {
+    return std::min(std::max({in_hand_.epoch, record.erased, least}), wire::kLargestInteger);
+  };
+  if (is_first(viewing_, stored)) {
+    const Frame frame = own->sequence == in_hand_.sequence ? own->frame : in_hand_.position;
+    return finish(now, wire::Saved{in_hand_.sequence, frame,
+                                   epoch(std::max(first_since_, record.revision.generation)),
+                                   std::move(others)});
+  }
+  if (!in_hand_.claim) {
+    return finish(now, wire::Unsaved{in_hand_.sequence, wire::UnsavedReason::kSuperseded,
+                                     record.place(), kept, kept ? epoch(0) : 0, std::move(others)});
+  }
+  // The claim may have been delayed, and only the player knows whether it is still playing.
+  offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
+  if (!stored.empty()) overtakes_ = stored.front();
+  finish(now, wire::Ticket{in_hand_.sequence, offer_, record.place(), std::move(others)});
+}
+
+PositionStore::Callback PositionWriter::then(void (PositionWriter::*next)(Time)) {
+  return [self = shared_from_this(), next](Time now, const PositionStore::Result& result) {
+    if (!result.quorum) return self->finish(now, wire::Unsaved{self->in_hand_.sequence});
+    self->known_ = result;
+    std::invoke(next, *self, now);
+  };
 }
 
 void PositionWriter::finish(Time now, const wire::EdgeMessage& answer) {

@@ -2,77 +2,70 @@
 
 #include <memory>
 
+#include "base/core/random.h"
 #include "protocol/positions/position_store.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
 
-// Writes the saves that one viewing sends on one connection, and takes the tickets that they need.
-// docs/positions.md, "Which device owns a position", gives the rules, and tests/model/ownership.pml
-// checks them. Shared ownership lets the last save finish after the connection has closed.
+// The record's places as players are told them, without that viewing's own.
+std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
+                                                std::uint64_t viewing = 0);
+
+// Writes the saves that one viewing sends on one connection. docs/positions.md gives the rules, and
+// tests/model checks them. Shared ownership lets the last save finish after the connection has
+// closed.
 class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
  public:
   // `saved`, `unsaved` or `ticket`.
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  PositionWriter(PositionStore& store, PositionKey key, std::uint64_t viewing, Answer answer);
+  PositionWriter(Time now, PositionStore& store, Random& random, PositionKey key,
+                 std::uint64_t viewing, Answer answer);
 
   std::uint64_t viewing() const { return viewing_; }
 
-  // `seen` is the highest epoch that the edge happens to know of. It may save a round.
-  void on_admitted(Time now, const wire::Play& play, std::uint64_t seen);
+  // `saved` is the stored place that a play with no frame was given.
+  void on_admitted(const wire::Play& play, std::optional<Frame> saved);
   // One save is in hand at a time, and only the newest waits behind it.
   void save(Time now, const wire::Save& save);
 
  private:
-  using Step = void (PositionWriter::*)(Time now);
-
   void begin_next(Time now);
-  void write(Time now);
-  void judge_write(Time now, const PositionRecord& written);
-  void seek_ticket(Time now);
-  void judge_renewal(Time now);
-  void keep_offer(Time now);
-  void offer_ticket(Time now);
-  void take_ticket(Time now, Step granted);
-  void write_ticket(Time now, Step granted);
-  void submit(Time now, const PositionRecord& record, std::function<void(Time)> next);
-  void note(const PositionRecord& record);
-  void fail(Time now);
+  void judge_update(Time now);
+  void revise_list(Time now);
+  void answer(Time now);
   void finish(Time now, const wire::EdgeMessage& answer);
+  // Keeps the answer and goes on, or says `no_quorum`.
+  PositionStore::Callback then(void (PositionWriter::*next)(Time));
 
-  // Whether another viewing's save is stored, or an erasure.
-  bool has_rival() const;
-  // The same, unless the viewing has shown that it played after that one.
-  bool has_unknown_rival(Time now) const;
-  // Whether the player was offered the stored save here, and played on.
-  bool took_up_offer() const;
-  bool had_displaced_it(Time now) const;
-  // What the clock said at that moment, or 0.
-  std::uint64_t epoch_at(Time now, Time moment) const;
+  Place place_to_save(Time now) const;
+  // The list with the save in hand. Nothing if an erasure forbids it.
+  std::optional<Places> with_save(Time now, const PositionRecord& record) const;
+  // Whether the student is known to have pressed play since the record's erasure.
+  bool follows_erasure(Time now, const PositionRecord& record) const;
+  // Whether the viewing is known to have played after that place was saved.
+  bool follows(Time now, const Place& place) const;
 
   PositionStore& store_;
+  Random& random_;
   PositionKey key_;
   std::uint64_t viewing_;
   Answer answer_;
+  Time opened_;
 
-  PositionRecord stored_ = ticket_alone({});  // As the latest answer had it.
-  Time intact_since_ = Time::min();           // Likewise.
-  // The earliest day that an answer had with that save. With retention, each ticket moves it on.
-  std::uint16_t stored_day_ = 0;
-  std::uint64_t highest_epoch_ = 0;
-  std::uint64_t epoch_ = 0;  // Of the ticket to propose under, or 0. The replicas judge it.
-  std::uint64_t offer_ = 0;  // Of a ticket that counts only once a playing device has taken it up.
-  std::uint64_t offered_version_ = 0;  // Of the rival's save that the player was told of with it.
-  // The viewing's latest save that this edge knows of. Under a new ticket, an earlier one would
-  // hide it.
-  std::pair<std::uint64_t, Frame> latest_;
+  PositionStore::Result known_;     // The store's latest answer.
+  std::optional<Frame> began_at_;   // Of a viewing that started here, until it has a place.
+  std::uint64_t offer_ = 0;         // The epoch of the last `ticket`,
+  std::optional<Place> overtakes_;  // and the place that was first when it was given.
+  WallTime first_since_ = 0;        // When this writer last put the viewing first.
+  // For a player that names none: where it began, which the reloads of one link share.
+  std::uint32_t default_client_ = 0;
 
-  std::optional<wire::Save> in_hand_;
+  wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
-  bool in_haste_ = false;  // Until the save that came with a recovery is answered.
   bool busy_ = false;
-  int tickets_tried_ = 0;
+  bool in_haste_ = false;  // Until the save that came with a recovery is answered.
 };
 
 }  // namespace convoy

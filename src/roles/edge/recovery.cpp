@@ -86,7 +86,7 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
 
 void Recovery::on_save(Time now, Viewer& viewer, const wire::Save& save) {
   Viewer::Victim& victim = viewer.victim;
-  victim.superseded_ = false;
+  if (save.claim) victim.superseded_ = false;
   if (victim.step_ == Step::kSettled) return;
   const bool in_time = now < victim.answer_by_;
   if (victim.step_ == Step::kAsked) {
@@ -105,7 +105,9 @@ void Recovery::on_save(Time now, Viewer& viewer, const wire::Save& save) {
 void Recovery::on_save_answered(Time now, Viewer& viewer, const wire::EdgeMessage& answer) {
   Viewer::Victim& victim = viewer.victim;
   const auto* unsaved = std::get_if<wire::Unsaved>(&answer);
-  victim.superseded_ = unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kSuperseded;
+  if (unsaved == nullptr || unsaved->reason == wire::UnsavedReason::kSuperseded) {
+    victim.superseded_ = unsaved != nullptr;
+  }
   if (victim.step_ != Step::kSaving && victim.step_ != Step::kUnsaved) return;
   if (const auto* saved = std::get_if<wire::Saved>(&answer)) {
     victim.step_ = saved->sequence >= victim.awaited_sequence_ ? Step::kSettled : Step::kSaving;

@@ -1,6 +1,5 @@
 #include "roles/edge/saving.h"
 
-#include "protocol/positions/entry.h"
 #include "roles/edge/recovery.h"
 
 namespace convoy {
@@ -20,8 +19,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 if (!result.quorum)
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
                 const Frame saved = result.place().value_or(0);
-                if (result.record) asker->request->highest_epoch = result.record->highest_epoch();
-                asker->request->version = store::version_for_players(result.record);
+                asker->request->saved = result.place();
                 asker->request->play.frame = saved < asker->request->lecture.frames ? saved : 0;
                 listener_.serve(then, *asker);
               });
@@ -35,13 +33,13 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
   if (starts || !viewer.writer || id != viewer.writer->viewing()) {
     viewer.acknowledged = starts ? 0 : play.acknowledged.value_or(0);
     viewer.writer = std::make_shared<PositionWriter>(
-        store_, PositionKey{viewer.grant.student, play.lecture}, id,
+        now, store_, random_, PositionKey{viewer.grant.student, play.lecture}, id,
         [this, link = viewer.link, id](Time then, const auto& answer) {
           on_save_answered(then, link, id, answer);
         });
   }
   viewer.victim.on_admitted();
-  viewer.writer->on_admitted(now, play, request.highest_epoch);
+  viewer.writer->on_admitted(play, request.saved);
   return id;
 }
 

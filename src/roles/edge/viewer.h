@@ -65,9 +65,8 @@ struct Viewer {
   struct Request {
     wire::Play play;
     Time arrived;
-    SharedStream* stream = nullptr;   // Opening for it. Null while the saved position is read.
-    std::uint64_t highest_epoch = 0;  // As that read found it.
-    std::uint64_t version = 0;        // Of the save that it found.
+    SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
+    std::optional<Frame> saved;      // What that read found.
     Demand demand = Demand::kNew;
     LectureInfo lecture;    // In the rendition asked for.
     bool covered = false;   // By a good pass: the viewer has been served up to its frame.
@@ -142,7 +141,7 @@ struct Viewer {
     friend class Recovery;
     Step step_ = Step::kSettled;
     bool sent_away_ = false;
-    bool superseded_ = false;              // As last told. Such a viewing has no place to save.
+    bool superseded_ = false;              // As last told. Such a viewing is not waited for.
     bool ticketed_ = false;                // Since being asked.
     std::optional<Frame> interrupted_at_;  // As last told.
     Time answer_by_;

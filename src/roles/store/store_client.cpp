@@ -316,7 +316,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     if (!operation.done) continue;
     operation.intact_since = std::max(operation.intact_since, intact_since);
     bool unanimous = true;
-    const bool proposed = is_proposal(operation.value);
+    operation.is_update = operation.is_update || is_proposal(operation.value);
     if (!operation.writing_back) {
       operation.value = quorum.front()->values[i];
       for (const Vote* vote : quorum) {
@@ -329,8 +329,8 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
       finish(now, operation, true);
     } else {
       ++stats_.write_backs;
-      // A replica that turned a proposal down has yet to say what it holds beside that save.
-      operation.writing_back = !proposed;
+      // An update's answer counts only if a whole quorum held it, and no reservation beside it.
+      operation.writing_back = !operation.is_update;
       next_send_ = {};
       queued_.push_back(std::move(operation));
     }

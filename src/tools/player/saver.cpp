@@ -6,7 +6,7 @@ namespace convoy::player {
 
 using promise::kSaveInterval;
 
-Time Saver::periodic_due() const { return superseded_ ? kNever : wanted_at_ + kSaveInterval; }
+Time Saver::periodic_due() const { return erased_ ? kNever : wanted_at_ + kSaveInterval; }
 
 Time Saver::send_due() const {
   return wanted_ ? std::max(send_at_, limit_.next_allowed()) : kNever;
@@ -20,16 +20,16 @@ Frame Saver::secured() const {
   return least;
 }
 
-void Saver::press() {
-  superseded_ = false;
+void Saver::press(Time now) {
+  superseded_ = erased_ = false;
   claiming_ = true;
-  replaces_ = heard_of_;
+  pressed_at_ = now;
   pressed_after_ = context_.device.last_sequence;
   repeats_ = false;
 }
 
 void Saver::want(Time now, Frame position) {
-  if (superseded_) return;
+  if (erased_) return;
   wanted_ = position;
   wanted_at_ = now;
   send_at_ = now;
@@ -51,20 +51,16 @@ wire::Save Saver::take(Time now) {
     on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, awaited_sequence_, position);
   }
-  return {.sequence = awaited_sequence_,
-          .position = position,
-          .epoch = epoch_,
-          .claim = claiming_,
-          .replaces = claiming_ ? 0 : replaces_};
+  return {
+      .sequence = awaited_sequence_,
+      .position = position,
+      .epoch = epoch_,
+      .claim = claiming_,
+      .from = from_,
+      .pressed_ago = pressed_at_ > now - 24h ? std::optional(now - *pressed_at_) : std::nullopt};
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
-
-void Saver::on_stored(std::uint64_t version) {
-  if (version == 0) return;
-  heard_of_ = version;
-  if (claiming_) replaces_ = version;
-}
 
 void Saver::on_saved(Time now, const wire::Saved& saved) {
   context_.events.on_saved(now, saved.sequence, saved.position);
@@ -72,11 +68,13 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
   if (saved.sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
+  from_.reset();
   std::erase_if(on_their_way_, [&](const auto& sent) { return sent.first <= saved.sequence; });
   epoch_ = std::max(epoch_, saved.epoch);
   if (saved.sequence > pressed_after_) {
     claiming_ = false;
-    heard_of_ = replaces_ = 0;
+    superseded_ = false;
+    pressed_at_.reset();
   }
   if (saved.sequence == awaited_sequence_) wanted_.reset();
 }
@@ -88,13 +86,16 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
     if (unsaved.sequence == awaited_sequence_) send_at_ = now;
     return;
   }
+  const auto sent = std::ranges::find(on_their_way_, unsaved.sequence, &Sent::first);
+  if (unsaved.kept && sent != on_their_way_.end()) {
+    on_saved(now, {unsaved.sequence, sent->second, unsaved.epoch});
+  }
   context_.events.on_unsaved(now, unsaved.sequence, superseded);
   lacks_quorum_ = !superseded;
   if (superseded) {
     superseded_ = true;
-    claiming_ = false;
-    on_stored(unsaved.version);
-    wanted_.reset();
+    erased_ = !unsaved.kept;
+    if (erased_) wanted_.reset();
   } else if (unsaved.sequence == awaited_sequence_) {
     send_at_ = backoff_.after_failure(now, timing::kQuorumRetry, context_.random);
   }
@@ -102,7 +103,6 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
 
 // A device that has stopped playing leaves the ticket unused, and saves again without claiming.
 void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
-  on_stored(ticket.version);
   if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
   if (ticket.sequence != awaited_sequence_) return;
   send_at_ = now;

@@ -11,11 +11,10 @@ class Saver {
  public:
   explicit Saver(Context& context) : context_(context) {}
 
-  std::uint64_t epoch() const { return epoch_; }
   std::optional<Frame> acknowledged() const { return acknowledged_; }
   // The least that can end up acknowledged, as a save of an earlier frame may be on its way.
   Frame secured() const;
-  // Another device owns the position, so nothing is saved until the next `press`.
+  // Another viewing's place is first, or the student was erased, until the next `press`.
   bool superseded() const { return superseded_; }
   // As the latest answer said.
   bool lacks_quorum() const { return lacks_quorum_; }
@@ -25,10 +24,11 @@ class Saver {
   // When `take` should next be called.
   Time send_due() const;
 
-  // The student has asked this device to play, which entitles it to the position.
-  void press();
-  // It has stopped playing. From now on it replaces only a save that it has already heard of.
+  // The student has asked this device to play, which entitles it to the first place.
+  void press(Time now);
   void release() { claiming_ = false; }
+  // The viewing replaces a stored place at the frame where it began.
+  void begin_at(Frame frame) { from_ = frame; }
   void want(Time now, Frame position);
   // Brings the next periodic save forward by a random time. A failure makes all its victims save
   // at once, and they would otherwise stay in step for good.
@@ -38,13 +38,13 @@ class Saver {
   wire::Save take(Time now);
   // The answer to a save that is on its way will not come.
   void on_link_changed(Time now);
-  // An edge has named the stored save, unless `version` is 0.
-  void on_stored(std::uint64_t version);
   void on_saved(Time now, const wire::Saved& saved);
   void on_unsaved(Time now, const wire::Unsaved& unsaved);
   void on_ticket(Time now, const wire::Ticket& ticket);
 
  private:
+  using Sent = std::pair<std::uint64_t, Frame>;  // A sequence and its position.
+
   Context& context_;
   std::optional<Frame> wanted_;
   Time wanted_at_;
@@ -52,14 +52,15 @@ class Saver {
   std::uint64_t awaited_sequence_ = 0;  // 0 while the wanted position has not been sent.
   std::uint64_t acknowledged_sequence_ = 0;
   std::optional<Frame> acknowledged_;
-  std::vector<std::pair<std::uint64_t, Frame>> on_their_way_;  // Sent since that one.
+  std::vector<Sent> on_their_way_;  // Sent since that one.
   std::uint64_t epoch_ = 0;
   std::uint64_t pressed_after_ = 0;  // The last sequence that was sent before the latest press.
-  std::uint64_t heard_of_ = 0;       // The version of the stored save that was last named.
-  std::uint64_t replaces_ = 0;       // The last that it has played after.
-  bool claiming_ = false;            // Playing, and not acknowledged since that press.
-  bool repeats_ = false;             // The awaited save needs only to be sent again.
+  std::optional<Time> pressed_at_;   // Until a save from after it is stored.
+  std::optional<Frame> from_;
+  bool claiming_ = false;  // Playing, and not acknowledged since that press.
+  bool repeats_ = false;   // The awaited save needs only to be sent again.
   bool superseded_ = false;
+  bool erased_ = false;  // Nothing is saved until the next press.
   bool lacks_quorum_ = false;
   RateLimit limit_{20, timing::kSaveGap};
   Backoff backoff_;

@@ -19,7 +19,7 @@ Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Fr
       feed_(context, *this, now, lecture),
       buffer_(context.settings),
       saver_(context) {
-  saver_.press();
+  saver_.press(now);
   ask_jump(now, {frame});
 }
 
@@ -72,7 +72,7 @@ void Viewing::stop(Time now) {
 }
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
-  paused_ ? saver_.release() : saver_.press();
+  paused_ ? saver_.release() : saver_.press(now);
   end_meanwhile(now, speed);
   const bool optional = was_playing && (!jump_ || jump_->optional);
   // With nothing to fall back on, this request is the victim's only way to go on.
@@ -290,8 +290,10 @@ Frame Viewing::standing_place() const {
 }
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
-  if (id_ == 0) id_ = context_.device.id = admitted.viewing;
-  saver_.on_stored(admitted.version);
+  if (id_ == 0) {
+    id_ = context_.device.id = admitted.viewing;
+    saver_.begin_at(admitted.frame);
+  }
   if (!play.feed) {
     // Losing this link loses no frames, so nothing else would slow the next attempt.
     if (connect_at_ <= now) back_off(now, {});
@@ -583,7 +585,8 @@ void Viewing::recover(Time now) {
   save(now, standing_place());
   saver_.fall_out_of_step();
   // A place that is acknowledged already must not wait for a store that may have no quorum.
-  if (saver_.unsettled() && saver_.unsettled() != saver_.acknowledged().value_or(0)) {
+  if (!saver_.superseded() && saver_.unsettled() &&
+      saver_.unsettled() != saver_.acknowledged().value_or(0)) {
     play.save = saver_.take(now);
   }
   feed_.ask(now, play, buffer_.end(), /*urgent=*/false);

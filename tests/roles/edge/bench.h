@@ -14,9 +14,17 @@
 
 namespace convoy::testing {
 
-inline void merge_into(std::optional<PositionRecord>& held,
-                       const std::optional<PositionRecord>& written) {
-  if (written) held = merged(held.value_or(*written), *written);
+// As one replica does.
+inline void merge_into(std::optional<PositionRecord>& held, const store::Written& written) {
+  const auto* update = std::get_if<PlaceUpdate>(&written);
+  const auto record =
+      update != nullptr ? accepted(held, *update) : std::get<PositionRecord>(written);
+  if (record) held = merged(held.value_or(*record), *record);
+}
+
+inline std::optional<Frame> frame_in(const store::Written& written) {
+  const auto* update = std::get_if<PlaceUpdate>(&written);
+  return update != nullptr ? update->place.frame : std::get<PositionRecord>(written).place();
 }
 
 class FakeStore : public PositionStore {
@@ -26,13 +34,16 @@ class FakeStore : public PositionStore {
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
     answer(key, std::nullopt, deadline - now, std::move(done));
   }
-  void write(Time, const PositionKey& key, const PositionRecord& record, Callback done) override {
-    answer(key, record, kWriteDeadline, std::move(done));
+  void write(Time, const PositionKey& key, const store::Written& written, Callback done) override {
+    answer(key, written, kWriteDeadline, std::move(done));
   }
 
-  std::uint64_t epoch_by_the_clock(Time, const PositionKey&) const override { return clock / 1us; }
+  WallTime clock(Time now, const PositionKey&) const override {
+    return (started + now.time_since_epoch()) / 1us;
+  }
 
-  Duration clock{};
+  Duration started = 480'000h;
+  Time intact_since = Time::min();
   std::map<PositionKey, std::optional<PositionRecord>> records;
   std::map<PositionKey, int> operations;
   bool quorum = true;
@@ -44,25 +55,25 @@ class FakeStore : public PositionStore {
 
  private:
   const std::optional<PositionRecord>& apply(const PositionKey& key,
-                                             const std::optional<PositionRecord>& record) {
-    if (record) merge_into(records[key], accepted(records[key], *record));
+                                             const std::optional<store::Written>& written) {
+    if (written) merge_into(records[key], *written);
     return records[key];
   }
-  void answer(const PositionKey& key, std::optional<PositionRecord> record, Duration deadline,
-              Callback done) {
+  void answer(const PositionKey& key, const std::optional<store::Written>& record,
+              Duration deadline, Callback done) {
     ++operations[key];
-    const bool strays = record && stray_position && record->place() == stray_position;
+    const bool strays = record && stray_position && frame_in(*record) == stray_position;
     if (strays) stray_.emplace(key, *record);
     if (!quorum || latency > deadline || strays) {
       return host_.post(deadline, [done](Time now) { done(now, {}); });
     }
     host_.post(latency, [=, this, done = std::move(done)](Time now) {
-      done(now, {true, apply(key, record)});
+      done(now, {true, apply(key, record), intact_since});
     });
   }
 
   Host& host_;
-  std::optional<std::pair<PositionKey, PositionRecord>> stray_;
+  std::optional<std::pair<PositionKey, store::Written>> stray_;
 };
 
 struct FakeDirectory : EdgeDirectory {

@@ -214,20 +214,32 @@ TEST_F(Failures, OnlyAPlayerThatIsPlayingTakesUpATicket) {
   EXPECT_FALSE(a.saves.back().claim);
 }
 
-TEST_F(Failures, APauseReplacesOnlyASaveThatThePlayerHasPlayedAfter) {
+TEST_F(Failures, SavesNameTheirStartAndTheirPressUntilOneIsStored) {
   a.acknowledges = false;
-  watch(0, 10);
-  a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded, 900, 41});
-  wait();
+  watch(100, 25);
   player->pause(now());
-  player->resume(now());
-  stream(a, 10);
-  player->pause(now());
-  wait();
-  a.say(wire::Ticket{a.saves.back().sequence, 12, 950, 42});
   wait();
   EXPECT_FALSE(a.saves.back().claim);
-  EXPECT_EQ(a.saves.back().replaces, 41);
+  EXPECT_EQ(a.saves.back().from, 100);
+  EXPECT_GE(a.saves.back().pressed_ago, 1s);
+  a.say(wire::Saved{a.saves.back().sequence, a.saves.back().position, 7});
+  wait();
+  player->seek(now(), 110);
+  wait();
+  EXPECT_EQ(a.saves.back().position, 110);
+  EXPECT_EQ(a.saves.back().from, std::nullopt);
+  EXPECT_EQ(a.saves.back().pressed_ago, std::nullopt);
+}
+
+TEST_F(Failures, ASupersededViewingWhosePlaceIsKeptSavesOnWithNoClaim) {
+  a.acknowledges = false;
+  watch(0, 10);
+  a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded, 900, /*kept=*/true, 41});
+  a.acknowledges = true;
+  stream(a, 130);
+  ASSERT_EQ(a.saves.size(), 2);
+  EXPECT_FALSE(a.saves.back().claim);
+  EXPECT_EQ(a.saves.back().epoch, 41);
 }
 
 TEST_F(Failures, ASupersededViewingClaimsAgainWhenPlayIsPressed) {
@@ -243,7 +255,7 @@ TEST_F(Failures, ASupersededViewingClaimsAgainWhenPlayIsPressed) {
   EXPECT_TRUE(a.saves.back().claim);
 }
 
-TEST_F(Failures, ASupersededViewingPlaysOnAndSavesNoMore) {
+TEST_F(Failures, AnErasedViewingPlaysOnAndSavesNoMore) {
   watch(0, 10);
   a.say(wire::Unsaved{1, wire::UnsavedReason::kSuperseded});
   stream(a, 300);
