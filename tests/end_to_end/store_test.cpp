@@ -32,7 +32,7 @@ class StoreCommands : public ClusterTest {
     std::string backup = folder_.path() / "positions.backup";
     std::string entries;
     store::append_entry(entries, store::encode_key({"17", 7}),
-                        store::encode_value({{1, 5, 1}, 1111}));
+                        store::encode_value(PositionRecord{{{5, 1, 1111}}, {1, 1}}));
     store::BackupFileWriter file(backup);
     file.append(entries);
     file.finish();
@@ -153,9 +153,9 @@ TEST_F(StoreCommands, ABackupThatNamesNoPlatformIsNotGivenToThePresentOneUnasked
   cluster_.config().platform.keys_url = "https://127.0.0.1:1/keys";
   cluster_.inject("edge-1", SIGKILL);
   cluster_.start("edge-1");
-  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup}).exit_code,
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup, "--without-ledger"}).exit_code,
             2);
-  operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
+  operate({"positions", "restore", backup, "--without-ledger", "--issuer", "https://old.example.edu"});
   EXPECT_THAT(operate({"positions", "get", "17", "7"}), ::testing::HasSubstr("no saved position"));
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
               ::testing::HasSubstr("frame 1111"));
@@ -172,10 +172,10 @@ TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreM
   const Positions no_place{{"17", 0}};
   ASSERT_EQ(resume(no_place), no_place);
 
-  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup}).exit_code,
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "restore", backup, "--without-ledger"}).exit_code,
             2);
   EXPECT_EQ(resume(no_place), no_place);
-  operate({"positions", "restore", backup, "--issuer", "none"});
+  operate({"positions", "restore", backup, "--without-ledger", "--issuer", "none"});
   EXPECT_EQ(resume(no_place), no_place);
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "none"}),
               ::testing::HasSubstr("frame 1111"));
@@ -199,10 +199,10 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
   EXPECT_EQ(unsure.exit_code, 2) << "the config may only lack its [platform]";
   EXPECT_THAT(unsure.errors, ::testing::HasSubstr("or --issuer none"));
   operate({"positions", "erase", "17", "--issuer", "none"});
-  operate({"positions", "restore", backup, "--issuer", "https://old.example.edu"});
+  operate({"positions", "restore", backup, "--without-ledger", "--issuer", "https://old.example.edu"});
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "https://old.example.edu"}),
               ::testing::HasSubstr("frame 1111"));
-  operate({"positions", "restore", backup, "--issuer", "none"});
+  operate({"positions", "restore", backup, "--without-ledger", "--issuer", "none"});
   EXPECT_THAT(operate({"positions", "get", "17", "7", "--issuer", "none"}),
               ::testing::HasSubstr("no saved position"));
 }

@@ -27,7 +27,7 @@ class WarningsLogger final : public rocksdb::Logger {
 }  // namespace
 
 bool is_known_format(std::string_view format) {
-  return format == kFormat || format == "convoy-positions-1";
+  return format == kFormat || format == "convoy-positions-1" || format == "convoy-positions-2";
 }
 
 rocksdb::Status unknown_format(std::string_view format) {
@@ -49,10 +49,6 @@ std::uint64_t trailing_number(std::string_view bytes) {
 std::uint64_t random_name() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>(1)(device);
-}
-
-std::optional<Value> stored_value(const rocksdb::Slice& bytes) {
-  return parse_value(bytes.ToStringView());
 }
 
 rocksdb::Options database_options() {

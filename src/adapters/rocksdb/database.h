@@ -26,7 +26,7 @@ inline constexpr std::string_view kErasurePrefix = "\xff/erased/";
 // Present while deleted students' bytes may still be in the files.
 inline constexpr std::string_view kPurgeKey = "\xff/purge";
 
-inline constexpr std::string_view kFormat = "convoy-positions-2";
+inline constexpr std::string_view kFormat = "convoy-positions-3";
 bool is_known_format(std::string_view format);
 rocksdb::Status unknown_format(std::string_view format);
 
@@ -37,8 +37,6 @@ std::uint64_t trailing_number(std::string_view bytes);
 
 // Never 0.
 std::uint64_t random_name();
-// Nothing if it is malformed.
-std::optional<Value> stored_value(const rocksdb::Slice& bytes);
 
 rocksdb::Options database_options();
 rocksdb::Status open_database(const std::filesystem::path& folder,

@@ -12,6 +12,7 @@
 #include "adapters/rocksdb/database.h"
 #include "adapters/rocksdb/salvage.h"
 #include "base/core/invariant.h"
+#include "protocol/positions/old_formats.h"
 
 namespace convoy::store {
 namespace {
@@ -81,7 +82,7 @@ rocksdb::Status RocksDisk::open() {
   const auto attempt = [this] {
     rocksdb::Status status = open_database(folder_, database_);
     if (status.ok()) status = inspect();
-    return status.ok() ? seal_old_contents() : status;
+    return status.ok() ? take_over_old_contents() : status;
   };
   rocksdb::Status status =
       damaged_ || awaits_salvage(folder_) ? rocksdb::Status::Corruption("in its files") : attempt();
@@ -119,8 +120,9 @@ rocksdb::Status RocksDisk::inspect() {
   forgetting_.clear_erasures();
   for (cursor->Seek(kErasurePrefix); cursor->Valid() && cursor->key().starts_with(kErasurePrefix);
        cursor->Next()) {
-    forgetting_.note_erasure(cursor->key().ToStringView().substr(kErasurePrefix.size()),
-                             parse_value(cursor->value().ToStringView()).value_or(kAbsent));
+    const std::string_view key = cursor->key().ToStringView().substr(kErasurePrefix.size());
+    forgetting_.note_erasure(key,
+                             upgraded_value(key, cursor->value().ToStringView()).value_or(kAbsent));
   }
   if (!cursor->status().ok()) return cursor->status();
   seal_ = 0;
@@ -135,13 +137,23 @@ rocksdb::Status RocksDisk::inspect() {
   return cursor->status().ok() ? purger_.load(*database_, log_.head().offset) : cursor->status();
 }
 
+// An earlier format needs only this one write, so a kill leaves it either done or not begun. Its
+// values are upgraded as they are read. Its log is dropped, and peers that lag compare instead.
+//
 // Missing writes show as a seal that they should have deleted. A salvaged database has none, nor
 // has one of format 1. So it gets one, in a table of its own that those writes cannot take along.
-rocksdb::Status RocksDisk::seal_old_contents() {
+rocksdb::Status RocksDisk::take_over_old_contents() {
   std::string format;
-  if (seal_ != 0 || database_->Get({}, kFormatKey, &format).IsNotFound()) return {};
+  rocksdb::Status status = database_->Get({}, kFormatKey, &format);
+  if (!status.ok()) return status.IsNotFound() ? rocksdb::Status::OK() : status;
+  if (seal_ != 0 && format == kFormat) return status;
   rocksdb::WriteBatch batch;
-  const rocksdb::Status status = write(batch);
+  if (format != kFormat) {
+    spdlog::info("store: upgrading {} from {} to {}", folder_.string(), format, kFormat);
+    batch.Put(kFormatKey, kFormat);
+    log_.trim(batch, log_.head().offset);
+  }
+  status = write(batch);
   return status.ok() ? database_->Flush({}) : status;
 }
 
@@ -220,7 +232,8 @@ rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
   for (std::size_t i = 0; i < keys.size(); ++i) {
     if (statuses[i].IsNotFound()) continue;
     if (!statuses[i].ok()) return statuses[i];
-    const std::optional<Value> value = stored_value(found[i]);
+    const std::optional<Value> value =
+        upgraded_value(keys[i].ToStringView(), found[i].ToStringView());
     if (!value) return rocksdb::Status::Corruption("a malformed value");
     *values[i] = *value;
   }
@@ -230,16 +243,16 @@ rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
 rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   struct Item {
     Entry entry;
-    char* answer;
+    Value* answer;
   };
-  std::vector<std::string> answers(merges.size());
+  std::vector<std::vector<Value>> answers(merges.size());
   std::vector<Item> items;
   for (std::size_t i = 0; i < merges.size(); ++i) {
     const std::vector<Entry> entries = unpack_trusted(merges[i].entries);
-    answers[i].resize(entries.size() * kValueBytes);
+    answers[i].resize(entries.size());
     for (std::size_t j = 0; j < entries.size(); ++j) {
       invariant(slot_of(entries[j].key) < kSlots, "a merge touches none of the disk's own keys");
-      items.push_back({entries[j], &answers[i][j * kValueBytes]});
+      items.push_back({entries[j], &answers[i][j]});
     }
   }
   std::ranges::sort(items, {}, [](const Item& item) { return item.entry.key; });
@@ -267,7 +280,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     Value newest = before;
     auto end = first;
     for (; end != items.end() && end->entry.key == key; ++end) {
-      end->entry.value = forgetting_.accepted(key, newest, end->entry.value);
+      end->entry.value = Forgetting::accepted(newest, end->entry.value);
       newest = merged(newest, forgetting_.kept(key, end->entry.value));
     }
     if (newest != before) {
@@ -280,13 +293,16 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     for (; first != end; ++first) {
       invariant(includes(shown, forgetting_.kept(key, first->entry.value)),
                 "a disk stores what it is given");
-      std::ranges::copy(bytes_of(shown), first->answer);
+      *first->answer = shown;
     }
   }
   if (batch.Count() > 0) {
     if (auto status = write(batch, std::move(changes)); !status.ok()) return status;
   }
-  for (std::size_t i = 0; i < merges.size(); ++i) merges[i].values = std::move(answers[i]);
+  for (std::size_t i = 0; i < merges.size(); ++i) {
+    std::string& values = merges[i].values.emplace();
+    for (const Value& answer : answers[i]) values += bytes_of(answer);
+  }
   return rocksdb::Status::OK();
 }
 
@@ -388,18 +404,9 @@ void RocksDisk::read_changes(std::optional<Mark> after, std::size_t max_bytes, C
 }
 
 void RocksDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
-  scan_under({}, std::move(range), max_bytes, std::move(done));
-}
-
-void RocksDisk::scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) {
-  scan_under(kErasurePrefix, std::move(range), max_bytes, std::move(done));
-}
-
-void RocksDisk::scan_under(std::string_view prefix, KeyRange range, std::size_t max_bytes,
-                           Scanned done) {
   invariant(is_of_positions(range), "a scan shows none of the disk's own keys");
   boost::asio::post(scanners_, [=, this, range = std::move(range), done = std::move(done)] {
-    report([done, page = read_page(range, max_bytes, prefix)](Time now) { done(now, page); });
+    report([done, page = read_page(range, max_bytes)](Time now) { done(now, page); });
   });
 }
 
@@ -409,25 +416,23 @@ std::nullopt_t RocksDisk::fail(const rocksdb::Status& status) {
   return std::nullopt;
 }
 
-std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes,
-                                         std::string_view prefix) {
+std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes) {
   const std::shared_lock lock(database_mutex_);
   if (!database_) return std::nullopt;
-  const std::string to = std::string(prefix) + range.to;
-  const rocksdb::Slice limit(to);
+  const rocksdb::Slice limit(range.to);
   rocksdb::ReadOptions options;
   options.iterate_upper_bound = &limit;
   const std::unique_ptr<rocksdb::Iterator> cursor(database_->NewIterator(options));
-  const auto key = [&] { return cursor->key().ToStringView().substr(prefix.size()); };
   Page page;
-  for (cursor->Seek(std::string(prefix) + range.from);
-       cursor->Valid() && page.entries.size() < max_bytes; cursor->Next()) {
-    const std::optional<Value> value = stored_value(cursor->value());
+  for (cursor->Seek(range.from); cursor->Valid() && page.entries.size() < max_bytes;
+       cursor->Next()) {
+    const std::string_view key = cursor->key().ToStringView();
+    const std::optional<Value> value = upgraded_value(key, cursor->value().ToStringView());
     if (!value) return fail(rocksdb::Status::Corruption("a malformed value"));
-    append_entry(page.entries, key(), *value);
+    if (*value != kAbsent) append_entry(page.entries, key, *value);
   }
   if (!cursor->status().ok()) return fail(cursor->status());
-  page.end = cursor->Valid() ? std::string(key()) : range.to;
+  page.end = cursor->Valid() ? cursor->key().ToString() : range.to;
   return page;
 }
 

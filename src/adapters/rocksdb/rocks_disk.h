@@ -37,7 +37,6 @@ class RocksDisk final : public Disk {
   std::uint64_t identity() const override { return identity_; }
   void merge(std::string entries, Merged done) override;
   void scan(KeyRange range, std::size_t max_bytes, Scanned done) override;
-  void scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) override;
   void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) override;
   void forget_changes(std::uint64_t before_offset, Saved done) override;
   void set_expiry(Expiry expiry) override;
@@ -58,7 +57,7 @@ class RocksDisk final : public Disk {
 
   rocksdb::Status open();
   rocksdb::Status inspect();
-  rocksdb::Status seal_old_contents();
+  rocksdb::Status take_over_old_contents();
   rocksdb::Status write(rocksdb::WriteBatch& batch, std::string changes = {});
   // Writes what `fill` adds, if anything, after all that has been asked for so far.
   void write_in_turn(std::function<rocksdb::Status(rocksdb::WriteBatch&)> fill, Saved done);
@@ -68,10 +67,7 @@ class RocksDisk final : public Disk {
   rocksdb::Status merge_all(std::vector<Merge>& merges);
   rocksdb::Status flush_if_due(rocksdb::WriteBatch& batch);
   rocksdb::Status add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased);
-  void scan_under(std::string_view prefix, KeyRange range, std::size_t max_bytes, Scanned done);
-  // Of the keys that lie under `prefix`, without it.
-  std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes,
-                                std::string_view prefix = {});
+  std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
   // Logs the error, and notes damage. For any thread.
   std::nullopt_t fail(const rocksdb::Status& status);
   // Runs `work` on the committing thread, and says whether it succeeded.

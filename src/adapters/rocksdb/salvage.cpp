@@ -13,6 +13,7 @@
 #include "adapters/rocksdb/table_blocks.h"
 #include "base/core/file.h"
 #include "protocol/positions/forgetting.h"
+#include "protocol/positions/old_formats.h"
 
 namespace convoy::store {
 namespace {
@@ -129,8 +130,8 @@ class Source {
 
   void note_erasures(Forgetting& forgetting) {
     for (seek(std::string(kErasurePrefix)); valid() && key().starts_with(kErasurePrefix); next()) {
-      forgetting.note_erasure(key().substr(kErasurePrefix.size()),
-                              stored_value(value()).value_or(kAbsent));
+      const std::string_view erasure = key().substr(kErasurePrefix.size());
+      forgetting.note_erasure(erasure, upgraded_value(erasure, value()).value_or(kAbsent));
     }
   }
 
@@ -261,7 +262,8 @@ std::uint64_t copy_positions(std::list<Source>& sources, Tables& tables) {
     while (!queue.empty() && queue.top()->key() == key) {
       Source* source = queue.top();
       queue.pop();
-      const Value value = forgetting.kept(key, stored_value(source->value()).value_or(kAbsent));
+      const Value value =
+          forgetting.kept(key, upgraded_value(key, source->value()).value_or(kAbsent));
       // On one disk a later day's value includes an earlier one's, unless that had expired.
       newest = day_of(value) == day_of(newest) ? merged(newest, value)
                                                : std::ranges::max(newest, value, {}, day_of);

@@ -7,6 +7,7 @@
 #include "adapters/net/event_loop.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
+#include "app/commands/ledger_file.h"
 #include "protocol/positions/clock_epoch.h"
 #include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
@@ -33,6 +34,7 @@ class Console final : public Actor {
                    auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
                .encrypt_node_links = config.cluster.encrypt}),
         session_(loop_, seeds_of(config), EventLoop::now()) {
+    session_.set_clock(EventLoop::now(), epoch_now());
     loop_.add(session_);
     loop_.add(*this);
     loop_.on_signal([this] { session_.end(false, "interrupted; it is safe to run it again"); });
@@ -91,8 +93,7 @@ std::string show_status(Console& console, bool json) {
 
 struct Student {
   StudentId stored_id;
-  std::string if_unknown;  // Set if nothing shows that the issuer ever had students here.
-  std::optional<StudentId> unused_id;  // What was saved before `former_issuer` was set has this.
+  StudentData::Options options;
 };
 
 // Nothing if the store has not chosen, and there is no `candidate`.
@@ -130,41 +131,59 @@ Student find_student(const Config& config, const std::string& named, const Stude
   const auto chosen =
       first_issuer(config, will_write && sure ? std::optional(likely) : std::nullopt);
   const FirstIssuer first = chosen.value_or(likely);
-  if (will_write && !chosen && named.empty()) {
-    return {first.stored_id(first.id, student),
-            fmt::format("nothing is stored about {}, and neither the store nor the config names a "
-                        "platform. Use the edges' config, or --issuer none if that has no issuer",
-                        student)};
-  }
   const IssuerId id = id_of_issuer(issuer);
-  if (issuer == present && !present.empty()) {
-    return {first.stored_id(id, student), "",
-            first.stored_id(id_of_issuer(config.platform.issuer), student)};
+  Student found{first.stored_id(id, student), {.naming = chosen}};
+  if (will_write && !chosen && named.empty()) {
+    found.options.if_unknown = fmt::format(
+        "nothing is stored about {}, and neither the store nor the config names a "
+        "platform. Use the edges' config, or --issuer none if that has no issuer",
+        student);
+  } else if (issuer == present && !present.empty()) {
+    // What was saved before `former_issuer` was set has this.
+    found.options.unused_id = first.stored_id(id_of_issuer(config.platform.issuer), student);
+  } else if (!first.gives_plain_ids_to(id)) {
+    found.options.if_unknown = fmt::format(
+        "nothing is stored about {} under the issuer \"{}\", which is not the store's "
+        "first, nor in [platform]. Check it, or name another with --issuer",
+        student, issuer.empty() ? kNoIssuer : issuer);
   }
-  if (first.gives_plain_ids_to(id)) return {first.stored_id(id, student)};
-  return {
-      first.stored_id(id, student),
-      fmt::format("nothing is stored about {} under the issuer \"{}\", which is not the store's "
-                  "first, nor in [platform]. Check it, or name another with --issuer",
-                  student, issuer.empty() ? kNoIssuer : issuer)};
+  return found;
 }
 
 std::string show_position(Console& console, const PositionKey& key) {
   Session& session = console.session();
-  session.set_activity("waiting for two replicas of the position");
+  session.set_activity("waiting for a quorum of the position's shard");
   PositionStore::Callback report = [&](Time now, const PositionStore::Result& result) {
     if (!result.quorum) return session.client().read(now, key, now + 1s, report);
-    if (!result.place() || key.lecture == kNoLecture) return session.end(true, "no saved position");
-    session.end(true, fmt::format("frame {} ({:.2f} s)", result.record->position,
-                                  result.record->position / double{kFramesPerSecond}));
+    std::vector<std::string> places;
+    for (const Place& place : result.record.value_or(PositionRecord()).shown()) {
+      places.push_back(
+          fmt::format("frame {} ({:.2f} s)", place.frame, place.frame / double{kFramesPerSecond}));
+    }
+    session.end(true, places.empty() ? "no saved position"
+                                     : fmt::to_string(fmt::join(places, "\nalso kept: ")));
   };
   session.client().read(EventLoop::now(), key, EventLoop::now() + 1s, report);
   return console.run();
 }
 
-std::string handle_student(Console& console, StudentData::Action action, const Student& student) {
-  const StudentData job(console.session(), action, student.stored_id,
-                        {epoch_now(), student.if_unknown, student.unused_id});
+std::string export_student(Console& console, const Student& student) {
+  const StudentData job(console.session(), StudentData::Action::kExport, student.stored_id,
+                        student.options);
+  return console.run();
+}
+
+struct LedgerOptions {
+  std::filesystem::path path;
+  bool lost = false;
+};
+
+std::string erase_student(Console& console, Student student, const LedgerOptions& options) {
+  Ledger ledger = open_ledger(options.path);
+  student.options.ledger = &ledger;
+  student.options.new_ledger = options.lost;
+  const StudentData job(console.session(), StudentData::Action::kErase, student.stored_id,
+                        student.options);
   return console.run();
 }
 
@@ -183,15 +202,21 @@ std::string change_layout(Console& console, const Change& change) {
       message, fmt::join(shards, ", "));
 }
 
-std::string back_up(Console& console, const std::string& path) {
+// Trouble with the ledger stops no backup.
+Ledger ledger_for_backup(const std::filesystem::path& path) try {
+  return open_ledger(path);
+} catch (const std::exception& error) {
+  return {path.string(), "",
+          [why = std::string(error.what())](const std::string&) { throw std::runtime_error(why); }};
+}
+
+std::string back_up(Console& console, const std::string& path, const LedgerOptions& options) {
+  Ledger ledger = ledger_for_backup(options.path);
   BackupFileWriter file(path);
-  const Backup job(
-      console.session(),
-      [&](const std::string& entries) {
-        console.guard([&] { file.append(entries); });
-        console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
-      },
-      epoch_now());
+  const Backup job(console.session(), ledger, [&](const std::string& entries) {
+    console.guard([&] { file.append(entries); });
+    console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
+  });
   std::string message = console.run();
   file.finish();
   if (path != kStandardStream) return message;
@@ -215,7 +240,8 @@ std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
 }
 
 std::string restore(Console& console, const Config& config, const std::string& path,
-                    const std::string& issuer) {
+                    const std::string& issuer, const LedgerOptions& options) {
+  Ledger ledger = open_ledger(options.path);
   BackupFileReader file(path);
   BackupSummary summary = file.summary();
   if (!summary.first_issuer) {
@@ -225,12 +251,18 @@ std::string restore(Console& console, const Config& config, const std::string& p
   }
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
-  const Restore job(console.session(), std::move(summary), [&] {
+  const auto next = [&] {
     std::optional<std::string> entries;
     console.guard([&] { entries = file.next(); });
     return entries;
-  });
+  };
+  const Restore job(console.session(), ledger, std::move(summary), next, std::random_device()(),
+                    options.lost);
   return console.run();
+}
+
+std::filesystem::path ledger_path(const Config& config) {
+  return (config.keys.folder / ".." / "erasures.ledger").lexically_normal();
 }
 
 Command::Action define(CLI::App& app) {
@@ -241,6 +273,7 @@ Command::Action define(CLI::App& app) {
     Replacement replacement;
     std::vector<Address> shard;
     std::string file;
+    LedgerOptions ledger;
   };
   auto options = std::make_shared<Options>();
   const auto address = CLI::Validator(check_address, "HOST:PORT");
@@ -255,7 +288,7 @@ Command::Action define(CLI::App& app) {
 
   auto* status = app.add_subcommand("status", "Show the layout and the state of each replica");
   status->add_flag("--json", options->json, "Print one JSON object");
-  auto* get = app.add_subcommand("get", "Show one student's position in one lecture");
+  auto* get = app.add_subcommand("get", "Show one student's places in one lecture");
   get->add_option("student", options->key.student)->required()->check(student);
   get->add_option("lecture", options->key.lecture)->required();
   auto* show = app.add_subcommand("export", "Print all that is stored about a student, as JSON");
@@ -277,14 +310,22 @@ Command::Action define(CLI::App& app) {
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");
   backup->add_option("file", options->file, "Or - for standard output")->required();
   auto* put_back =
-      app.add_subcommand("restore", "Write a backup's positions, keeping any that are newer");
+      app.add_subcommand("restore", "Write a backup's positions, beside those that are there");
   put_back->add_option("file", options->file, "Or - for standard input")->required();
   put_back->add_option(
       "--issuer", options->issuer,
       "Its students' course platform, if the backup does not say. `none` for one with no issuer");
+  for (CLI::App* command : {erase, backup, put_back}) {
+    command->add_option("--ledger", options->ledger.path,
+                        "The ledger of erasures, in place of store.ledger");
+  }
+  erase->add_flag("--new-ledger", options->ledger.lost, "Begin another, as the store's is lost");
+  put_back->add_flag("--without-ledger", options->ledger.lost,
+                     "Go on although students who were erased after the backup may come back");
 
   return [=, read_config = add_config_option(app)] {
     const Config config = read_config();
+    if (options->ledger.path.empty()) options->ledger.path = ledger_path(config);
     const Student student =
         options->key.student.empty()
             ? Student()
@@ -293,12 +334,12 @@ Command::Action define(CLI::App& app) {
     const std::string message =
         *status    ? show_status(console, options->json)
         : *get     ? show_position(console, {student.stored_id, options->key.lecture})
-        : *show    ? handle_student(console, StudentData::Action::kExport, student)
-        : *erase   ? handle_student(console, StudentData::Action::kErase, student)
+        : *show    ? export_student(console, student)
+        : *erase   ? erase_student(console, student, options->ledger)
         : *replace ? change_layout(console, options->replacement)
         : *add     ? change_layout(console, options->shard)
-        : *backup  ? back_up(console, options->file)
-                   : restore(console, config, options->file, options->issuer);
+        : *backup  ? back_up(console, options->file, options->ledger)
+                   : restore(console, config, options->file, options->issuer, options->ledger);
     if (!message.empty()) std::cout << message << '\n';
     return 0;
   };

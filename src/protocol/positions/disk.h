@@ -55,8 +55,6 @@ class Disk {
   virtual void merge(std::string entries, Merged done) = 0;
   // Stops at the first entry that takes the page to `max_bytes`.
   virtual void scan(KeyRange range, std::size_t max_bytes, Scanned done) = 0;
-  // Like a scan that shows only erasures, and need not read the rest.
-  virtual void scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) = 0;
   // Like a scan, of what merges have changed. It stops after the commit that reaches `max_bytes`.
   // With no mark it starts at the oldest change that is not forgotten.
   virtual void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) = 0;

@@ -1,6 +1,7 @@
 #include "protocol/positions/old_formats.h"
 
 #include <boost/endian/buffers.hpp>
+#include <boost/endian/conversion.hpp>
 #include <cstring>
 
 #include "protocol/positions/clock_epoch.h"
@@ -56,7 +57,8 @@ PositionRecord record_of(const OldValue& old, bool is_erasure) {
   }
   // Of one epoch, a place outranked a record without one, and that an erasure.
   const std::uint32_t rank = is_erasure ? 0 : 1 + record.places.size();
-  record.revision = record.reserved = live ? Revision{epoch + 1, 0, rank} : Revision{0, epoch, rank};
+  record.revision = record.reserved =
+      live ? Revision{epoch + 1, 0, rank} : Revision{0, epoch, rank};
   return record;
 }
 
@@ -95,7 +97,8 @@ std::optional<std::string> upgraded_entries(std::string_view packed) {
   std::string entries;
   while (!packed.empty()) {
     if (packed.size() < 2) return std::nullopt;
-    const std::size_t key_bytes = load_big_u16(reinterpret_cast<const unsigned char*>(packed.data()));
+    const std::size_t key_bytes =
+        load_big_u16(reinterpret_cast<const unsigned char*>(packed.data()));
     if (packed.size() < 2 + key_bytes) return std::nullopt;
     const std::string_view key = packed.substr(2, key_bytes);
     packed.remove_prefix(2 + key_bytes);

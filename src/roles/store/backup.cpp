@@ -17,7 +17,8 @@ Backup::Backup(Session& session, Ledger& ledger, std::function<void(const std::s
 
 void Backup::finish(Time /*now*/, const LedgerScan::Findings& found) {
   const std::uint64_t store = session_.layout().store;
-  const Fact source{{{kSourceStore, store}, {kSourceTime, session_.clock(began_, kSourceOfBackup)}}};
+  const Fact source{
+      {{kSourceStore, store}, {kSourceTime, session_.clock(began_, kSourceOfBackup)}}};
   std::string last;
   append_entry(last, encode_key(kLedgerOfStore), encode_value(Fact{{{0, found.ledger_since}}}));
   append_entry(last, encode_key(kSourceOfBackup), encode_value(source));
@@ -27,8 +28,8 @@ void Backup::finish(Time /*now*/, const LedgerScan::Findings& found) {
   if (!found.trouble.empty()) {
     report += "\nbut a restore also needs the ledger of erasures: " + found.trouble;
   } else if (!ledger_.covers(store, found.ledger_since)) {
-    report += "\nbut a restore also needs the store's ledger of erasures, which is not " +
-              ledger_.name();
+    report +=
+        "\nbut a restore also needs the store's ledger of erasures, which is not " + ledger_.name();
   }
   session_.end(true, report);
 }

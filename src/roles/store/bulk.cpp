@@ -108,6 +108,7 @@ void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply)
   for (const auto& [key, value] : unpack_trusted(page.entries)) {
     if (is_erasure(key)) forgetting_.note_erasure(key, value);
   }
+  first_day_kept_ = std::max(first_day_kept_, attempt.first_day_kept);
   ranges_.front().from = page.end;
   if (ranges_.front().empty()) ranges_.pop_front();
   session_.note_progress(now);
@@ -117,8 +118,10 @@ void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply)
 
 BulkWriter::BulkWriter(Session& session)
     : BulkWriter(session, [&session](Time now, const Entry& entry, const StepDone& done) {
+        const std::optional<Fact> fact = decode_fact(entry.value);
         session.client().write(
-            now, decode_key(entry.key), decode_value(entry.value).value_or(ticket_alone({})),
+            now, decode_key(entry.key),
+            fact ? Written(*fact) : decode_value(entry.value).value_or(PositionRecord()),
             [done](Time then, const PositionStore::Result& result) { done(then, result.quorum); });
       }) {}
 

@@ -23,6 +23,8 @@ class BulkReader {
   // Tries until it succeeds. Requires that the session knows a layout.
   void next(Time now, OnPage done);
   int percent_done() const;
+  // The latest that any replica has given.
+  Day first_day_kept() const { return first_day_kept_; }
 
  private:
   struct Attempt;
@@ -33,6 +35,7 @@ class BulkReader {
   Session& session_;
   std::deque<KeyRange> ranges_;
   Slot slots_;
+  Day first_day_kept_ = 0;
   // A page waits until its last slot is read, with that slot's erasures.
   std::deque<Page> held_;
   Forgetting forgetting_;

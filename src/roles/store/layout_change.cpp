@@ -16,9 +16,7 @@ LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std
 LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
                            std::uint32_t seed)
     : LayoutChange(session, new_shard, seed, /*accept_loss=*/false,
-                   std::bind_front(&LayoutChange::plan_move, this)) {
-  adds_shard_ = true;
-}
+                   std::bind_front(&LayoutChange::plan_move, this)) {}
 
 LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed,
                            bool accept_loss, Plan plan)
@@ -83,7 +81,7 @@ void LayoutChange::take(Time now, const Step& step) {
           session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
       return copy(now);
     case Step::Kind::kDone:
-      return adds_shard_ ? copy_erasures(now, step.text) : session_.end(true, step.text);
+      return session_.end(true, step.text);
     case Step::Kind::kRefuse:
       return session_.end(false, step.text);
   }
@@ -122,20 +120,6 @@ void LayoutChange::copy(Time now) {
     copied_ = true;
     look(then);
   });
-}
-
-// The new shard has no copy of an earlier erasure, nor the old shards of one that has moved.
-void LayoutChange::copy_erasures(Time now, const std::string& report) {
-  erasures_.emplace(session_, LostErasures::Erasures(), 0)
-      .find(now, [this, report](Time then, const LostErasures::Findings& lacking) {
-        std::string copies;
-        for (const auto& [key, value] : unpack_trusted(lacking.to_write)) {
-          if (is_erasure_copy(key)) append_entry(copies, key, value);
-        }
-        session_.set_activity("copying erasures to two replicas of each shard");
-        writer_.write(then, std::move(copies),
-                      [this, report](Time) { session_.end(true, report); });
-      });
 }
 
 }  // namespace convoy::store

@@ -4,7 +4,6 @@
 
 #include "base/core/random.h"
 #include "roles/store/bulk.h"
-#include "roles/store/erasure_copies.h"
 #include "roles/store/layout_plans.h"
 #include "roles/store/layout_vote.h"
 
@@ -29,7 +28,6 @@ class LayoutChange {
   void take(Time now, const Step& step);
   void propose(Time now, const Layout& wanted);
   void copy(Time now);
-  void copy_erasures(Time now, const std::string& report);
 
   Session& session_;
   std::vector<Address> others_;  // The nodes that the command names.
@@ -40,8 +38,6 @@ class LayoutChange {
   std::unique_ptr<BulkReader> reader_;
   BulkWriter writer_;
   Caller::Replies before_copy_;
-  std::optional<LostErasures> erasures_;
-  bool adds_shard_ = false;
   bool begun_ = false;
   bool copied_ = false;
 };

@@ -41,15 +41,19 @@ Ledger::Ledger(std::string name, std::string_view text, Append append)
   for (int number = 1; std::getline(lines, line); ++number) {
     boost::trim(line);
     // Two commands that begin a ledger together each write the header.
-    if (line == kHeader || (number > 1 && (line.empty() || take(line)))) continue;
+    if (line == kHeader || (number > 1 && (line.empty() || (is_sound(line) && take(line)))))
+      continue;
     throw std::runtime_error(
         number == 1 ? fmt::format("{} is no ledger of erasures that this version can read", name_)
                     : fmt::format("line {} of the ledger {} is damaged", number, name_));
   }
 }
 
+bool Ledger::is_sound(std::string_view line) {
+  return line == with_checksum(line.substr(0, line.rfind(' ')));
+}
+
 bool Ledger::take(std::string_view line) {
-  if (line != with_checksum(line.substr(0, line.rfind(' ')))) return false;
   std::istringstream words{std::string(line)};
   std::string kind;
   WallTime time = 0;
@@ -76,7 +80,7 @@ void Ledger::write(const std::vector<std::string>& lines) {
   if (lines.empty()) return;
   std::string text = exists_ ? "" : fmt::format("{}\n", kHeader);
   for (const std::string& line : lines) {
-    take(with_checksum(line));
+    take(line);
     text += with_checksum(line) + '\n';
   }
   append_(text);
@@ -110,7 +114,7 @@ Erasures Ledger::erasures_under(const Naming& naming) const {
 std::string Ledger::describe() const {
   const Erasures all = erasures_under({});
   if (all.empty()) return fmt::format("the ledger {} has no erasure", name_);
-  const WallTime last = std::ranges::max(all, {}, &Erasures::value_type::second).second;
+  const WallTime last = std::ranges::max_element(all, {}, &Erasures::value_type::second)->second;
   return fmt::format("the ledger {} has {} erased student{}, the last on {:%F at %R} UTC", name_,
                      all.size(), all.size() == 1 ? "" : "s",
                      fmt::gmtime(static_cast<std::time_t>(last / 1'000'000)));

@@ -28,6 +28,9 @@ class Ledger {
   // Throws std::runtime_error if `text` is damaged. It is empty if there is no file yet.
   Ledger(std::string name, std::string_view text, Append append);
 
+  // Whether the line's checksum is right.
+  static bool is_sound(std::string_view line);
+
   const std::string& name() const { return name_; }
   // Whether it has every erasure of that store. `since` is the store's kLedgerOfStore, if known.
   bool covers(std::uint64_t store, WallTime since = 0) const;

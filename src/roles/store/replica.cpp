@@ -75,8 +75,7 @@ Time Replica::poll(Time now) {
   if (now >= next_contact_) keep_in_touch(now);
   if (seat_ && now >= next_search_) look_for_members(now);
   const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
-  const Time next_copy = phase() == Phase::kServing ? copier_->advance(now) : kNever;
-  return std::min({caller_.poll(now), next_contact_, next, next_copy});
+  return std::min({caller_.poll(now), next_contact_, next});
 }
 
 void Replica::on_saved(Time now, bool saved) {
@@ -96,7 +95,6 @@ void Replica::on_disk_error(Time now) {
 void Replica::leave_seat() {
   seat_.reset();
   peers_ = {};
-  copier_.reset();
   layout_seen_ = 0;
 }
 
@@ -110,7 +108,6 @@ void Replica::take_seat(Time now) {
     spdlog::info("store: layout {} does not list {}: a spare", layout_seen_, settings_.self);
     seat_.reset();
     peers_ = {};
-    copier_.reset();
     return;
   }
   spdlog::info("store: layout {}, shard {} of {}", layout_seen_, seat->shard + 1,
@@ -128,8 +125,6 @@ void Replica::take_seat(Time now) {
     first_hello_ = now + kTimeToCheckAddress;
     check_address(now);
   }
-  copier_ =
-      std::make_shared<ErasureCopier>(surroundings_, layout(), seat->shard, settings_.scrub_period);
   const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
   for (std::size_t index = 0; index < kReplicas; ++index) {
     const Member& member = layout().at({seat->shard, index});
@@ -232,7 +227,6 @@ void Replica::tidy_disk() {
   }
   ++chores_;
   disk_.forget_changes(needed, done);
-  if (!retention_.in_force()) return;
   // A slot a second, so each is swept about once an hour.
   ++chores_;
   disk_.sweep(next_sweep_++ % kSlots, done);

@@ -7,7 +7,6 @@
 #include "base/core/network.h"
 #include "protocol/positions/disk.h"
 #include "roles/store/caller.h"
-#include "roles/store/erasure_copier.h"
 #include "roles/store/layout_keeper.h"
 #include "roles/store/layout_vote.h"
 #include "roles/store/peer.h"
@@ -107,7 +106,6 @@ class Replica final : public LinkHandler, public Actor {
   Member member_;
   Incarnation incarnation_ = 0;
   std::array<std::shared_ptr<Peer>, kReplicas> peers_;  // Null at its own seat.
-  std::shared_ptr<ErasureCopier> copier_;
   bool caught_up_ = false;
   Time seated_at_{};
   Time first_hello_{};  // kNever while another process answers at its address.

@@ -2,7 +2,6 @@
 #include "roles/store/digests.h"
 #include "roles/store/planted_bugs.h"
 #include "roles/store/replica.h"
-#include "roles/store/save_time.h"
 
 namespace convoy::store {
 namespace {
@@ -68,7 +67,6 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     return keeper_.holds(slot_of(entry.key)) || planted(Bug::kAcceptOldLayout);
   };
   if (!unpacked || !std::ranges::all_of(*unpacked, belongs)) return network_.close(ticket.link);
-  for (Entry& entry : *unpacked) entry.value = without_false_time(entry);
   std::vector<Value> sent(unpacked->size());
   std::ranges::transform(*unpacked, sent.begin(), &Entry::value);
   merging_bytes_ += entries.size();

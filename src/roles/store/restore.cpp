@@ -57,7 +57,8 @@ void BackupSummary::add(std::string_view entries) {
 }
 
 Restore::Restore(Session& session, Ledger& ledger, BackupSummary summary,
-                 std::function<std::optional<std::string>()> next, std::uint32_t seed, bool without_ledger)
+                 std::function<std::optional<std::string>()> next, std::uint32_t seed,
+                 bool without_ledger)
     : session_(session),
       ledger_(ledger),
       backup_(std::move(summary)),
@@ -88,15 +89,15 @@ Restore::Restore(Session& session, Ledger& ledger, BackupSummary summary,
 
 void Restore::begin(Time now) {
   session_.set_activity("asking the shards which issuer was the first");
-  find_first_issuer(now, session_.client(), backup_.first_issuer,
-                    [this](Time then, const IssuerAnswer& answer) {
-                      if (!answer.known) {
-                        return session_.at(then + kRetryPause, [this](Time later) { begin(later); });
-                      }
-                      naming_ = answer.first;
-                      if (naming_) copy_first_issuer(then, session_.client(), *naming_);
-                      scan(then);
-                    });
+  find_first_issuer(
+      now, session_.client(), backup_.first_issuer, [this](Time then, const IssuerAnswer& answer) {
+        if (!answer.known) {
+          return session_.at(then + kRetryPause, [this](Time later) { begin(later); });
+        }
+        naming_ = answer.first;
+        if (naming_) copy_first_issuer(then, session_.client(), *naming_);
+        scan(then);
+      });
 }
 
 void Restore::scan(Time now) {
@@ -141,7 +142,8 @@ void Restore::mend_erasures(Time now, const LedgerScan::Findings& found) {
   if (!found.trouble.empty()) return session_.end(false, found.trouble);
   store_erasures_ = found.erasures;
   const Day first_day = found.first_day_kept;
-  retention_.set_expiry({first_day, first_day, static_cast<Day>(day_of_epoch(session_.clock(now, {})))});
+  retention_.set_expiry(
+      {first_day, first_day, static_cast<Day>(day_of_epoch(session_.clock(now, {})))});
   Erasures wanted = ledger_.erasures_under(naming_);
   for (const auto& [hash, time] : backup_.erasures) wanted[hash] = std::max(wanted[hash], time);
   Erasures generations;
@@ -189,7 +191,8 @@ void Restore::restore(Time now, const Entry& entry, const Done& done) {
         now, key, *fact, [done](Time then, const Result& result) { done(then, result.quorum); });
   }
   // An earlier release's backup may hold what a lagging replica had yet to erase.
-  std::optional<PositionRecord> record = decode_value(backup_.forgetting.kept(entry.key, entry.value));
+  std::optional<PositionRecord> record =
+      decode_value(backup_.forgetting.kept(entry.key, entry.value));
   if (!record) return pass_over();
   const WallTime outlived = std::exchange(record->erased, 0);
   const bool had_place = record->place().has_value();
@@ -280,12 +283,13 @@ void Restore::count(const PositionRecord& backed_up, const PositionRecord& store
 std::string Restore::report() const {
   std::string text = fmt::format("restored {} positions", restored_);
   if (kept_below_ > 0) text += fmt::format("\nkept {} more below the store's own", kept_below_);
-  for (const auto& [number, why] : {std::pair(outranked_, "the store has later ones in their place"),
-                                    std::pair(erased_, "their students were erased"),
-                                    std::pair(expired_, "they are older than store.retention_days")}) {
+  for (const auto& [number, why] :
+       {std::pair(outranked_, "the store has later ones in their place"),
+        std::pair(erased_, "their students were erased"),
+        std::pair(expired_, "they are older than store.retention_days")}) {
     if (number > 0) text += fmt::format("\nleft out {} positions, as {}", number, why);
   }
-  return text;
+  return text + '\n' + ledger_.describe();
 }
 
 }  // namespace convoy::store

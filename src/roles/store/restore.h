@@ -28,7 +28,8 @@ class Restore {
   // `next` gives checked, packed entries, or nothing at the end. It starts at the session's next
   // poll, and refuses a ledger that does not cover the backup unless `without_ledger` is set.
   Restore(Session& session, Ledger& ledger, BackupSummary summary,
-          std::function<std::optional<std::string>()> next, std::uint32_t seed, bool without_ledger = false);
+          std::function<std::optional<std::string>()> next, std::uint32_t seed,
+          bool without_ledger = false);
 
  private:
   using Done = BulkWriter::StepDone;
@@ -57,9 +58,9 @@ class Restore {
   BulkWriter plain_writer_{session_};
   BulkWriter sparer_;
   BulkWriter writer_;
-  Naming naming_;        // The store's.
+  Naming naming_;         // The store's.
   bool renames_ = false;  // The store and the backup give the plain ids to different issuers.
-  FirstIssuer source_;  // If it renames.
+  FirstIssuer source_;    // If it renames.
   bool own_ = false;      // The backup is of this store.
   std::string erased_students_records_;
   Erasures store_erasures_;

@@ -82,11 +82,7 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
 std::string Retention::stamp(const std::vector<Entry>& entries) const {
   const Day day = std::max(today(), expiry_.hide_before);
   std::string packed;
-  for (const auto& [key, value] : entries) {
-    std::optional<PositionRecord> record = decode_value(value);
-    if (record && record->day == 0) record->day = day;
-    append_entry(packed, key, record ? encode_value(*record) : kAbsent);
-  }
+  for (const auto& [key, value] : entries) append_entry(packed, key, dated(value, day));
   return packed;
 }
 

@@ -11,6 +11,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// A device that began just before must be stopped too, though its edge's clock is a little ahead.
+constexpr Duration kClockMargin = 1s;
+
 Json date_of(Day day) {
   if (day == 0) return nullptr;
   return fmt::format("{:%F}", fmt::gmtime(std::chrono::seconds(std::chrono::days(day)).count()));
@@ -50,7 +53,8 @@ void StudentData::check_ledger(Time now) {
                              options_.ledger->name()));
     }
     scan_.emplace(session_, *options_.ledger)
-        .run(then, [](const std::string&) {}, erase_unless_troubled, options_.new_ledger);
+        .run(
+            then, [](const std::string&) {}, erase_unless_troubled, options_.new_ledger);
   };
   session_.client().read(now, kLedgerOfStore, now + PositionStore::kWriteDeadline, take);
 }
@@ -83,8 +87,9 @@ void StudentData::act(Time now) {
   if (!options_.ledger->covers(session_.layout().store)) return check_ledger(now);
   const std::map<PositionKey, PositionRecord> left = remaining();
   if (erased_ && left.empty()) {
-    return session_.end(true, fmt::format("erased {} position{} of {}", erased_->size(),
-                                          erased_->size() == 1 ? "" : "s", without_prefix(student_)));
+    return session_.end(true,
+                        fmt::format("erased {} position{} of {}", erased_->size(),
+                                    erased_->size() == 1 ? "" : "s", without_prefix(student_)));
   }
   if (!erased_) erased_.emplace();
   for (const auto& [key, record] : left) {
@@ -147,7 +152,7 @@ void StudentData::erase(Time now, std::set<StudentId>::const_iterator id) {
   const auto done = [this, id](Time then, const PositionStore::Result& result) {
     erase(then, result.quorum ? std::next(id) : id);
   };
-  session_.client().write(now, key, erasure_at(latest + 1), done);
+  session_.client().write(now, key, erasure_at(latest + kClockMargin / 1us), done);
 }
 
 }  // namespace convoy::store

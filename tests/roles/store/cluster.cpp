@@ -78,10 +78,10 @@ StoreCluster::Result StoreCluster::read(const PositionKey& key) {
   return answer;
 }
 
-StoreCluster::Result StoreCluster::write(const PositionKey& key, const PositionRecord& record) {
+StoreCluster::Result StoreCluster::write(const PositionKey& key, const store::Written& written) {
   Result answer;
   await([&](Time now) {
-    client.write(now, key, record, [&](Time, const Result& got) { answer = got; });
+    client.write(now, key, written, [&](Time, const Result& got) { answer = got; });
   });
   return answer;
 }
@@ -102,12 +102,7 @@ std::size_t StoreCluster::read_many(std::size_t count, std::uint64_t sequence) {
   await([&](Time now) {
     for (std::size_t i = 0; i < count; ++i) {
       client.read(now, key(i), now + kReadTime, [&, i](Time, const Result& got) {
-        PositionVersion expected = record(sequence).version;
-        // A restore gives epochs of its own.
-        if (got.record && got.record->origin == PositionRecord::Origin::kRestored) {
-          expected.epoch = got.record->version.epoch;
-        }
-        found += got.place() == i && got.record->version == expected;
+        found += got.place() == i && got.record->shown().front().sequence == sequence;
       });
     }
   });

@@ -33,7 +33,7 @@ class StoreCluster {
   void await(const std::function<void(Time)>& submit);
   // Each runs the world until the answer.
   Result read(const PositionKey& key);
-  Result write(const PositionKey& key, const PositionRecord& record);
+  Result write(const PositionKey& key, const store::Written& written);
   // Writes or reads key(i) and record(i) for i below `count`, in one turn. Returns how many were
   // acknowledged, or found.
   std::size_t write_many(std::size_t count, std::uint64_t sequence = 1);
@@ -51,7 +51,7 @@ inline PositionKey key(std::size_t number) {
 }
 
 inline PositionRecord record(std::uint64_t sequence, std::size_t position = 100) {
-  return {{.epoch = 1, .viewing = 9, .sequence = sequence}, static_cast<Frame>(position)};
+  return {{{.viewing = 9, .sequence = sequence, .frame = static_cast<Frame>(position)}}, {1, 1}};
 }
 
 }  // namespace convoy::testing

@@ -18,17 +18,14 @@ using testing::StoreCluster;
 
 const PositionKey kAda{"ada", 7};
 
-PositionRecord saved_at(std::uint64_t epoch, Frame position, std::uint64_t sequence = 1) {
-  return {{.epoch = epoch, .viewing = 9, .sequence = sequence}, position};
+PositionRecord saved_at(WallTime generation, Frame position, std::uint64_t sequence = 1) {
+  return {{{9, sequence, position}}, {generation, 1}};
 }
 
 class Store : public testing::OperatedStore {
  public:
-  // As an edge does for a new viewing.
-  void play_to(Frame position) {
-    const std::uint64_t epoch = read(kAda).record.value_or(ticket_alone({})).highest_ticket().epoch;
-    write(kAda, saved_at(epoch + 1, position));
-  }
+  using OperatedStore::OperatedStore;
+
   std::size_t disks_that_name_ada() {
     return std::ranges::count_if(nodes, [](auto& each) {
       const SimulatedDisk::Contents& disk = each.second.disk().contents;
@@ -44,7 +41,7 @@ class Erasure : public ::testing::Test {
   Erasure() {
     store.write(kAda, saved_at(50, 1000));
     store.write({"ada", 8}, saved_at(3, 25));
-    store.write({"ada", 9}, ticket_alone({2, 5}));
+    store.write({"ada", 9}, reservation({2, 5}));
     store.write({"bob", 7}, saved_at(1, 77));
     store.world.run_for(3s);
   }
@@ -53,9 +50,12 @@ class Erasure : public ::testing::Test {
 };
 
 TEST_F(Erasure, AnExportListsOneStudentsRecordsAndAnErasureLeavesNone) {
+  store.set_clock(epoch_of_day(20'000));
+  store.play(50, kAda, /*continues=*/false);
   EXPECT_EQ(store.exported(), json::parse(R"({"student": "ada", "positions": [
-      {"lecture": 7, "frame": 1000, "seconds": 40.0, "day": null},
-      {"lecture": 8, "frame": 25, "seconds": 1.0, "day": null}],
+      {"lecture": 7, "frame": 50, "seconds": 2.0, "time": "2024-10-04T00:00:00Z", "day": null,
+       "others": [{"frame": 1000, "seconds": 40.0, "time": null}]},
+      {"lecture": 8, "frame": 25, "seconds": 1.0, "time": null, "day": null}],
       "opened": [{"lecture": 9, "day": null}]})"));
   EXPECT_EQ(store.erase(), "erased 2 positions of ada");
   EXPECT_EQ(store.exported(), json::parse(R"({"student": "ada", "positions": [], "opened": []})"));
@@ -97,14 +97,14 @@ TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
 
 TEST_F(Erasure, AViewingThatPlaysOnStoresNothingAndANewOneDoes) {
   store.erase();
-  const auto answer = store.write(kAda, saved_at(50, 1125, 2)).record.value_or(PositionRecord());
+  const auto answer = store.write(kAda, PlaceUpdate{{9, 2, 1125}}).record.value_or(PositionRecord());
   EXPECT_EQ(answer.place(), std::nullopt);
-  EXPECT_GT(answer.owner().epoch, 50);
-  store.write({"ada", 10}, ticket_alone({1, 6}));
+  EXPECT_GT(answer.erased, 50);
+  store.write({"ada", 10}, reservation({1, 6}));
   store.world.run_for(5s);
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 
-  store.play_to(30);
+  store.play(30);
   EXPECT_EQ(store.place(), 30);
   EXPECT_EQ(store.erase(), "erased 1 position of ada");
   EXPECT_EQ(store.place(), std::nullopt);
@@ -123,7 +123,7 @@ TEST_F(Erasure, SurvivesTheRestoreOfAnEarlierBackupAndANewShard) {
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 }
 
-TEST_F(Erasure, IsCopiedToANewShardAndSoOutlivesEitherShardsDisks) {
+TEST_F(Erasure, OutlivesEitherShardsDisksAfterAMove) {
   const auto before = store.back_up();
   store.erase();
   for (const Address& address : StoreCluster::shard(1)) store.node(address);
@@ -144,10 +144,11 @@ TEST_F(Erasure, IsCopiedToANewShardAndSoOutlivesEitherShardsDisks) {
 TEST_F(Erasure, TravelsInABackupAndSparesWhatCameAfterIt) {
   const auto before = store.back_up();
   store.erase();
-  store.play_to(30);
+  store.play(30);
   const auto after = store.back_up();
   for (const bool erasure_first : {false, true}) {
-    Store fresh;
+    Store fresh(1, 2);
+    fresh.set_clock(store.clock() + 1min / 1us);
     fresh.write({"ada", 11}, saved_at(1, 5));
     fresh.restore(erasure_first ? after : before);
     fresh.restore(erasure_first ? before : after);
@@ -168,9 +169,10 @@ TEST_F(Erasure, LeavesNothingForABackupThatALaggingReplicaHelpsToGive) {
 }
 
 TEST_F(Erasure, CoversAViewingThatBeginsWhileItRuns) {
+  Ledger ledger = store.ledger();
   const testing::Operator<StudentData> job(store.world.host("operator"), store.seeds(),
                                            StudentData::Action::kErase, "ada",
-                                           StudentData::Options{});
+                                           StudentData::Options{.ledger = &ledger});
   while (!job.session().activity().starts_with("writing")) store.world.run_for(100us);
   store.world.host("operator").freeze();
   store.write({"ada", 12}, saved_at(std::uint64_t{1} << 50, 5));
@@ -216,13 +218,36 @@ TEST_F(RetentionPeriod, APositionLastsItsDaysFromTheLastWriteAndIsThenDeleted) {
   store.world.run_for(70min);
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 
-  store.play_to(30);
+  store.play(30);
   store.node("a0").stop();
   store.node("a0").disk().contents = old;
   store.node("a0").start();
   store.world.run_for(10s);
   store.node("b0").stop();
   EXPECT_EQ(store.place(), 30);
+}
+
+TEST_F(RetentionPeriod, AKeptPlaceLastsItsDaysFromItsOwnSave) {
+  keep_30_days(store.seeds());
+  store.play(70);
+  set_day(20'020);
+  store.play(80, kAda, /*continues=*/false);
+  set_day(20'030);
+  EXPECT_THAT(store.places(), ::testing::ElementsAre(80, 70));
+  set_day(20'031);
+  EXPECT_THAT(store.places(), ::testing::ElementsAre(80));
+  store.world.run_for(70min);
+  EXPECT_FALSE(store.exported()["positions"][0].contains("others"));
+}
+
+TEST_F(RetentionPeriod, AFactGoesAfterItsOwnDayThoughNoPeriodIsSet) {
+  const PositionKey name{"\037link", 0};
+  store.write(name, Fact{{{1, 1}}, 20'001});
+  for (const Day day : {20'001, 20'002}) {
+    set_day(day);
+    store.world.run_for(70min);
+    EXPECT_EQ(store.node("a0").disk().contents.entries.contains(encode_key(name)), day == 20'001);
+  }
 }
 
 TEST_F(RetentionPeriod, ARecordWithNoDayStartsToAgeWhenThePeriodIsSet) {
@@ -268,16 +293,15 @@ TEST_F(RetentionPeriod, AnExpiredPositionOnAReplicaThatLagsNeverDisplacesANewOne
   set_day(20'031);
   store.world.cut("client", "c0");
   EXPECT_EQ(store.place(), std::nullopt);
-  store.play_to(30);
+  store.play(30);
   store.world.heal("client", "c0");
   store.world.run_for(3s);
-  store.write(kAda, ticket_alone({1, 1}));
+  store.write(kAda, reservation({1, 1}));
   store.world.heal_all();
   store.world.run_for(10s);
   EXPECT_EQ(store.place(), 30);
 }
 
-// With no clock behind its ticket, the new save has the lower epoch.
 class SavedAfterExpiry : public RetentionPeriod {
  protected:
   SavedAfterExpiry() {
@@ -291,15 +315,15 @@ class SavedAfterExpiry : public RetentionPeriod {
 
 TEST_F(SavedAfterExpiry, ABackupHasTheNewPlaceThoughALaggingReplicaHoldsTheOld) {
   for (const char* other : {"client", "a0", "b0"}) store.world.cut(other, "c0");
-  store.play_to(30);
+  store.play(30);
   store.world.cut("operator", "a0");
-  Store fresh;
+  Store fresh(1, 2);
   fresh.restore(store.back_up());
   EXPECT_EQ(fresh.place(), 30);
 }
 
 TEST_F(SavedAfterExpiry, ReplacingAReplicaThatAPowerCutKilledRevivesTheShard) {
-  store.play_to(30);
+  store.play(30);
   for (auto& [name, node] : store.nodes) node.stop();
   store.node("new").retention_days = 30;
   for (const char* name : {"a0", "b0", "new"}) store.node(name).start();
@@ -309,7 +333,7 @@ TEST_F(SavedAfterExpiry, ReplacingAReplicaThatAPowerCutKilledRevivesTheShard) {
 }
 
 TEST_F(SavedAfterExpiry, AnOldDiskAfterAPowerCutDoesNotReviveTheOldPlace) {
-  store.play_to(30);
+  store.play(30);
   for (auto& [name, node] : store.nodes) node.stop();
   store.node("c0").disk().contents = old;
   for (const char* name : {"a0", "c0", "b0"}) {
@@ -389,7 +413,7 @@ TEST_F(RetentionPeriod, OneWrongClockDatesNoSave) {
   for (const Day wrong : {23'650, 16'350}) {
     store.node("c0").today = wrong;
     store.world.run_for(4s);
-    store.play_to(++position);
+    store.play(++position);
     store.world.run_for(4s);
     EXPECT_EQ(store.exported()["positions"][0]["day"], "2024-10-04");
   }
@@ -416,19 +440,19 @@ TEST_F(RetentionPeriod, ThreeSlowClocksAgeNoPosition) {
   EXPECT_EQ(store.place(), 1000);
 }
 
-TEST_F(RetentionPeriod, AnOpeningKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlow) {
+TEST_F(RetentionPeriod, AnyWriteKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlow) {
   keep_30_days(store.seeds());
   for (const Day day : {20'025, 20'050}) {
     set_day(day);
-    store.write(kAda, ticket_alone({epoch_of_day(day), 5}));
+    store.write(kAda, reservation({epoch_of_day(day), 5}));
   }
   set_day(20'040);
   EXPECT_EQ(store.place(), 1000);
 }
 
-TEST_F(RetentionPeriod, ATicketFromAFastClockKeepsNoPositionLonger) {
+TEST_F(RetentionPeriod, AGenerationFromAFastClockKeepsNoPositionLonger) {
   keep_30_days(store.seeds());
-  store.write(kAda, ticket_alone({epoch_of_day(23'650), 5}));
+  store.write(kAda, reservation({epoch_of_day(23'650), 5}));
   set_day(20'031);
   EXPECT_EQ(store.place(), std::nullopt);
 }
@@ -439,7 +463,7 @@ TEST_F(RetentionPeriod, AReplicaThatHearsNoPeerGoesByItsOwnClock) {
   }
   store.world.run_for(2min);
   set_day(20'001);
-  store.play_to(30);
+  store.play(30);
   EXPECT_EQ(store.exported()["positions"][0]["day"], "2024-10-05");
 }
 
@@ -453,8 +477,7 @@ class ErasureOnDisk : public RocksDiskTest {
     return entries;
   }
   std::optional<Frame> write_back_the_old_save() {
-    const std::string values = merge(saved).value_or(std::string(kValueBytes, '\0'));
-    return decode_value(value_at(values)).value_or(PositionRecord()).place();
+    return decode_value(parse_value(merge(saved).value()).value()).value().place();
   }
   // Keys share their first bytes with their neighbours, and blocks are compressed.
   bool files_name_the_student() const {
@@ -468,7 +491,7 @@ class ErasureOnDisk : public RocksDiskTest {
   }
 
   const std::string saved = packed({std::string(kName), 7}, saved_at(50, 1000));
-  const std::string erasure = packed(erasure_key(kName), erasure_above({saved_at(50, 1000)}));
+  const std::string erasure = packed(erasure_key(kName), erasure_at(51));
 };
 
 TEST_F(ErasureOnDisk, LeavesNoTraceInTheFiles) {

@@ -40,11 +40,13 @@ TEST(Formats, ValuesMergeToTheSameInAnyOrder) {
   Random random(1);
   const auto number = [&] { return std::uint64_t{1} << random_below(random, 3) * 27; };
   const auto any = [&] {
-    const PositionRecord record{{number(), number(), number()},
-                                static_cast<Frame>(number()),
-                                static_cast<PositionRecord::Origin>(random_below(random, 3)),
-                                {number(), number()},
-                                static_cast<std::uint16_t>(random_below(random, 3))};
+    PositionRecord record{.revision = {number(), number(), 1}};
+    record.places.resize(random_below(random, 3));
+    for (Place& place : record.places)
+      place = {number(), number(), static_cast<Frame>(number()), number()};
+    record.reserved = std::max(record.revision, {number(), number(), 1});
+    record.erased = number();
+    record.day = random_below(random, 3);
     EXPECT_EQ(decode_value(encode_value(record)), record);
     return random_below(random, 10) == 0 ? kAbsent : encode_value(record);
   };
@@ -146,7 +148,7 @@ TEST_F(BackupFile, EveryCutAndEveryChangedByteIsRefused) {
     EXPECT_THROW(open(changed), std::runtime_error) << i;
   }
   EXPECT_THROW(open(content + content), std::runtime_error);
-  EXPECT_THAT([&] { open("convoy-positions-backup 3\n"); },
+  EXPECT_THAT([&] { open("convoy-positions-backup 4\n"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("this version cannot read")));
 }
 

@@ -156,7 +156,8 @@ TEST_P(Identity, ACommandThatFirstHearsAnOldDiskStillFindsTheStore) {
   cluster.node("a0").disk().contents = old;
   cluster.node("a0").start();
   for (const Address other : {"b0", "c0"}) cluster.node(other).host().set_distance(20ms);
-  const Operator<store::Backup> job(cluster.world.host("operator"), kFirstShard,
+  store::Ledger ledger("ledger", "", [](const std::string&) {});
+  const Operator<store::Backup> job(cluster.world.host("operator"), kFirstShard, ledger,
                                     [](const std::string&) {});
   ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
   EXPECT_NE(job.session().layout().store, lost.store);

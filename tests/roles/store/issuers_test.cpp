@@ -64,11 +64,8 @@ class Platform {
 
 // As an edge wrote it before each shard had a copy.
 void claim_as_an_earlier_release(StoreCluster& cluster, const char* issuer) {
-  cluster.write(kFirstIssuer, {{~std::uint64_t{1000}, id_of_issuer(issuer)},
-                               kNoPosition,
-                               PositionRecord::Origin::kRestored,
-                               {},
-                               65'535});
+  const testing::OldValue claim{~std::uint64_t{1000}, id_of_issuer(issuer), 0, kNoPosition, 65'535, true};
+  cluster.write(kFirstIssuer, decode_fact(claim.upgraded(kFirstIssuer)).value());
 }
 
 std::size_t shard_of(const StoreCluster& cluster, const PositionKey& key) {
@@ -198,14 +195,28 @@ TEST(Issuers, ABackupKeepsThemApartInANewStoreWhicheverStartsFirst) {
   const Pages backup = lost.back_up();
   for (const std::string first : {kOld, kNew, "https://third", "nobody"}) {
     SCOPED_TRACE(first);
-    OperatedStore fresh(2);
+    OperatedStore fresh(2, 2);
     if (first != "nobody") Platform(fresh, first.c_str()).save(3333);
-    const std::string report = fresh.restore(backup);
-    EXPECT_EQ(report.find("left out 1 erasures") == std::string::npos,
-              first == kOld || first == "nobody");
+    fresh.restore(backup);
     EXPECT_EQ(Platform(fresh, kNew).place(), first == kNew ? 3333 : 500);
     EXPECT_EQ(Platform(fresh, kOld).place(), first == kOld ? 3333 : 100);
     EXPECT_EQ(Platform(fresh, kNew).place(eighteen), 600U);
+  }
+}
+
+TEST(Issuers, TheLedgerErasesOnlyTheSamePlatformsStudentWhicheverStartsFirst) {
+  OperatedStore lost;
+  Platform(lost, kOld).save(100);
+  Platform(lost, kNew).save(500);
+  const Pages backup = lost.back_up();
+  lost.erase("17");
+  for (const char* first : {kOld, kNew}) {
+    OperatedStore fresh(1, 2);
+    fresh.ledger_text = lost.ledger_text;
+    Platform(fresh, first).read();
+    EXPECT_TRUE(fresh.try_to_restore(backup).success);
+    EXPECT_EQ(Platform(fresh, kOld).place(), std::nullopt);
+    EXPECT_EQ(Platform(fresh, kNew).place(), 500U);
   }
 }
 
@@ -233,9 +244,7 @@ TEST(Issuers, AnEdgeThatRunsThroughARestoreFindsItsOwnStudents) {
   OperatedStore lost;
   Platform(lost, kOld).save(100);
   Platform(lost, kNew).save(500);
-  Pages backup;
-  EXPECT_EQ(lost.run<Backup>([&](const std::string& page) { backup.push_back(page); }),
-            "backed up 2 positions");
+  const Pages backup = lost.back_up();
   OperatedStore fresh;
   Platform running(fresh, kNew);
   EXPECT_EQ(running.place(), std::nullopt);

@@ -1,20 +1,25 @@
-// format-1/, format-2/ and format-2-issuers/ hold what 0.2.0, 0.3.0 and commit 3915fcf stored, as
-// `tests/audit/upgrade.py
-// --sample` left it: the data folders of three killed replicas, of which the third missed the last
-// saves, and a backup. The second also has restored positions, tickets and an erasure. The third
-// adds the store's identity, a second issuer, and a save after a restored erasure.
+// The folders format-* hold what each release stored, as `tests/audit/upgrade.py --sample` left it:
+// the data folders of killed replicas, of which every third missed the last saves, and a backup.
+//
+//   format-1          0.2.0
+//   format-2          0.3.0: also restored positions, tickets and an erasure
+//   format-2-issuers  0.3.1: the store's identity, a second issuer, a save after a restored erasure
+//   format-2-timed    0.4.0: timed epochs, two shards with erasures' copies, an earlier backup
 
 #include <fstream>
 
 #include "roles/store/backup_file.h"
-#include "roles/store/operator.h"
+#include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
 
 namespace convoy::store {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::StoreCluster;
+using testing::OldValue;
+using testing::OperatedStore;
+
+constexpr std::array kSamples{"1", "2", "2-issuers", "2-timed"};
 
 class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> {
  protected:
@@ -25,15 +30,21 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
       std::getline(rows, key.student);
       saved[key] = frame;
     }
-    EXPECT_EQ(saved.size(), GetParam() < 3 ? 126 : 127);
-    if (GetParam() < 3) return;
+    EXPECT_EQ(saved.size(), GetParam() < 2 ? 126 : 127);
+    if (GetParam() < 2) return;
     const FirstIssuer first{id_of_issuer("https://first.example.edu")};
     saved[{first.stored_id(id_of_issuer("https://other.example.edu"), "student-1"), 7}] = 42;
   }
 
-  testing::SimulatedDisk::Contents open_copy_of(const std::string& node) {
+  fs::path copy_of(const std::string& node) {
+    disk.reset();
+    fs::remove_all(copies.path() / node);
     fs::copy(sample / node, copies.path() / node);
-    disk = std::make_unique<RocksDisk>(copies.path() / node, loop);
+    return copies.path() / node;
+  }
+  testing::SimulatedDisk::Contents open(const fs::path& data) {
+    disk.reset();
+    disk = std::make_unique<RocksDisk>(data, loop);
     testing::SimulatedDisk::Contents contents{.state = disk->state_at_start(),
                                               .identity = disk->identity()};
     const Page all = scan(kEverything, 1 << 20);
@@ -42,65 +53,139 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     }
     return contents;
   }
+  void start_on_old_disk(OperatedStore& cluster, const Address& address) {
+    cluster.node(address).stop();
+    cluster.node(address).disk().contents = open(copy_of(std::string("store-") + address.back()));
+    cluster.node(address).start();
+  }
+  std::unique_ptr<OperatedStore> upgraded_store() {
+    std::vector<std::vector<Address>> shards{{"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"},
+                                             {"127.0.0.1:7604", "127.0.0.1:7605", "127.0.0.1:7606"}};
+    shards.resize(GetParam() < 3 ? 1 : 2);
+    auto cluster = std::make_unique<OperatedStore>(shards);
+    cluster->set_clock(epoch_of_day(30'000));
+    for (const Address& address : cluster->seeds()) cluster->node(address).stop();
+    for (const Address& address : cluster->seeds()) start_on_old_disk(*cluster, address);
+    EXPECT_NE(cluster->node(shards[0][2]).disk().contents.entries,
+              cluster->node(shards[0][0]).disk().contents.entries);
+    EXPECT_TRUE(cluster->run_until_ready(cluster->seeds()));
+    cluster->restart_client();
+    return cluster;
+  }
+  testing::Pages read_backup(const char* name) const {
+    BackupFileReader file(sample / name);
+    testing::Pages pages;
+    while (const std::optional<std::string> page = file.next()) pages.push_back(*page);
+    return pages;
+  }
 
-  void expect_all_and_save_over_them(StoreCluster& cluster) {
+  void expect_all_and_save_over_them(OperatedStore& cluster) {
     for (const auto& [key, frame] : saved) {
-      const PositionStore::Result result = cluster.read(key);
-      ASSERT_EQ(result.place(), frame) << key.student;
-      const std::uint64_t epoch = result.record.value().highest_ticket().epoch + 1;
-      EXPECT_EQ(cluster.write(key, {{epoch, 1, 1}, 0}).place(), 0);
+      ASSERT_THAT(cluster.places(key), ::testing::ElementsAre(frame)) << key.student;
+      cluster.play(1, key);
+      EXPECT_EQ(cluster.place(key), 1);
     }
+    if (GetParam() < 1) return;
+    // An old disk from before the erasure must not bring the student back.
+    cluster.write({"erased", 7}, OldValue{1, 1, 1, 5}.record());
+    EXPECT_THAT(cluster.exported("erased")["positions"], ::testing::IsEmpty());
     if (GetParam() < 2) return;
-    // A backup from before the erasure must not bring the student back.
-    const PositionRecord restored{{1, 1, 1}, 5, PositionRecord::Origin::kRestored};
-    const PositionStore::Result erased = cluster.write({"erased", 7}, restored);
-    EXPECT_TRUE(erased.quorum);
-    EXPECT_EQ(erased.place(), std::nullopt);
-    if (GetParam() < 3) return;
     IssuerAnswer answer;
     cluster.await([&](Time now) {
       find_first_issuer(now, cluster.client, {}, [&](Time, const auto& found) { answer = found; });
     });
-    EXPECT_EQ(answer.first, (FirstIssuer{id_of_issuer("https://first.example.edu"), true}));
+    EXPECT_EQ(answer.first,
+              (FirstIssuer{id_of_issuer("https://first.example.edu"), GetParam() == 2}));
   }
 
-  fs::path sample =
-      SAMPLES "/format-" + std::string(std::array{"1", "2", "2-issuers"}.at(GetParam() - 1));
+  fs::path sample = SAMPLES "/format-" + std::string(kSamples.at(GetParam()));
   local::ScratchFolder copies;
   std::map<PositionKey, Frame> saved;
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Range(0, 4));
 
 TEST_P(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
-  const std::vector<Address> replicas{"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"};
-  StoreCluster cluster(std::vector(1, replicas));
-  for (const Address& address : replicas) cluster.node(address).stop();
-  for (const Address& address : replicas) {
-    cluster.node(address).disk().contents = open_copy_of(std::string("store-") + address.back());
-    cluster.node(address).start();
+  const auto cluster = upgraded_store();
+  for (const std::vector<Address>& shard : cluster->shards) {
+    EXPECT_EQ(cluster->node(shard[2]).disk().contents.entries,
+              cluster->node(shard[0]).disk().contents.entries);
   }
-  ASSERT_NE(cluster.node(replicas[2]).disk().contents.entries,
-            cluster.node(replicas[0]).disk().contents.entries);
-  ASSERT_TRUE(cluster.run_until_ready(replicas));
-  for (const Address& address : replicas) {
-    for (const auto& [key, frame] : saved) {
-      const Value value = cluster.node(address).disk().contents.entries.at(encode_key(key));
-      EXPECT_EQ(decode_value(value).value().place(), frame) << address << ' ' << key.student;
-    }
-  }
-  expect_all_and_save_over_them(cluster);
+  expect_all_and_save_over_them(*cluster);
+}
+
+TEST_P(OldData, ADiskThatTurnsUpLaterIsMigratedAndUndoesNothing) {
+  const auto cluster = upgraded_store();
+  for (const auto& [key, frame] : saved) cluster->play(2, key);
+  cluster->erase("student-2");
+  start_on_old_disk(*cluster, "127.0.0.1:7603");
+  ASSERT_TRUE(cluster->run_until_ready(cluster->seeds()));
+  cluster->node("127.0.0.1:7601").stop();
+  for (const auto& [key, frame] : saved)
+    EXPECT_EQ(cluster->places(key), std::vector<Frame>(key.student == "student-2" ? 0 : 1, 2));
+}
+
+TEST_P(OldData, AFolderIsWholeAfterASecondOpeningAndAfterASalvage) {
+  const fs::path data = copy_of("store-1");
+  const auto first = open(data);
+  EXPECT_EQ(open(data).entries, first.entries);
+  EXPECT_EQ(disk->state_at_start(), first.state);
+  fs::remove(copy_of("store-1") / "CURRENT");
+  const auto salvaged = open(data).entries;
+  for (const auto& entry : first.entries) EXPECT_THAT(salvaged, ::testing::Contains(entry));
 }
 
 TEST_P(OldData, ABackupRestoresWhole) {
-  StoreCluster cluster(2);
-  BackupFileReader file(sample / "positions.backup");
-  const testing::Operator<Restore> job(cluster.world.host("operator"), cluster.seeds(),
-                                       file.summary(), [&] { return file.next(); });
-  ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }));
-  EXPECT_EQ(job.session().outcome().value().message,
+  OperatedStore cluster(2);
+  cluster.set_clock(epoch_of_day(30'000));
+  EXPECT_EQ(cluster.restore(read_backup("positions.backup")),
             "restored " + std::to_string(saved.size()) + " positions");
   expect_all_and_save_over_them(cluster);
+}
+
+using OldDataWithCopies = OldData;
+INSTANTIATE_TEST_SUITE_P(Formats, OldDataWithCopies, ::testing::Values(3));
+
+TEST_P(OldDataWithCopies, TheLedgerStartsWithItsErasuresAndKeepsThemOutOfANewStore) {
+  const auto cluster = upgraded_store();
+  cluster->back_up();
+  OperatedStore fresh;
+  fresh.set_clock(cluster->clock());
+  fresh.ledger_text = cluster->ledger_text;
+  EXPECT_THAT(fresh.try_to_restore(read_backup("earlier.backup")).message,
+              ::testing::AllOf(::testing::HasSubstr("2 positions, as their students were erased"),
+                               ::testing::HasSubstr("has 2 erased students")));
+  EXPECT_THAT(fresh.exported("erased")["positions"], ::testing::IsEmpty());
+  EXPECT_EQ(fresh.place({"returned", 7}), 6);
+}
+
+// Replicas upgrade their values apart, whenever they return.
+TEST(OldValues, MergeAfterTheUpgradeAsTheyDidBefore) {
+  const PositionKey key{"ada", 7};
+  Random random(1);
+  const auto any = [&] {
+    const std::array<std::uint64_t, 4> epochs{1, 2, 1ULL << 40, epoch_of_day(20'000)};
+    return OldValue{epochs.at(random_below(random, 4)),
+                    1 + random_below(random, 2),
+                    1 + random_below(random, 2),
+                    static_cast<Frame>(random_below(random, 3)),
+                    static_cast<Day>(20'000 + random_below(random, 2)),
+                    random_below(random, 2) == 0};
+  };
+  const auto rank = [](const OldValue& old) {
+    return std::tuple(!old.restored, old.epoch, old.viewing, old.sequence, old.frame);
+  };
+  for (int i = 0; i < 5000; ++i) {
+    const OldValue one = any();
+    OldValue other = any();
+    ASSERT_EQ(merged(one.record(), other.record()).place(),
+              std::ranges::max(one, other, {}, rank).frame);
+    other = {.epoch = other.epoch, .day = other.day, .restored = other.restored};
+    Forgetting forgetting;
+    forgetting.note_erasure(encode_key(erasure_key("ada")), other.upgraded(erasure_key("ada")));
+    ASSERT_EQ(forgetting.kept(encode_key(key), one.upgraded(key)) == kAbsent,
+              rank(one) < rank(other));
+  }
 }
 
 }  // namespace

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/endian/conversion.hpp>
 #include <nlohmann/json.hpp>
 
+#include "protocol/positions/clock_epoch.h"
+#include "protocol/positions/old_formats.h"
 #include "roles/store/backup.h"
 #include "roles/store/cluster.h"
 #include "roles/store/operator.h"
@@ -14,49 +17,145 @@ namespace convoy::testing {
 
 using Pages = std::vector<std::string>;
 
-// A simulated store, and the operator's commands, which must succeed.
+// A value as releases from 0.3.0 to 0.4.0 stored it.
+struct OldValue {
+  std::uint64_t epoch = 0;
+  std::uint64_t viewing = 0;
+  std::uint64_t sequence = 0;
+  Frame frame = kNoPosition;
+  Day day = 0;
+  bool restored = false;
+
+  store::Value upgraded(const PositionKey& key) const {
+    std::string bytes = "\2";
+    const auto add = [&](auto number) {
+      boost::endian::native_to_big_inplace(number);
+      bytes.append(reinterpret_cast<const char*>(&number), sizeof number);
+    };
+    for (const std::uint64_t number : {epoch, viewing, sequence}) add(number);
+    add(frame);
+    bytes += restored ? '\1' : '\2';
+    bytes.append(16, '\0');
+    add(day);
+    return store::upgraded_value(store::encode_key(key), bytes).value();
+  }
+  PositionRecord record(const PositionKey& key = {"ada", 7}) const {
+    return store::decode_value(upgraded(key)).value();
+  }
+};
+
+// A simulated store, and the operator's commands.
 class OperatedStore : public StoreCluster {
  public:
+  using Outcome = store::Session::Outcome;
   using StoreCluster::StoreCluster;
 
   template <typename Job, typename... Arguments>
-  std::string run(Arguments... arguments) {
-    const Operator<Job> job(world.host("operator"), seeds(), arguments...);
+  Outcome attempt(Arguments&&... arguments) {
+    Operator<Job> job(world.host("operator"), seeds(), arguments...);
+    job.session().set_clock(world.host("operator").now(), clock());
     EXPECT_TRUE(run_until([&] { return job.session().outcome().has_value(); }, 60s));
-    const auto outcome = job.session().outcome().value_or(store::Session::Outcome());
-    EXPECT_TRUE(outcome.success) << outcome.message;
-    return outcome.message;
+    return job.session().outcome().value_or(Outcome());
   }
-  std::string erase(const StudentId& student = "ada", std::uint64_t epoch_now = 0) {
-    return run<store::StudentData>(store::StudentData::Action::kErase, student,
-                                   store::StudentData::Options{epoch_now});
+  // These must succeed. A time that is given sets the clock.
+  template <typename Job, typename... Arguments>
+  std::string run(Arguments&&... arguments) {
+    return succeeded(attempt<Job>(arguments...));
+  }
+  std::string erase(const StudentId& student = "ada", WallTime time = 0) {
+    if (time != 0) set_clock(time);
+    return succeeded(try_to_erase(student));
   }
   nlohmann::json exported(const StudentId& student = "ada") {
     return nlohmann::json::parse(run<store::StudentData>(store::StudentData::Action::kExport,
                                                          student, store::StudentData::Options{}));
   }
-  Pages back_up(std::uint64_t epoch_now = 0) {
+  Pages back_up(WallTime time = 0) {
+    if (time != 0) set_clock(time);
     Pages pages;
-    run<store::Backup>([&](const std::string& page) { pages.push_back(page); }, epoch_now);
+    store::Ledger file = ledger();
+    run<store::Backup>(file, [&](const std::string& page) { pages.push_back(page); });
     return pages;
   }
+  // With whatever `ledger_text` has. Returns the report, less its line about the ledger.
   std::string restore(const Pages& pages, std::optional<store::IssuerId> configured = {}) {
-    store::BackupSummary summary{.preferred_issuer = configured};
-    for (const std::string& page : pages) summary.add(page);
-    return run<store::Restore>(summary, [&, next = pages.begin()]() mutable {
-      return next == pages.end() ? std::nullopt : std::optional(*next++);
-    });
+    const std::string report = succeeded(try_to_restore(pages, true, configured));
+    return report.substr(0, report.rfind('\n'));
   }
 
+  Outcome try_to_erase(const StudentId& student, bool new_ledger = false) {
+    store::Ledger file = ledger();
+    store::StudentData::Options options{.ledger = &file, .new_ledger = new_ledger};
+    await([&](Time now) {
+      store::find_first_issuer(now, client, {},
+                               [&](Time, const auto& answer) { options.naming = answer.first; });
+    });
+    return attempt<store::StudentData>(store::StudentData::Action::kErase, student, options);
+  }
+  Outcome try_to_restore(const Pages& pages, bool without_ledger = false,
+                         std::optional<store::IssuerId> configured = {}) {
+    store::BackupSummary summary{.preferred_issuer = configured};
+    for (const std::string& page : pages) summary.add(page);
+    const auto next = [&, page = pages.begin()]() mutable {
+      return page == pages.end() ? std::nullopt : std::optional(*page++);
+    };
+    store::Ledger file = ledger();
+    return attempt<store::Restore>(file, summary, next, world.random()(), without_ledger);
+  }
+
+  // As an edge saves for a new viewing, whose id is its frame here. It continues from the first
+  // place, which it replaces, or else it keeps that.
+  void play(Frame frame, const PositionKey& key = {"ada", 7}, bool continues = true) {
+    const auto edit = [&](Time, const PositionRecord& record) {
+      const Places stored = record.shown();
+      std::vector<Place> places{{frame, 1, frame, std::max(clock(), record.erased + 1)}};
+      places.insert(places.end(), stored.begin() + (continues && !stored.empty() ? 1 : 0),
+                    stored.end());
+      return with_room(places);
+    };
+    const auto done = [](Time, const Result& result) { EXPECT_TRUE(result.quorum); };
+    const Result known = read(key);
+    await([&](Time now) { revise(now, client, {key, frame, edit, done, known, clock()}); });
+  }
   std::optional<Frame> place(const PositionKey& key = {"ada", 7}) {
     const Result result = read(key);
     EXPECT_TRUE(result.quorum);
     return result.place();
   }
-  void set_day(store::Day day) {
+  std::vector<Frame> places(const PositionKey& key = {"ada", 7}) {
+    const Result result = read(key);
+    EXPECT_TRUE(result.quorum);
+    std::vector<Frame> frames;
+    for (const Place& each : result.record.value_or(PositionRecord()).shown())
+      frames.push_back(each.frame);
+    return frames;
+  }
+
+  // That of the operator and of `play`. It is set to the morning of the replicas' day.
+  WallTime clock() const { return clock_at_start_ + world.now().time_since_epoch() / 1us; }
+  void set_clock(WallTime time) { clock_at_start_ = time - world.now().time_since_epoch() / 1us; }
+  void set_day(Day day) {
     for (auto& [name, node] : nodes) node.today = day;
+    if (store::day_of_epoch(clock()) != day) set_clock(store::epoch_of_day(day) + 6h / 1us);
     world.run_for(4s);
   }
+
+  store::Ledger ledger() {
+    return {"ledger", ledger_text, [this](const std::string& lines) {
+              if (ledger_is_full) throw std::runtime_error("no room");
+              ledger_text += lines;
+            }};
+  }
+  std::string ledger_text;
+  bool ledger_is_full = false;
+
+ private:
+  static std::string succeeded(const Outcome& outcome) {
+    EXPECT_TRUE(outcome.success) << outcome.message;
+    return outcome.message;
+  }
+
+  WallTime clock_at_start_ = store::epoch_of_day(20'000);
 };
 
 }  // namespace convoy::testing

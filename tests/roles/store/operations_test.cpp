@@ -3,11 +3,8 @@
 
 #include <list>
 
-#include "roles/store/backup.h"
-#include "roles/store/cluster.h"
 #include "roles/store/layout_change.h"
-#include "roles/store/operator.h"
-#include "roles/store/restore.h"
+#include "roles/store/operated_store.h"
 #include "roles/store/status_report.h"
 
 namespace convoy::testing {
@@ -37,70 +34,27 @@ class Operations : public ::testing::Test {
     for (const Address& address : addresses) cluster.node(address);
     return run<LayoutChange>(cluster, addresses, 1);
   }
-  std::vector<std::string> back_up() {
-    std::vector<std::string> pages;
-    const auto outcome =
-        run<store::Backup>(cluster, [&](const std::string& page) { pages.push_back(page); });
-    EXPECT_EQ(outcome.message, "backed up 600 positions");
-    return pages;
-  }
-  static void restore(StoreCluster& into, std::vector<std::string> pages,
-                      std::size_t count = kKeys) {
-    std::size_t next = 0;
-    store::BackupSummary summary;
-    for (const std::string& page : pages) summary.add(page);
-    const auto outcome = run<store::Restore>(into, summary, [&] {
-      return next < pages.size() ? std::optional(pages[next++]) : std::nullopt;
-    });
-    EXPECT_THAT(outcome.message,
-                ::testing::StartsWith(fmt::format("restored {} positions", count)));
-  }
   std::size_t held_by(const Address& address) {
     return cluster.node(address).disk().contents.entries.size();
   }
 
-  StoreCluster cluster;
+  OperatedStore cluster;
 };
 
-TEST_F(Operations, TicketsGoThroughMovesButAreNoPositionsAndAreNotRestored) {
-  cluster.write(key(1), ticket_alone({8, 3}));
-  cluster.write(key(kKeys), ticket_alone({8, 3}));
+TEST_F(Operations, ReservationsAndFactsGoThroughMoves) {
+  cluster.write(key(kKeys), reservation({8, 3}));
+  for (std::size_t i = 1; i < 9; ++i) cluster.write(key(kKeys + i), Fact{{{i, i}}});
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
-  EXPECT_EQ(cluster.read(key(kKeys)).record, ticket_alone({8, 3}));
-  StoreCluster fresh(3);
-  restore(fresh, back_up());
-  EXPECT_EQ(fresh.read(key(1)).record.value().highest_ticket(), Ticket{});
-  EXPECT_EQ(fresh.read(key(kKeys)).record.value().highest_ticket(), Ticket{});
-  EXPECT_EQ(fresh.read(key(kKeys)).place(), std::nullopt);
-}
-
-TEST_F(Operations, ARestoredPositionRanksBelowEveryLiveOne) {
-  cluster.write(key(1), {{.epoch = 900, .viewing = 9, .sequence = 40}, 1000});
-  cluster.write(key(2), {{.epoch = 900, .viewing = 9, .sequence = 40}, 1000});
-  const PositionRecord live{{.epoch = 1, .viewing = 5, .sequence = 1}, 50'000};
-  StoreCluster fresh;
-  fresh.write(key(1), live);
-  restore(fresh, back_up(), kKeys - 1);
-  EXPECT_EQ(fresh.read(key(1)).place(), 50'000);
-  EXPECT_EQ(fresh.read(key(2)).place(), 1000);
-  EXPECT_EQ(fresh.write(key(2), live).place(), 50'000);
-}
-
-TEST_F(Operations, OfTwoRestoredBackupsTheLaterWins) {
-  const std::vector<std::string> earlier = back_up();
-  cluster.write(key(1), record(2, 7));
-  StoreCluster fresh;
-  restore(fresh, back_up());
-  restore(fresh, earlier, kKeys - 1);
-  EXPECT_EQ(fresh.read(key(1)).place(), 7);
+  EXPECT_EQ(cluster.read(key(kKeys)).record, reservation({8, 3}));
+  for (std::size_t i = 1; i < 9; ++i) EXPECT_EQ(cluster.read(key(kKeys + i)).fact, (Fact{{{i, i}}}));
 }
 
 TEST_F(Operations, ARestoreBringsBackALaterSaveOfTheViewingThatOwnsThePosition) {
   cluster.write(key(1), record(2, 7));
-  StoreCluster gone_back;
-  gone_back.write(key(1), record(1, 500));
-  restore(gone_back, back_up());
-  EXPECT_EQ(gone_back.read(key(1)).record, record(2, 7));
+  OperatedStore other(1, 2);
+  other.write(key(1), record(1, 500));
+  other.restore(cluster.back_up());
+  EXPECT_EQ(other.read(key(1)).record.value().places, record(2, 7).places);
 }
 
 TEST_F(Operations, ReplacingTheDeadReplicaRevivesAShardThatARestartStopped) {
@@ -312,7 +266,8 @@ TEST_F(Operations, ARestoreKeepsNewerPositions) {
 TEST_F(Operations, ABackupWithoutAQuorumFails) {
   cluster.node("a0").stop();
   cluster.node("b0").start();
-  EXPECT_FALSE(run<store::Backup>(cluster, [](const std::string&) { FAIL(); }).success);
+  store::Ledger ledger = cluster.ledger();
+  EXPECT_FALSE(run<store::Backup>(cluster, ledger, [](const std::string&) { FAIL(); }).success);
 }
 
 TEST_F(Operations, StatusNamesWhatIsWrong) {

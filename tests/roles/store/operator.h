@@ -18,6 +18,7 @@ class Operator {
   }
   ~Operator() { host_.kill(); }
 
+  store::Session& session() { return session_; }
   const store::Session& session() const { return session_; }
 
  private:

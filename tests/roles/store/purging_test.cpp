@@ -22,7 +22,7 @@ class Purging : public RocksDiskTest {
     append_entry(entries, encode_key(key), encode_value(record));
     return merge(entries).has_value();
   }
-  bool erase() { return write(erasure_key(kName), erasure_above({record(1)})); }
+  bool erase() { return write(erasure_key(kName), erasure_at(2)); }
   bool files_name_the_student() const {
     return std::ranges::any_of(fs::directory_iterator(folder.path()), [](const auto& file) {
       try {

@@ -75,7 +75,7 @@ class RocksDiskTest : public ::testing::Test {
   }
   std::optional<PositionRecord> read(std::size_t number) {
     const std::optional<std::string> values = merge(entry(number, kAbsent));
-    return values ? decode_value(value_at(*values)) : std::nullopt;
+    return values ? decode_value(parse_value(*values).value()) : std::nullopt;
   }
 
   local::ScratchFolder folder;

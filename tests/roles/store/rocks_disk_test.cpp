@@ -49,32 +49,11 @@ TEST_F(RocksDiskTest, AgreesWithAMapThroughMergesDiscardsAndRestarts) {
   EXPECT_EQ(scanned, expected);
 }
 
-TEST_F(RocksDiskTest, ScansItsErasuresPageByPage) {
-  std::set<std::string> erased;
-  std::string entries;
-  for (std::size_t number = 0; number < 5; ++number) {
-    const std::string erasure = encode_key(erasure_key(key(number).student));
-    erased.insert(erasure);
-    append_entry(entries, erasure, encode_value(erasure_above({})));
-    entries += entry(100 + number, encode_value(record(1)));
-  }
-  ASSERT_TRUE(merge(entries));
-  std::vector<std::string> scanned;
-  for (KeyRange left = kEverything; !left.empty();) {
-    const Page page =
-        await<std::optional<Page>>([&](auto done) { disk->scan_erasures(left, 1, done); }).value();
-    ASSERT_EQ(unpack_trusted(page.entries).size(), 1);
-    scanned.emplace_back(unpack_trusted(page.entries).front().key);
-    left.from = page.end;
-  }
-  EXPECT_THAT(scanned, ::testing::ElementsAreArray(erased));
-}
-
 TEST_F(RocksDiskTest, AnErasureThatIsDiscardedCoversNothingAndTheOthersStillDo) {
   std::string erasures;
   for (const std::size_t number : {1, 2}) {
     append_entry(erasures, encode_key(erasure_key(key(number).student)),
-                 encode_value(erasure_above({record(1)})));
+                 encode_value(erasure_at(2)));
   }
   ASSERT_TRUE(merge(erasures));
   const Slot slot = slot_for(key(1).student);

@@ -92,7 +92,7 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
       const store::Value held = found == contents.entries.end()
                                     ? store::kAbsent
                                     : forgetting().kept(entry.key, found->second);
-      const store::Value sent = forgetting().accepted(entry.key, held, entry.value);
+      const store::Value sent = store::Forgetting::accepted(held, entry.value);
       const store::Value newest = store::merged(held, forgetting().kept(entry.key, sent));
       if (newest != held && !works(!full)) {
         values.reset();
@@ -144,19 +144,6 @@ void SimulatedDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   host_.post(draw_latency() / 4, [=, page = std::move(page), done = std::move(done)](Time now) {
     done(now, readable ? std::optional(page) : std::nullopt);
   });
-}
-
-void SimulatedDisk::scan_erasures(KeyRange range, std::size_t max_bytes, Scanned done) {
-  store::Page page;
-  auto next = contents.entries.lower_bound(range.from);
-  const auto end = contents.entries.lower_bound(range.to);
-  for (; next != end && page.entries.size() < max_bytes; ++next) {
-    if (store::is_erasure(next->first))
-      store::append_entry(page.entries, next->first, next->second);
-  }
-  page.end = next == end ? range.to : next->first;
-  host_.post(latency / 4,
-             [page = std::move(page), done = std::move(done)](Time now) { done(now, page); });
 }
 
 void SimulatedDisk::read_changes(std::optional<store::Mark> from, std::size_t max_bytes,
