@@ -82,7 +82,9 @@ TEST_F(Http, ALecturesStartGivesItsRouteAndTheStudentsOwnPosition) {
   save({{"ada", 1234}});
   const json start = json::parse(get(edge(), "/v1/lectures/7/start", token_for({"ada"})).body);
   EXPECT_EQ(start.at("position"), 1234);
-  EXPECT_GT(start.at("version"), 0);
+  ASSERT_EQ(start.at("places").size(), 1);
+  EXPECT_EQ(start["places"][0].at("frame"), 1234);
+  EXPECT_NEAR(start["places"][0].at("time").get<double>(), start.at("time").get<double>(), 60);
   EXPECT_NEAR(start.at("time").get<double>(), static_cast<double>(std::time(nullptr)), 60);
   EXPECT_EQ(start.at("route").at("bands").at(0).at("edges").at(0), edge());
 

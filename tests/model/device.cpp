@@ -34,7 +34,7 @@ void Device::dial(const Address& edge, wire::Play play) {
 
 void Device::press() {
   playing_ = true;
-  saver_.value().press();
+  saver_.value().press(host_.now());
 }
 
 void Device::pause() {
@@ -50,7 +50,6 @@ void Device::save(Frame position) {
 }
 
 void Device::hold_foreign_ticket(std::uint64_t epoch) {
-  ledger_.on_foreign_ticket();
   if (admitted())
     saver_.value().on_saved(
         host_.now(),
@@ -69,28 +68,33 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   const wire::EdgeMessage message = wire::decode_edge_message(text).value();
   Link& from = links_.at(link);
   const auto* saved = std::get_if<wire::Saved>(&message);
-  if (saved != nullptr) ledger_.on_saved(from.viewing, *saved);
-  const auto* ticket = std::get_if<wire::Ticket>(&message);
-  if (ticket != nullptr) ledger_.on_told(from.viewing, ticket->position);
+  if (saved != nullptr) {
+    ledger_.on_stored(from.viewing, saved->sequence, /*first=*/true);
+    ledger_.on_told(saved->places);
+  }
   const auto* unsaved = std::get_if<wire::Unsaved>(&message);
-  if (unsaved != nullptr) ledger_.on_told(from.viewing, unsaved->position);
+  if (unsaved != nullptr && unsaved->kept) {
+    ledger_.on_stored(from.viewing, unsaved->sequence, /*first=*/false);
+    ledger_.on_told(unsaved->places);
+  }
   const auto* admitted = std::get_if<wire::Admitted>(&message);
+  if (admitted != nullptr) from.viewing = admitted->viewing;
   if (admitted != nullptr && admitted->frame != 0) {
-    ledger_.on_told(admitted->viewing, admitted->frame);
+    ledger_.on_continued(admitted->viewing, admitted->frame);
   }
   if (from.sitting != sitting_) return;
   player::Saver& saver = saver_.value();
   if (saved != nullptr) saver.on_saved(now, *saved);
   if (saved != nullptr && saved->sequence >= acknowledged_.sequence) acknowledged_ = *saved;
-  if (ticket != nullptr) saver.on_ticket(now, *ticket);
+  if (const auto* ticket = std::get_if<wire::Ticket>(&message)) saver.on_ticket(now, *ticket);
   if (unsaved != nullptr) {
     saver.on_unsaved(now, *unsaved);
     if (unsaved->reason == wire::UnsavedReason::kSuperseded) ++times_superseded_;
   }
   if (admitted == nullptr || link != link_) return;
-  from.viewing = viewing_ = context_.device.id = admitted->viewing;
+  if (viewing_ == 0) saver.begin_at(admitted->frame);
+  viewing_ = context_.device.id = admitted->viewing;
   link_ready_ = true;
-  saver.on_stored(admitted->version);
   saver.on_link_changed(now);
 }
 

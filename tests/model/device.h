@@ -29,6 +29,7 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   Host& host() { return host_; }
   bool admitted() const { return viewing_ != 0; }
   bool connected() const { return admitted() && link_ready_; }
+  Frame saved_first() const { return acknowledged_.position; }
   bool playing() const { return playing_; }
   const player::Saver& saver() const { return saver_.value(); }
   std::uint64_t times_superseded() const { return times_superseded_; }

@@ -10,55 +10,45 @@
 
 namespace convoy::testing {
 
-// All that one student's devices sent and heard, and all that edges wrote for them. It judges the
-// rule of docs/positions.md over every pair of a write and an acknowledgement, so a wrong write
-// counts even if it was lost or hidden. A save under a ticket that no edge took for this record
-// must never be read. A viewing must also have been offered the place that it displaces. Times are
-// counts of events.
+// All that one student's devices sent and heard. It judges each of the store's answers by the two
+// rules of docs/positions.md. No two saves name one frame, and times are counts of events.
 class Ledger {
  public:
-  // From then on an edge may send a save under a ticket that nobody took.
-  void on_foreign_ticket() { foreign_tickets_ = true; }
+  // What had been acknowledged when an operation began.
+  struct Floor {
+    std::map<std::uint64_t, std::uint64_t> stored;  // Each viewing's highest sequence.
+    std::map<std::uint64_t, std::uint64_t> first;   // When its latest save that was first was sent.
+  };
+
   void on_playing(std::uint64_t viewing) { last_played_[viewing] = ++clock_; }
+  // An edge has begun the viewing at a stored place.
+  void on_continued(std::uint64_t viewing, Frame frame);
   void on_sent(std::uint64_t viewing, const wire::Save& save);
-  void on_saved(std::uint64_t viewing, const wire::Saved& saved);
-  // An edge has named this place to the viewing.
-  void on_told(std::uint64_t viewing, std::optional<Frame> place);
+  void on_stored(std::uint64_t viewing, std::uint64_t sequence, bool first);
+  void on_told(const std::vector<wire::KeptPlace>& places);
   void on_write(const PositionRecord& record);
-  // A read must give at least what this gave when the read began.
-  PositionVersion highest_acknowledged() const { return highest_; }
-  void on_read(const PositionVersion& floor, const std::optional<PositionRecord>& record);
+  const Floor& floor() const { return floor_; }
+  void on_answer(const Floor& floor, const PositionRecord& record);
   void complain(std::string problem) { problems_.push_back(std::move(problem)); }
 
-  std::size_t acknowledgements() const { return acknowledged_.size(); }
-  // Acknowledged saves that another viewing wrote over.
+  std::size_t acknowledgements() const { return acknowledgements_; }
+  std::size_t kept() const { return kept_; }
+  // How often another viewing became first.
   std::size_t takeovers() const { return takeovers_; }
-  std::vector<std::string> judge();
+  const std::vector<std::string>& problems() const { return problems_; }
 
  private:
-  struct Sent {
-    Frame position = 0;
-    std::uint64_t first_sent = 0;
-    std::uint64_t last_played = 0;  // Before it was last sent.
-  };
-  struct Write {
-    PositionVersion version;
-    std::uint64_t last_played = 0;
-    PositionVersion offered;
-  };
-
-  const Sent* find(std::uint64_t viewing, std::uint64_t sequence, Frame position);
-
   std::uint64_t clock_ = 0;
+  Floor floor_;
   std::map<std::uint64_t, std::uint64_t> last_played_;
-  std::map<std::pair<std::uint64_t, std::uint64_t>, Sent> sent_;
-  std::set<Ticket> tickets_;
-  bool foreign_tickets_ = false;
-  std::vector<Write> writes_;
-  std::map<Frame, PositionVersion> written_as_;       // The highest. No two saves name one frame.
-  std::map<std::uint64_t, PositionVersion> offered_;  // The highest save that a viewing was shown.
-  std::map<PositionVersion, std::uint64_t> acknowledged_;  // With when each was first sent.
-  PositionVersion highest_;
+  std::map<Frame, std::set<std::pair<std::uint64_t, std::uint64_t>>> saves_of_;  // Viewing, sequence.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> first_sent_;
+  // Each viewing's highest sequence that may be gone: somebody continued from it, or a full list
+  // left it out.
+  std::map<std::uint64_t, std::uint64_t> excused_;
+  std::uint64_t last_first_ = 0;
+  std::size_t acknowledgements_ = 0;
+  std::size_t kept_ = 0;
   std::size_t takeovers_ = 0;
   std::vector<std::string> problems_;
 };

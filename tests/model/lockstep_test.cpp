@@ -1,11 +1,11 @@
 // Writers of one record whose requests always share a batch, as on one edge.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
 #include <utility>
 
+#include "roles/edge/bench.h"
 #include "roles/edge/position_writer.h"
 
 namespace convoy::testing {
@@ -15,29 +15,33 @@ namespace {
 class BatchingStore : public PositionStore {
  public:
   void read(Time now, const PositionKey& key, Time, Callback done) override {
-    write(now, key, ticket_alone({}), std::move(done));
+    write(now, key, PositionRecord(), std::move(done));
   }
-  void write(Time, const PositionKey&, const PositionRecord& record, Callback done) override {
-    batch_.emplace_back(record, std::move(done));
+  void write(Time, const PositionKey&, const store::Written& written, Callback done) override {
+    batch_.emplace_back(written, std::move(done));
   }
 
   void run(int batches) {
     for (; batches > 0; --batches) {
       const auto batch = std::exchange(batch_, {});
-      for (const auto& [sent, done] : batch) {
-        held_ = merged(held_, accepted(held_, sent).value_or(held_));
-      }
+      for (const auto& [sent, done] : batch) merge_into(held_, sent);
       for (const auto& [sent, done] : batch) done({}, {.quorum = true, .record = held_});
     }
   }
 
+  std::shared_ptr<PositionWriter> writer(std::uint64_t viewing, PositionWriter::Answer answer) {
+    return std::make_shared<PositionWriter>(Time(), *this, random_, PositionKey{"ana", 7}, viewing,
+                                            std::move(answer));
+  }
+
  private:
-  std::vector<std::pair<PositionRecord, Callback>> batch_;
-  PositionRecord held_ = ticket_alone({});
+  Random random_;
+  std::vector<std::pair<store::Written, Callback>> batch_;
+  std::optional<PositionRecord> held_;
 };
 
-// Each holds a void ticket. With one viewing they are its old connection and its new one.
-TEST(Lockstep, TwoWritersThatRenewTogetherAreSoonBothAnswered) {
+// Neither has a place. With one viewing they are its old connection and its new one.
+TEST(Lockstep, TwoWritersThatReviseTogetherAreSoonBothAnswered) {
   for (const auto& [first, second] : {std::pair(1, 2), std::pair(2, 1), std::pair(1, 1)}) {
     for (int lead = 0; lead < 5; ++lead) {
       SCOPED_TRACE(::testing::Message() << first << ' ' << second << ' ' << lead);
@@ -45,8 +49,7 @@ TEST(Lockstep, TwoWritersThatRenewTogetherAreSoonBothAnswered) {
       std::vector<wire::EdgeMessage> answers;
       std::uint64_t sequence = 0;
       const auto save = [&](std::uint64_t viewing) {
-        std::make_shared<PositionWriter>(
-            store, PositionKey{"ana", 7}, viewing,
+        store.writer(viewing,
             [&](Time, const wire::EdgeMessage& answer) { answers.push_back(answer); })
             ->save({}, {.sequence = ++sequence, .position = 100, .epoch = 5});
       };
@@ -60,7 +63,7 @@ TEST(Lockstep, TwoWritersThatRenewTogetherAreSoonBothAnswered) {
         if (std::holds_alternative<wire::Saved>(answer)) {
           ++saved;
         } else {
-          EXPECT_EQ(std::get<wire::Unsaved>(answer).reason, wire::UnsavedReason::kSuperseded);
+          EXPECT_TRUE(std::get<wire::Unsaved>(answer).kept);
         }
       }
       EXPECT_GE(saved, first == second ? 2 : 1);
@@ -71,13 +74,12 @@ TEST(Lockstep, TwoWritersThatRenewTogetherAreSoonBothAnswered) {
 // It plays on, so it takes up each offer of a ticket.
 class Tab {
  public:
-  Tab(PositionStore& store, std::uint64_t viewing)
-      : writer_(std::make_shared<PositionWriter>(
-            store, PositionKey{"ana", 7}, viewing,
+  Tab(BatchingStore& store, std::uint64_t viewing)
+      : writer_(store.writer(viewing,
             [this](Time, const wire::EdgeMessage& answer) { note(answer); })) {}
 
   void start() {
-    writer_->on_admitted({}, {}, 0);
+    writer_->on_admitted({.frame = 0}, {});
     save(0);
   }
   void take_up_offer() {
@@ -123,10 +125,10 @@ std::string outcomes_of_two_tabs(int batches_apart) {
   return first.outcome() + " " + second.outcome();
 }
 
-TEST(KnownBug, TwoTabsThatStartTogetherAreToldNoQuorumByAHealthyStore) {
-  EXPECT_EQ(outcomes_of_two_tabs(/*batches_apart=*/10), "saved saved");
-  const std::string together = outcomes_of_two_tabs(/*batches_apart=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(together, "saved saved"), "no_quorum");
+TEST(Lockstep, TwoTabsThatStartTogetherAreBothSaved) {
+  for (int apart = 0; apart <= 10; ++apart) {
+    EXPECT_EQ(outcomes_of_two_tabs(apart), "saved saved") << apart;
+  }
 }
 
 }  // namespace

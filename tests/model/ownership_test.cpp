@@ -19,12 +19,22 @@ namespace convoy::testing {
 namespace {
 
 constexpr int kSteps = 60;
-const std::vector<Address> kReplicas{"r0", "r1", "r2"};
+const std::vector<Address> kReplicas{"r0", "r1", "r2", "r3", "r4"};
 
-// An edge process, whose reads and writes the ledger sees.
+// Each breaks the store's side of the rules, as an edge sees it.
+enum class Bug : std::uint8_t { kNone, kHideReservations, kForgetKeptPlaces };
+
+struct Conditions {
+  bool foreign_tickets = false;
+  Bug bug = Bug::kNone;
+  int devices = 0;  // 0 draws a number.
+};
+
+// An edge process, whose answers from the store the ledger sees.
 class Site : private PositionStore {
  public:
-  Site(Host& host, Ledger& ledger) : host(host), ledger_(ledger) {}
+  Site(Host& host, Ledger& ledger, Duration clock_error, Bug bug)
+      : host(host), ledger_(ledger), clock_error_(clock_error), bug_(bug) {}
 
   void restart(std::uint32_t seed) {
     host.kill();
@@ -38,24 +48,40 @@ class Site : private PositionStore {
   }
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
-    client_.value().read(now, key, deadline,
-                         [this, floor = ledger_.highest_acknowledged(), done = std::move(done)](
-                             Time then, const Result& result) {
-                           if (result.quorum) ledger_.on_read(floor, result.record);
-                           done(then, result);
-                         });
+    client_.value().read(now, key, deadline, judged(std::move(done)));
   }
 
   Host& host;
 
  private:
-  void write(Time now, const PositionKey& key, const PositionRecord& record,
+  void write(Time now, const PositionKey& key, const store::Written& written,
              Callback done) override {
-    ledger_.on_write(record);
-    client_.value().write(now, key, record, std::move(done));
+    if (const auto* record = std::get_if<PositionRecord>(&written)) ledger_.on_write(*record);
+    const bool update = std::holds_alternative<PlaceUpdate>(written);
+    client_.value().write(now, key, written,
+                          judged([=, this, done = std::move(done)](Time then, Result result) {
+                            if (result.record) plant_bug(*result.record, update);
+                            done(then, result);
+                          }));
+  }
+  WallTime clock(Time now, const PositionKey&) const override {
+    return (480'000h + clock_error_ + now.time_since_epoch()) / 1us;
+  }
+
+  Callback judged(Callback done) {
+    return [this, floor = ledger_.floor(), done = std::move(done)](Time now, const Result& result) {
+      if (result.quorum) ledger_.on_answer(floor, result.record.value_or(PositionRecord()));
+      done(now, result);
+    };
+  }
+  void plant_bug(PositionRecord& answer, bool to_update) const {
+    if (bug_ == Bug::kHideReservations && to_update) answer.reserved = answer.revision;
+    if (bug_ == Bug::kForgetKeptPlaces && answer.places.size() > 2) answer.places.pop_back();
   }
 
   Ledger& ledger_;
+  Duration clock_error_;
+  Bug bug_;
   SyntheticLibrary library_;
   FakeDirectory directory_;
   std::optional<store::StoreClient> client_;
@@ -65,20 +91,22 @@ class Site : private PositionStore {
 struct Totals {
   std::uint64_t acknowledgements = 0;
   std::uint64_t takeovers = 0;
-  std::uint64_t superseded = 0;
+  std::uint64_t kept = 0;
   std::vector<std::string> problems;
 };
 
 class Race {
  public:
-  Race(std::uint32_t seed, bool foreign_tickets, int devices = 0)
-      : seed_(seed), foreign_tickets_(foreign_tickets), world_(seed), random_(seed) {
+  Race(std::uint32_t seed, Conditions conditions)
+      : seed_(seed), foreign_tickets_(conditions.foreign_tickets), world_(seed), random_(seed) {
     for (const Address& address : kReplicas) {
       replicas_.emplace_back(world_, address, std::vector(1, kReplicas));
     }
     for (const char* name : {"e0", "e1", "e2"}) {
-      sites_.emplace_back(world_.host(name), ledger_).restart(random_());
+      const auto clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
+      sites_.emplace_back(world_.host(name), ledger_, clock_error, conditions.bug).restart(random_());
     }
+    const int devices = conditions.devices;
     for (int count = devices != 0 ? devices : any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
       devices_.emplace_back(world_.host(fmt::format("d{}", count)), ledger_, random_());
     }
@@ -98,13 +126,13 @@ class Race {
       ledger_.complain("a student's only device was superseded");
     }
     let_one_device_play_on();
-    for (const std::string& problem : ledger_.judge()) {
+    for (const std::string& problem : ledger_.problems()) {
       totals.problems.push_back(fmt::format("seed {}: {}", seed_, problem));
       break;
     }
     totals.acknowledgements += ledger_.acknowledgements();
     totals.takeovers += ledger_.takeovers();
-    for (const Device& device : devices_) totals.superseded += device.times_superseded();
+    totals.kept += ledger_.kept();
   }
 
   // With no fault, two devices start `apart` on a lecture that a third has saved.
@@ -115,7 +143,7 @@ class Race {
       device.start(edge, /*reloaded=*/false, /*continues=*/false);
       device.save(++last_position_);
     };
-    const auto is_saved = [](Device& device) { return device.saver().acknowledged().has_value(); };
+    const auto is_saved = [](Device& device) { return device.saved_first() != 0; };
     play(devices_[0], "e0");
     ASSERT_TRUE(run_until([&] { return is_saved(devices_[0]); }));
     devices_[0].pause();
@@ -125,7 +153,7 @@ class Race {
     const Time began = world_.now();
     run_until([&] { return is_saved(devices_[1]) && is_saved(devices_[2]); });
     EXPECT_LT((world_.now() - began) / 1ms, (14 * distance + 300ms) / 1ms);
-    EXPECT_EQ(ledger_.judge(), std::vector<std::string>());
+    EXPECT_EQ(ledger_.problems(), std::vector<std::string>());
   }
 
  private:
@@ -199,9 +227,11 @@ class Race {
         return replica.start();
       default:
         if (!all_serve()) return;
-        replica.stop();
-        replica.disk().contents = {};
-        return replica.start();
+        for (SimulatedStoreNode* lost : {&replica, &pick(replicas_)}) {
+          lost->stop();
+          lost->disk().contents = {};
+          lost->start();
+        }
     }
   }
 
@@ -220,7 +250,7 @@ class Race {
       lone.start(any_edge(), /*reloaded=*/false, /*continues=*/false);
     }
     lone.save(++last_position_);
-    if (!run_until([&] { return lone.saver().acknowledged() == last_position_; })) {
+    if (!run_until([&] { return lone.saved_first() == last_position_; })) {
       return ledger_.complain("the only device that plays was never acknowledged");
     }
     world_.run_for(50ms);
@@ -255,30 +285,41 @@ std::uint32_t setting(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
-void run_races(bool foreign_tickets) {
+void run_races(Conditions conditions) {
   spdlog::set_level(spdlog::level::off);
   const std::uint32_t first = setting("CONVOY_MODEL_FIRST_SEED", 0);
   const std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", 1000);
   Totals totals;
-  for (std::uint32_t seed = first; seed < first + seeds; ++seed)
-    Race(seed, foreign_tickets).run(totals);
-  fmt::print("{} seeds: {} failed, {} saves acknowledged, {} takeovers, {} told superseded\n",
-             seeds, totals.problems.size(), totals.acknowledgements, totals.takeovers,
-             totals.superseded);
+  for (std::uint32_t seed = first; seed < first + seeds; ++seed) Race(seed, conditions).run(totals);
+  fmt::print("{} seeds: {} failed, {} saves were first and {} kept, {} takeovers\n", seeds,
+             totals.problems.size(), totals.acknowledgements, totals.kept, totals.takeovers);
   EXPECT_THAT(totals.problems, ::testing::IsEmpty());
   // A rule that always gave way would lose nothing either.
   EXPECT_GE(totals.takeovers, seeds / 2);
+  EXPECT_GE(totals.kept, seeds / 2);
 }
 
-TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races(false); }
+TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races({}); }
 
-TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races(true); }
+TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races({.foreign_tickets = true}); }
+
+TEST(Ownership, PlantedBugsLoseAPlace) {
+  spdlog::set_level(spdlog::level::off);
+  for (const Bug bug : {Bug::kHideReservations, Bug::kForgetKeptPlaces}) {
+    Totals totals;
+    for (std::uint32_t seed = 0; seed < 2000 && totals.problems.empty(); ++seed) {
+      Race(seed, {.bug = bug, .devices = 3}).run(totals);
+    }
+    ASSERT_THAT(totals.problems, ::testing::ElementsAre(::testing::HasSubstr("is lost")));
+    fmt::print("caught by {}\n", totals.problems[0]);
+  }
+}
 
 TEST(Ownership, TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips) {
   for (std::uint32_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
     const Duration distance = seed / 100 * 25ms;
-    Race(seed, /*foreign_tickets=*/false, /*devices=*/3)
+    Race(seed, {.devices = 3})
         .expect_both_to_be_saved(distance, seed % 50 * distance / 25, seed % 100 < 50);
   }
 }

@@ -10,6 +10,8 @@ namespace {
 
 // A ticket is a random step above the player's epoch, which tells it from another edge's.
 constexpr std::uint64_t kLongestStep = 4096;
+// So an epoch may be a little later than the moment at which its viewing became first.
+constexpr std::uint64_t kAllSteps = 256 * kLongestStep;
 
 bool is_first(std::uint64_t viewing, const Places& places) {
   return !places.empty() && places.front().viewing == viewing;
@@ -137,7 +139,7 @@ bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) con
 // time to before the viewing became first.
 bool PositionWriter::follows(Time now, const Place& place) const {
   if (in_hand_.epoch == offer_ && overtakes_ == place) return true;
-  return place.time < in_hand_.epoch &&
+  return place.time + kAllSteps < in_hand_.epoch &&
          in_hand_.epoch < least_generation(now, store_.clock(now, key_), known_);
 }
 

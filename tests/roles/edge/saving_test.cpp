@@ -1,7 +1,13 @@
+#include <gmock/gmock.h>
+
 #include "roles/edge/bench.h"
 
 namespace convoy::testing {
 namespace {
+
+using ::testing::ElementsAre;
+
+const PositionKey kAna{"ana", 7};
 
 class Saving : public EdgeBench {
  protected:
@@ -69,6 +75,27 @@ class Saving : public EdgeBench {
     world.run_for(100ms);
     return client.frames.at(0).frame;
   }
+  std::vector<Frame> places() {
+    std::vector<Frame> frames;
+    for (const Place& place : store.records.at(kAna).value().shown()) frames.push_back(place.frame);
+    return frames;
+  }
+  void erase() { merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna))); }
+  void send(Client& client, wire::Save save) {
+    save.sequence = ++client.sequence;
+    client.send(save);
+    world.run_for(1s);
+  }
+  // A new page, which plays on for a second from the first place or from `frame`.
+  void reload(std::optional<Frame> frame, std::uint32_t browser) {
+    Client& page = play(frame, "ana");
+    world.run_for(100ms);
+    wire::Save save{.position = page.frames.at(0).frame + 25, .claim = true, .client = browser};
+    send(page, save);
+    if (!page.told<wire::Saved>().empty()) return;
+    save.epoch = page.told<wire::Ticket>().at(0).epoch;
+    send(page, save);
+  }
 
  private:
   std::map<const Client*, std::uint64_t> epochs_;
@@ -88,12 +115,64 @@ TEST_F(Saving, AFinishedLectureStartsOver) {
   EXPECT_EQ(continues_at(), 0U);
 }
 
-TEST_F(Saving, ASecondDeviceSupersedesTheFirstWhichIsToldWhereItIs) {
-  Client& first = watch_and_save(100);
-  watch_and_save(900);
-  save(first, 200);
-  expect_superseded_by(first, 900);
-  EXPECT_EQ(continues_at(), 900U);
+TEST_F(Saving, ASupersededDeviceKeepsItsOwnPlaceAndEachLearnsWhereTheOtherIs) {
+  Client& laptop = watch_and_save(100);
+  Client& phone = watch_and_save(900);
+  save(phone, 3775);
+  save(laptop, 200);
+  expect_superseded_by(laptop, 3775);
+  EXPECT_TRUE(laptop.told<wire::Unsaved>().back().kept);
+  EXPECT_EQ(laptop.told<wire::Unsaved>().back().places.at(0).frame, 3775U);
+  save(phone, 3900);
+  const std::vector<wire::KeptPlace> others = phone.told<wire::Saved>().back().places;
+  ASSERT_EQ(others.size(), 1U);
+  EXPECT_EQ(others[0].frame, 200U);
+  EXPECT_EQ(others[0].viewing, id_of(laptop));
+  EXPECT_THAT(places(), ElementsAre(3900, 200));
+  EXPECT_EQ(continues_at(), 3900U);
+}
+
+TEST_F(Saving, FourPlacesAreKeptAndTheLatestIsFirst) {
+  for (const Frame position : {100, 500, 200, 400, 300}) watch_and_save(position);
+  EXPECT_THAT(places(), ElementsAre(300, 400, 200, 500));
+}
+
+TEST_F(Saving, TenReloadsPushOutNoOtherDevicesPlace) {
+  watch_and_save(9000);
+  watch_and_save(100);
+  for (int turn = 0; turn < 10; ++turn) reload(std::nullopt, 0);
+  EXPECT_THAT(places(), ElementsAre(350, 9000));
+  for (Frame turn = 0; turn < 10; ++turn) reload(1000 + 100 * turn, /*browser=*/77);
+  EXPECT_THAT(places(), ElementsAre(1925, 1825, 350, 9000));
+}
+
+TEST_F(Saving, NorDoThoseOfOneLinkInAPlayerThatNamesNoClient) {
+  watch_and_save(9000);
+  for (int turn = 0; turn < 10; ++turn) reload(3000, 0);
+  EXPECT_THAT(places(), ElementsAre(3025, 3025, 3025, 9000));
+}
+
+TEST_F(Saving, ContinuingFromAKeptPlaceReplacesItAndKeepsTheWayBack) {
+  watch_and_save(9000);
+  watch_and_save(100);
+  reload(9000, 0);
+  EXPECT_THAT(places(), ElementsAre(9025, 100));
+}
+
+TEST_F(Saving, ADeviceWhosePlaceWasContinuedFromGetsAnotherIfItPlaysOn) {
+  Client& laptop = watch_and_save(100);
+  reload(std::nullopt, 0);
+  EXPECT_THAT(places(), ElementsAre(125));
+  save(laptop, 700);
+  expect_superseded_by(laptop, 125);
+  EXPECT_THAT(places(), ElementsAre(125, 700));
+}
+
+TEST_F(Saving, WatchingAgainReplacesTheFinishedPlace) {
+  watch_and_save(5000).save(kSyntheticFrames);
+  world.run_for(100ms);
+  reload(std::nullopt, 0);
+  EXPECT_THAT(places(), ElementsAre(25));
 }
 
 TEST_F(Saving, OfTwoStartsTheLaterWinsWhicheverSavesFirst) {
@@ -177,35 +256,31 @@ TEST_F(Saving, AViewingThatBeganInAnOutageTakesThePositionIfItStillPlays) {
   EXPECT_EQ(continues_at(), 30U);
 }
 
-TEST_F(Saving, AViewingThatBeganInAnOutageAndHasStoppedIsToldInstead) {
+TEST_F(Saving, APauseWithinAnOutageIsKeptBehindTheStoredPlace) {
   Client& first = start_in_an_outage(100);
   first.send(wire::Halt{});
   watch_and_save(900);
   save(first, 200);
   expect_superseded_by(first, 900);
   Client& for_saving = reconnect(first, /*feed=*/false);
-  save(for_saving, 200);
+  save(for_saving, 210);
   expect_superseded_by(for_saving, 900);
-  EXPECT_EQ(continues_at(), 900U);
+  EXPECT_THAT(places(), ElementsAre(900, 210));
 }
 
-TEST_F(Saving, AStoppedViewingReplacesTheSaveThatItNamesAndNoLaterOneOfTheSameFrame) {
+TEST_F(Saving, AStoppedViewingReplacesThePlaceThatItContinuedFromUnlessThatHasMoved) {
   Client& phone = watch_and_save(100);
-  const auto pauses_at = [&](Client& client, Frame position) {
-    const std::uint64_t version = client.told<wire::Admitted>().at(0).version;
-    client.send(wire::Save{.sequence = 1, .position = position, .replaces = version});
-    world.run_for(1s);
-  };
   Client& early = play(std::nullopt, "ana");
   world.run_for(100ms);
-  save(phone, 100);
+  save(phone, 150);
   Client& late = play(std::nullopt, "ana");
   world.run_for(100ms);
-  pauses_at(early, 500);
-  expect_superseded_by(early, 100);
-  pauses_at(late, 600);
-  EXPECT_EQ(late.told<wire::Saved>().size(), 1U);
-  EXPECT_EQ(continues_at(), 600U);
+  save(early, 500);
+  EXPECT_THAT(places(), ElementsAre(150, 500));
+  Client& elsewhere = reconnect(late, /*feed=*/false);
+  send(elsewhere, {.position = 600, .from = 150});
+  EXPECT_EQ(elsewhere.told<wire::Saved>().size(), 1U);
+  EXPECT_THAT(places(), ElementsAre(600, 500));
 }
 
 TEST_F(Saving, AViewingWithNoTicketIsToldTheRivalsLatestPositionEachTime) {
@@ -300,40 +375,58 @@ TEST_F(Saving, ASupersededPlayerTakesThePositionBackByClaimingIt) {
   expect_superseded_by(second, 200);
 }
 
-TEST_F(Saving, AnErasedPositionIsNotSavedAgainUntilPlayIsPressed) {
-  Client& client = watch_and_save(100);
-  auto& stored = store.records[{"ana", 7}];
-  merge_into(stored, tombstone_above(stored.value()));
-  save(client, 200);
-  expect_superseded_by(client, std::nullopt);
-  EXPECT_EQ(continues_at(), 0U);
-  watch_and_save(300);
-  EXPECT_EQ(continues_at(), 300U);
+TEST_F(Saving, AfterAnErasureNothingSavesUntilPlayIsPressed) {
+  Client& kept = watch_and_save(50);
+  Client& first = watch_and_save(100);
+  Client& unanswered = start_in_an_outage(70);
+  erase();
+  for (Client* client : {&kept, &first, &unanswered, &reconnect(first)}) {
+    save(*client, 200);
+    expect_superseded_by(*client, std::nullopt);
+    EXPECT_FALSE(client->told<wire::Unsaved>().back().kept);
+  }
+  EXPECT_THAT(places(), ElementsAre());
+  claim(kept, 300);
+  save(first, 400);
+  EXPECT_THAT(places(), ElementsAre(300));
 }
 
-// As 0.2.0 wrote it: an epoch and an id that each held a count of seconds.
-constexpr PositionRecord kOldRecord{{4'194'304'003, 4'503'603'821'674'502, 40}, 700};
+TEST_F(Saving, AClaimFromBeforeAnErasureSavesNothing) {
+  Client& client = watch(100);
+  world.run_for(1s);
+  erase();
+  world.run_for(10s);
+  send(client, {.position = 100, .claim = true, .pressed_ago = 100ms});
+  EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
+  EXPECT_THAT(places(), ElementsAre());
+}
 
-TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOutranked) {
-  store.records[{"ana", 7}] = kOldRecord;
-  Client& client = connect({.request = 1,
-                            .lecture = 7,
-                            .frame = 700,
-                            .reason = wire::PlayReason::kSeek,
-                            .viewing = kOldRecord.version.viewing},
-                           "ana");
-  client.sequence = kOldRecord.version.sequence;
+TEST_F(Saving, APauseWithinAnOutageIsSavedIfPlayWasPressedAfterTheErasure) {
+  erase();
+  world.run_for(60s);
+  Client& client = start_in_an_outage(900);
+  send(client, {.position = 950, .pressed_ago = 5s});
+  EXPECT_THAT(places(), ElementsAre(950));
+}
+
+TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOvertaken) {
+  const std::uint64_t epoch = 479'999h / 1us;
+  store.records[kAna] = {.places = {{77, 40, 700, epoch}}, .revision = {epoch, 1}};
+  Client& client =
+      connect({.lecture = 7, .frame = 700, .reason = wire::PlayReason::kSeek, .viewing = 77}, "ana");
   world.run_for(100ms);
-  save(client, 750, kOldRecord.version.epoch);
-  EXPECT_EQ(continues_at(), 750U);
+  client.send_text(R"({"type":"save","sequence":41,"position":750,"replaces":9,"epoch":)" +
+                   std::to_string(epoch) + "}");
+  world.run_for(100ms);
+  EXPECT_EQ(client.told<wire::Saved>().at(0).position, 750U);
+  client.sequence = 41;
   watch_and_save(20);
-  save(client, 800);
-  EXPECT_EQ(continues_at(), 20U);
+  save(client, 800, epoch);
+  EXPECT_THAT(places(), ElementsAre(20, 800));
 }
 
 TEST_F(Saving, AHugeEpochThatAnEarlierReleaseStoredLocksNobodyOut) {
-  store.clock = 480'000h;
-  store.records[{"ana", 7}] = {{wire::kLargestInteger / 2 + 9, 77, 1}, 5};
+  store.records[kAna] = {.places = {{77, 1, 5}}, .revision = {wire::kLargestInteger / 2 + 9, 1}};
   for (const Frame position : {100, 200}) {
     watch_and_save(position);
     EXPECT_EQ(continues_at(), position);
@@ -374,39 +467,41 @@ TEST_F(Saving, ALoneDeviceSavesOnWhenItsRecordIsLost) {
   EXPECT_EQ(continues_at(), 525U);
 }
 
-TEST_F(Saving, ATicketOfOneStudentDisplacesNothingOfAnothers) {
-  const PositionRecord bobs{{1, 77, 1}, 30'000};
-  store.records[{"bob", 7}] = bobs;
+TEST_F(Saving, ATicketOfOneStudentOvertakesNothingOfAnothers) {
+  store.records[{"bob", 7}] = {.places = {{77, 1, 30'000}}, .revision = {1, 1}};
   watch_and_save(100);
   const Client& ana = watch_and_save(50);
   Client& as_bob = connect(seek(ana, 0), "bob");
   world.run_for(100ms);
   save(as_bob, 50, ana.told<wire::Saved>().back().epoch);
   expect_superseded_by(as_bob, 30'000);
-  EXPECT_EQ(store.records.at({"bob", 7})->version, bobs.version);
 }
 
-TEST_F(Saving, ARestoredPlaceGivesWayToTheViewingThatHadDisplacedItAndToNoOtherStudents) {
-  store.clock = 480'000h;
-  const PositionRecord restored{{479'999h / 1us, 77, 1}, 1000, PositionRecord::Origin::kRestored};
+TEST_F(Saving, AfterALossTheViewingThatHadOvertakenAPlaceDoesSoAgain) {
   Client& tab = watch_and_save(30'000);
-  store.records[{"ana", 7}] = store.records[{"bob", 7}] = restored;
-  Client& as_bob = connect(seek(tab, 0), "bob");
-  world.run_for(100ms);
-  save(as_bob, 50, tab.told<wire::Saved>().back().epoch);
-  expect_superseded_by(as_bob, 1000);
+  const auto go_back_to_a_save_of = [&](Duration time) {
+    store.records[kAna] = {.places = {{77, 1, 1000, static_cast<WallTime>(time / 1us)}},
+                           .revision = {1, 1}};
+    store.intact_since = world.now();
+  };
+  go_back_to_a_save_of(store.started - 1h);
   save(reconnect(tab), 31'000);
-  EXPECT_EQ(continues_at(), 31'000U);
+  EXPECT_THAT(places(), ElementsAre(31'000, 1000));
+  go_back_to_a_save_of(store.started + world.now().time_since_epoch());
+  save(reconnect(tab), 32'000);
+  EXPECT_THAT(places(), ElementsAre(1000, 32'000));
 }
 
-TEST_F(Saving, ARestoredPlaceIsOfferedLikeAnyOtherAndOutrankedByItsEpochToo) {
-  Client& laptop = watch_and_save(500);
-  store.records[{"ana", 7}] = {{90, 77, 1}, 40'000, PositionRecord::Origin::kRestored};
-  save(laptop, 525);
-  expect_superseded_by(laptop, 40'000);
-  const Client& next = watch_and_save(100);
-  EXPECT_EQ(next.told<wire::Ticket>().at(0).position, 40'000U);
-  EXPECT_GT(next.told<wire::Saved>().at(0).epoch, 90U);
+TEST_F(Saving, ADiskFromBeforeALossNeverBeatsASaveMadeSince) {
+  Client& tab = watch_and_save(100);
+  const PositionRecord older = store.records.at(kAna).value();
+  watch_and_save(500);
+  const PositionRecord newer = store.records.at(kAna).value();
+  store.records[kAna] = older;
+  store.intact_since = world.now();
+  save(tab, 200);
+  merge_into(store.records[kAna], newer);
+  EXPECT_EQ(continues_at(), 200U);
 }
 
 TEST_F(Saving, NoEpochThatAPlayerMakesUpLocksTheStudentOut) {
@@ -424,61 +519,24 @@ TEST_F(Saving, NoEpochThatAPlayerMakesUpLocksTheStudentOut) {
 TEST_F(Saving, AnOfferNeverShowsAPlaceThatHasBeenErasedSinceTheStart) {
   watch_and_save(900);
   Client& client = watch(100);
-  auto& stored = store.records[{"ana", 7}];
-  merge_into(stored, tombstone_above(stored.value()));
+  erase();
   save(client, 100, 0, /*claim=*/true);
   EXPECT_EQ(client.told<wire::Ticket>().at(0).position, std::nullopt);
 }
 
-TEST_F(Saving, ASaveUnderATicketThatAnotherHasPassedIsNotStored) {
-  Client& first = watch_and_save(100);
-  Client& second = watch(900);
-  save(second, 900, 0, /*claim=*/true);
-  first.send(wire::Save{++first.sequence, 200, {}, first.told<wire::Saved>().at(0).epoch, true});
-  const int before = store.operations[{"ana", 7}];
-  while (store.operations[{"ana", 7}] < before + 2) world.run_for(100us);
-  EXPECT_EQ(store.records.at({"ana", 7})->place(), 100U);
-  // The second's save under its ticket overtakes the first's renewal.
-  const PositionVersion version{second.told<wire::Ticket>().at(0).epoch, id_of(second), 2};
-  merge_into(store.records[{"ana", 7}], PositionRecord{version, 900});
-  world.run_for(100ms);
-  EXPECT_EQ(first.told<wire::Ticket>().at(0).position, 900U);
-  EXPECT_EQ(continues_at(), 900U);
-}
-
-TEST_F(Saving, ATicketTellsTheTimeOfItsSavesToTenMinutes) {
-  store.clock = 480'000h;
+TEST_F(Saving, ASaveIsNotLostToAListThatWasBeingMadeWithoutIt) {
   Client& client = watch_and_save(100);
-  for (const auto& [passed, taken] : {std::pair(9min, 0min), {11min, 11min}, {-60min, 11min}}) {
-    store.clock = 480'000h + passed;
-    save(client, 200);
-    EXPECT_LT(client.told<wire::Saved>().back().epoch - (480'000h + taken) / 1us, 1U << 16);
-  }
-  EXPECT_EQ(client.told<wire::Saved>().size(), 4U);
+  PositionRecord next = store.records.at(kAna).value();
+  ++next.revision.counter;
+  next.reserved = next.revision;
+  merge_into(store.records[kAna], reservation(next.revision));
+  save(client, 200);
+  EXPECT_EQ(client.told<wire::Saved>().back().position, 200U);
+  merge_into(store.records[kAna], next);
+  EXPECT_EQ(continues_at(), 200U);
 }
 
-TEST_F(Saving, TicketsOfOneMomentAreNotAllRenewedInOneRoundOfSaves) {
-  store.clock = 480'000h;
-  std::map<Client*, std::uint64_t> epochs;
-  for (const std::uint64_t viewing : {1001, 2002, 3003}) {
-    Client& client =
-        connect({.lecture = 7, .frame = 0, .reason = wire::PlayReason::kSeek, .viewing = viewing},
-                "student" + std::to_string(viewing));
-    world.run_for(100ms);
-    claim(client, 100);
-    epochs[&client] = client.told<wire::Saved>().at(0).epoch;
-  }
-  for (store.clock += 9min; !epochs.empty(); store.clock += 5s) {
-    ASSERT_LT(store.clock, 480'000h + 11min);
-    const std::size_t renewed = std::erase_if(epochs, [this](const auto& entry) {
-      save(*entry.first, 200);
-      return entry.first->template told<wire::Saved>().back().epoch != entry.second;
-    });
-    EXPECT_LE(renewed, 1U);
-  }
-}
-
-TEST_F(Saving, AStartCostsATicketAndEachSaveOneWrite) {
+TEST_F(Saving, AFirstSaveCostsTwoWritesAndEachLaterOneOne) {
   const int& operations = store.operations[{"ana", 7}];
   Client& client = watch_and_save(100);
   EXPECT_EQ(operations, 2);
@@ -488,7 +546,7 @@ TEST_F(Saving, AStartCostsATicketAndEachSaveOneWrite) {
   EXPECT_EQ(operations, 4);
 }
 
-TEST_F(Saving, ASaveThatWaitsForTheStartsTicketIsRefusedWithIt) {
+TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {
   store.quorum = false;
   Client& client = watch(100);
   client.save(100);

@@ -1,0 +1,1 @@
+convoy_test(record convoy_positions)
