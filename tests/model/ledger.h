@@ -41,7 +41,8 @@ class Ledger {
   std::uint64_t clock_ = 0;
   Floor floor_;
   std::map<std::uint64_t, std::uint64_t> last_played_;
-  std::map<Frame, std::set<std::pair<std::uint64_t, std::uint64_t>>> saves_of_;  // Viewing, sequence.
+  std::map<Frame, std::set<std::pair<std::uint64_t, std::uint64_t>>>
+      saves_of_;  // Viewing, sequence.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> first_sent_;
   // Each viewing's highest sequence that may be gone: somebody continued from it, or a full list
   // left it out.

@@ -49,8 +49,9 @@ TEST(Lockstep, TwoWritersThatReviseTogetherAreSoonBothAnswered) {
       std::vector<wire::EdgeMessage> answers;
       std::uint64_t sequence = 0;
       const auto save = [&](std::uint64_t viewing) {
-        store.writer(viewing,
-            [&](Time, const wire::EdgeMessage& answer) { answers.push_back(answer); })
+        store
+            .writer(viewing,
+                    [&](Time, const wire::EdgeMessage& answer) { answers.push_back(answer); })
             ->save({}, {.sequence = ++sequence, .position = 100, .epoch = 5});
       };
       save(first);
@@ -76,7 +77,7 @@ class Tab {
  public:
   Tab(BatchingStore& store, std::uint64_t viewing)
       : writer_(store.writer(viewing,
-            [this](Time, const wire::EdgeMessage& answer) { note(answer); })) {}
+                             [this](Time, const wire::EdgeMessage& answer) { note(answer); })) {}
 
   void start() {
     writer_->on_admitted({.frame = 0}, {});

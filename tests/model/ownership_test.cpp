@@ -104,7 +104,8 @@ class Race {
     }
     for (const char* name : {"e0", "e1", "e2"}) {
       const auto clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
-      sites_.emplace_back(world_.host(name), ledger_, clock_error, conditions.bug).restart(random_());
+      sites_.emplace_back(world_.host(name), ledger_, clock_error, conditions.bug)
+          .restart(random_());
     }
     const int devices = conditions.devices;
     for (int count = devices != 0 ? devices : any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {

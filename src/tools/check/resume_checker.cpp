@@ -15,7 +15,7 @@ constexpr std::size_t kMostLastPlaces = 16;
 void ResumeChecker::on_play(Duration time, bool continues) {
   check_deadlines(time);
   ++viewing_;
-  superseded_ = false;
+  on_press();
   screen_.reset();
   played_unsaved_ = {};
   may_continue_from_.reset();
@@ -47,7 +47,7 @@ void ResumeChecker::on_played(Duration time, Frame frame, Duration length) {
   screen_ = frame + 1;
   frame_length_ = length;
   played_unsaved_ += length;
-  if (played_unsaved_ <= kSaveInterval + kLateness || superseded_) return;
+  if (played_unsaved_ <= kSaveInterval + kLateness || erased_) return;
   played_unsaved_ = {};
   witness_.suspicion(Promise::kResume, time, "5 s of play went by without a save of the position",
                      time - kRecoveryLimit, time);
@@ -57,7 +57,7 @@ void ResumeChecker::owe_save(Duration time, std::optional<Frame> position) {
   check_deadlines(time);
   const bool sent =
       !saves_.empty() && saves_.back().viewing == viewing_ && saves_.back().position == position;
-  if (sent || superseded_) return owed_.reset();
+  if (sent || erased_) return owed_.reset();
   owed_ = Owed{owed_ ? owed_->since : time, position};
 }
 
@@ -134,10 +134,12 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
 void ResumeChecker::on_superseded(Duration time, std::uint64_t sequence) {
   const auto refused = find_save(sequence);
   if (refused == saves_.end()) return;
-  for (Save& save : saves_) save.awaited = save.awaited && save.viewing != refused->viewing;
-  if (refused->viewing != viewing_ || superseded_) return;
-  superseded_ = true;
-  owed_.reset();
+  const bool erased = !refused->acknowledged;
+  for (Save& save : saves_) save.awaited &= !erased || save.viewing != refused->viewing;
+  if (refused->viewing != viewing_) return;
+  erased_ = erased;
+  if (erased) owed_.reset();
+  if (std::exchange(superseded_, true)) return;
   if (witness_.rules.other_devices) return;
   witness_.violation(Promise::kResume, time, "the student's newest viewing lost to an older one");
 }

@@ -17,8 +17,8 @@ class ResumeChecker {
   void on_played(Duration time, Frame frame, Duration length);
   // After a pause, seek or stop. With no `position`, any place on the screen from now on will do.
   void owe_save(Duration time, std::optional<Frame> position);
-  // A resume, or a seek or change of speed while playing, takes the position back.
-  void on_press() { superseded_ = false; }
+  // A resume takes the first place back.
+  void on_press() { superseded_ = erased_ = false; }
   void on_screen_moving();
   void on_rewound(Frame frame);
   // Saves of this position may go on after the next play.
@@ -29,11 +29,12 @@ class ResumeChecker {
   void on_save_sent(Duration time, std::uint64_t sequence, Frame position,
                     std::optional<Frame> stall);
   void on_saved(Duration time, std::uint64_t sequence, Frame position);
+  // It follows on_saved if the place is kept. Otherwise the student was erased.
   void on_superseded(Duration time, std::uint64_t sequence);
   void finish(Duration time) { check_deadlines(time); }
 
   std::optional<Frame> acknowledged(LectureId lecture) const;
-  // Another device owns the position, so this viewing has none to keep.
+  // Another device's place is first, so a recovery does not wait for this viewing's.
   bool superseded() const { return superseded_; }
 
  private:
@@ -67,6 +68,7 @@ class ResumeChecker {
   std::uint64_t last_sequence_ = 0;
   std::uint32_t viewing_ = 0;
   bool superseded_ = false;
+  bool erased_ = false;  // No save is owed.
 };
 
 }  // namespace convoy::check

@@ -44,7 +44,7 @@ void ViewerChecker::on_seek(Time now, Frame target) {
   resume_.on_viewing_began(time, std::nullopt, lecture_frames_);
   seek_unsaved_ = !paused_;
   if (paused_ && has_shown_) resume_.owe_save(time, place_to_save());
-  if (!paused_) on_press(time, "seek");
+  if (!paused_) starts_.owe_frame(time, "seek");
 }
 
 void ViewerChecker::on_pause(Time now) {
@@ -60,23 +60,19 @@ void ViewerChecker::on_pause(Time now) {
 void ViewerChecker::on_resume(Time now) {
   break_screen(now - start_);
   paused_ = false;
-  on_press(now - start_, "resume");
+  resume_.on_press();
+  starts_.owe_frame(now - start_, "resume");
 }
 
 void ViewerChecker::on_speed(Time now, SpeedPercent speed) {
   break_screen(now - start_);
   speed_ = speed;
-  if (!paused_) on_press(now - start_, "change of speed");
+  if (!paused_) starts_.owe_frame(now - start_, "change of speed");
 }
 
 void ViewerChecker::on_speed_deferred(Time /*now*/, SpeedPercent speed) {
   speed_ = speed;
   starts_.on_deferred();
-}
-
-void ViewerChecker::on_press(Duration time, const char* action) {
-  resume_.on_press();
-  starts_.owe_frame(time, action);
 }
 
 void ViewerChecker::on_stop(Time now) {

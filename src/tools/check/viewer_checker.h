@@ -70,7 +70,6 @@ class ViewerChecker final : public ViewerEvents {
 
   bool stalled(Duration time) const;
   void break_screen(Duration time);
-  void on_press(Duration time, const char* action);
   void start_screen(Duration time);
   void end_feed(Duration time);
   void end_viewing(Duration time);

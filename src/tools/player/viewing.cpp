@@ -36,6 +36,7 @@ void Viewing::pause(Time now) {
   context_.events.on_pause(now);
   connect_at_ = Time::min();
   paused_ = true;
+  saver_.release();
   move(now, position(), speed(), true);
 }
 
@@ -43,6 +44,7 @@ void Viewing::resume(Time now) {
   if (!paused_) return;
   context_.events.on_resume(now);
   paused_ = false;
+  saver_.press(now);
   move(now, position(), speed(), false);
 }
 
@@ -72,7 +74,6 @@ void Viewing::stop(Time now) {
 }
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
-  paused_ ? saver_.release() : saver_.press(now);
   end_meanwhile(now, speed);
   const bool optional = was_playing && (!jump_ || jump_->optional);
   // With nothing to fall back on, this request is the victim's only way to go on.

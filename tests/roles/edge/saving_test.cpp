@@ -412,8 +412,8 @@ TEST_F(Saving, APauseWithinAnOutageIsSavedIfPlayWasPressedAfterTheErasure) {
 TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOvertaken) {
   const std::uint64_t epoch = 479'999h / 1us;
   store.records[kAna] = {.places = {{77, 40, 700, epoch}}, .revision = {epoch, 1}};
-  Client& client =
-      connect({.lecture = 7, .frame = 700, .reason = wire::PlayReason::kSeek, .viewing = 77}, "ana");
+  Client& client = connect(
+      {.lecture = 7, .frame = 700, .reason = wire::PlayReason::kSeek, .viewing = 77}, "ana");
   world.run_for(100ms);
   client.send_text(R"({"type":"save","sequence":41,"position":750,"replaces":9,"epoch":)" +
                    std::to_string(epoch) + "}");

@@ -21,9 +21,11 @@ class History {
   std::size_t unfinished() const { return unfinished_; }
 
  private:
+  using Version = std::pair<Revision, std::uint64_t>;  // With the first place's sequence.
+
   struct Register {
-    std::map<PositionVersion, Frame> submitted;
-    std::optional<PositionVersion> newest_answer;
+    std::map<Version, std::optional<Frame>> submitted;
+    std::optional<Version> newest_answer;
   };
 
   std::map<PositionKey, Register> registers_;

@@ -32,19 +32,19 @@ TEST(Replication, AWriteWhoseAnswersWaitUnreadDoesNotFail) {
 
 TEST(Replication, ASupersededWriteIsToldTheNewerRecord) {
   StoreCluster cluster;
-  const PositionRecord newer{{.epoch = 2, .viewing = 1, .sequence = 1}, 5};
+  const PositionRecord newer{.places = {{1, 1, 5}}, .revision = {2, 1}};
   cluster.write(key(1), newer);
   const auto result = cluster.write(key(1), record(99));
   EXPECT_TRUE(result.quorum);
   EXPECT_EQ(result.record, newer);
 }
 
-TEST(Replication, ATicketAndASaveLeaveEachOtherAlone) {
+TEST(Replication, AReservationAndASaveLeaveEachOtherAlone) {
   StoreCluster cluster;
   cluster.write(key(1), record(6, 600));
-  EXPECT_EQ(cluster.write(key(1), ticket_alone({2, 5})).place(), 600);
+  EXPECT_EQ(cluster.write(key(1), reservation({2, 5})).place(), 600);
   PositionRecord both = record(7, 700);
-  both.ticket = {2, 5};
+  both.reserved = {2, 5};
   EXPECT_EQ(cluster.write(key(1), record(7, 700)).record, both);
 }
 

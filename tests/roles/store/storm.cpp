@@ -93,8 +93,8 @@ class Storm {
     const std::size_t number = chance(4) ? 0 : below(kKeys);
     if (chance(2)) return read(number);
     const std::uint64_t epoch = 1 + ++writes_ / 50 - (chance(10) ? 1 : 0);
-    const PositionRecord written{{.epoch = epoch, .viewing = epoch, .sequence = writes_},
-                                 static_cast<Frame>(below(90'000))};
+    const PositionRecord written{.places = {{epoch, writes_, static_cast<Frame>(below(90'000))}},
+                                 .revision = {.counter = epoch}};
     Client& client = some_client();
     client.host.post({}, [=, this, &client](Time now) {
       client.store.write(now, key(number), written,

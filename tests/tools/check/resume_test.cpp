@@ -188,6 +188,20 @@ TEST_F(Resume, ALateAnswerIsNotTakenForOneToAnEarlierPlayersSave) {
   EXPECT_EQ(findings.violations.total(), 0);
 }
 
+TEST_F(Resume, AViewingWhosePlaceIsKeptStillOwesSavesAndAnErasedOneDoesNot) {
+  rules.other_devices = true;
+  saves = acknowledges = false;
+  play(0);
+  events.on_unsaved(now, sequence, true);
+  flow(8s);
+  EXPECT_THAT(violations(), IsEmpty());
+  acknowledges = true;
+  play(500);
+  events.on_unsaved(now, sequence, true);
+  flow(8s);
+  EXPECT_THAT(violations(), ElementsAre(broke("resume", "without a save")));
+}
+
 TEST_F(Resume, TheNewestViewingMayNotBeSuperseded) {
   acknowledges = false;
   play(0);
