@@ -57,7 +57,6 @@ export class Student {
       limits: DEFAULT_LIMITS,
       departures: this.departures,
       sockets: this.sockets,
-      unattended: true,
       onTick() {},
       onTrouble() {},
     });

@@ -1,6 +1,6 @@
 import { expiryOf, permitTheSame, studentOf } from "./claims.js";
 import type { Rendition } from "./core/ladder.js";
-import type { Route } from "./core/protocol.js";
+import type { KeptPlace, Route } from "./core/protocol.js";
 
 /** As docs/lectures.md describes it. */
 export interface Lecture {
@@ -26,8 +26,8 @@ export function captionLanguage(lecture: Lecture, wanted?: string): string | und
 
 export interface Start {
   route: Route;
-  position: number | null;
-  version?: number;
+  /** The latest first. Absent if the store gave no answer. */
+  places?: KeptPlace[];
   /** The edge's Unix time. */
   time?: number;
 }

@@ -14,10 +14,9 @@ import { Release } from "./release.js";
 import { serverAddress } from "./server-address.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
-import { openChannel } from "./storage.js";
+import { clientNumber, openChannel } from "./storage.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
 import { Device } from "./ui/device.js";
-import { gestureBegan } from "./ui/gesture.js";
 import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { Refreshes } from "./ui/refreshes.js";
@@ -67,7 +66,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this,
   );
   private readonly device = new Device(this.controls);
-  private readonly picture = new Visibility(this.controls.part("picture"), 0);
+  private readonly picture = new Visibility(this.controls.part("picture"));
   private readonly startMoment = new StartMoment();
   private presentation?: Presentation;
   private api?: Api;
@@ -158,11 +157,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.playWhenReady = !session;
     if (this.loadRefused) this.reload();
     if (!session) return this.release?.onPlayPressed();
-    const began = gestureBegan();
     const sound = this.presentation?.sound;
     sound?.wake();
     const play = (): void => {
-      session.play(began, this.playAskedAt);
+      session.play(this.playAskedAt);
       this.playPromise.resolve();
     };
     if (!sound?.mayBeBlocked) return play();
@@ -228,7 +226,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.unload();
     const { signal } = (this.lifetime = new AbortController());
     document.addEventListener("visibilitychange", () => this.onVisibilityChange(), { signal });
-    window.addEventListener("focus", () => this.session?.checkPlace(), { signal });
+    window.addEventListener("focus", () => this.session?.checkPlaces(), { signal });
     // On its way to another site, Firefox ends a page's connections before `pagehide`.
     for (const leaving of ["beforeunload", "pagehide"])
       window.addEventListener(leaving, () => this.session?.savePlace(), { signal });
@@ -273,10 +271,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private onVisibilityChange(): void {
-    if (document.hidden) this.session?.onSight({});
     // A phone may discard a hidden page without another word.
     if (document.hidden) return this.session?.savePlace();
-    this.session?.checkPlace();
+    this.session?.checkPlaces();
     this.describeAnew();
   }
 
@@ -366,6 +363,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
       departures,
       sockets,
+      client: clientNumber(),
       onTick: () => this.onTick(),
       onTrouble: (trouble) => this.onTrouble(trouble),
     };
@@ -411,8 +409,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private onTick(): void {
     this.refreshes.request();
     this.device.follow(this.session);
-    // A frame that is scrolled away gets no refresh in which to say so.
-    if (!this.picture.inWindow) this.session?.onSight({});
     // Frames cannot count each other's connections, of which an edge allows a student 16.
     this.session?.setFrugal(FRAMED && this.picture.scrolledAway);
     const viewing = this.session?.viewing;

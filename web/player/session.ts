@@ -3,9 +3,9 @@ import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
-import { type Offer, type OfferPart, OtherPlace, type Sight } from "./core/other-place.js";
+import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
-import type { PlayerMessage, RefusalReason, Stored } from "./core/protocol.js";
+import type { KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
@@ -26,8 +26,8 @@ export interface SessionOptions {
   limits: BufferLimits;
   departures: Departures;
   sockets: PageSockets;
-  /** It replays a trace, so nobody is there to ask before another place is saved over. */
-  unattended?: boolean;
+  /** See `Save`. */
+  client?: number;
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
@@ -42,8 +42,6 @@ export class Session implements Environment {
   readonly dialsInTurn: boolean;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
-  /** The latest play has ended in a pause, to ask about the offer. */
-  asked = false;
   private readonly dialler: Dialler;
   /** Names this student's place in this lecture. */
   private readonly record: string;
@@ -54,15 +52,9 @@ export class Session implements Environment {
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
   private readonly timers: number[];
-  /** Only a hint. It may be out of date, or 0 because the store gave no answer. */
-  private savedPosition: number;
-  /** As an edge last named it. */
-  private stored: Stored;
-  private readonly otherPlace: OtherPlace;
-  /** What `otherPlace` has been told of the viewing. */
-  private seen: { id?: number; saved?: number; elsewhere?: number } = {};
-  /** The viewing has met a saved place that the student must choose about. */
-  private mustAsk = false;
+  private readonly others: OtherPlaces;
+  /** The kept place from which the student has come to `options.frame`. */
+  private chosenFrom?: number;
   private readonly routeFetches = new RateLimit(3, 4000);
   /** A viewing that a refusal has ended cannot move, so its position is no longer the student's. */
   private soughtSinceStop = false;
@@ -108,11 +100,8 @@ export class Session implements Environment {
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
-    this.savedPosition = this.continuation(start.position ?? 0);
-    this.stored = { position: start.position ?? undefined, version: start.version };
-    const unsaved = options.departures.unsavedPosition(this.record);
-    this.otherPlace = new OtherPlace(lecture.frames);
-    this.otherPlace.note(unsaved ?? this.savedPosition, "earlier");
+    this.others = new OtherPlaces(lecture.frames);
+    this.others.learn(start.places ?? [], false);
     if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
       window.setInterval(() => this.tick(), TICK_MS),
@@ -126,7 +115,7 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    return this.standing?.position ?? this.chosenFrame() ?? this.savedPosition;
+    return this.standing?.position ?? this.chosenFrame() ?? this.continuation(this.from ?? 0);
   }
 
   /** The frame that belongs on the screen. */
@@ -147,8 +136,23 @@ export class Session implements Environment {
     return this.viewing?.paused ?? true;
   }
 
-  get offer(): Offer | undefined {
-    return this.otherPlace.offerAt(this.position);
+  /** The student's other places, the latest first. */
+  get offers(): Offer[] {
+    const { standing, device } = this;
+    // Both are of the time of the last answer, so an offer does not flicker between answers.
+    const position = standing?.saver.acknowledged ?? this.position;
+    const stored = device?.id !== undefined && device.from === undefined;
+    return this.others.offers(position, device?.id, stored ? undefined : this.from);
+  }
+
+  /** The kept place from which a first play continues. The store may have a newer one by then. */
+  private get from(): number | undefined {
+    if (this.options.frame !== undefined) return this.chosenFrom;
+    const { kept } = this.others;
+    const left = this.options.departures.unsaved(this.record);
+    return (
+      (left ? kept.find(({ viewing }) => viewing === left.id) : kept[0])?.frame ?? left?.device.from
+    );
   }
 
   /** What to show in place of the viewing's picture. */
@@ -177,24 +181,16 @@ export class Session implements Environment {
     else this.warmUp();
   }
 
-  /** Call at each refresh of the screen, and when the player is out of sight. */
-  onSight(sight: Sight): void {
-    this.otherPlace.onSight(this.now(), sight);
+  /** The next play begins another viewing there, so the place that is left is kept too. */
+  takeOffer(frame: number): void {
+    this.retire();
+    this.releaseDevice();
+    this.startAt(frame);
+    this.chosenFrom = frame;
   }
 
-  acceptOffer(): void {
-    const { offer } = this;
-    this.otherPlace.accept();
-    if (offer) this.seek(offer.frame);
-  }
-
-  /** Here and below, `began` is when the student began to click or press. */
-  declineOffer(began = this.now(), pressed?: OfferPart): void {
-    this.otherPlace.decline(began, pressed);
-  }
-
-  /** For a student who comes back to this page, and may have watched somewhere else meanwhile. */
-  checkPlace(): void {
+  /** For a student who may have watched somewhere else since this page last saved. */
+  checkPlaces(): void {
     if (this.paused) this.explainStall();
   }
 
@@ -206,9 +202,7 @@ export class Session implements Environment {
   }
 
   /** `askedAt` is earlier than now if the play has waited for the lecture or its sound. */
-  play(began = this.now(), askedAt = this.now()): void {
-    if (this.offer) this.otherPlace.choose(began);
-    this.asked = false;
+  play(askedAt = this.now()): void {
     this.options.sockets.onUsed(this);
     if (this.position >= this.lecture.frames) this.seek(0);
     if (!this.viewing || this.viewing.stopped) this.beginViewing(askedAt);
@@ -221,6 +215,7 @@ export class Session implements Environment {
 
   /** Before the first play. It leaves the poster, so opening a page costs no stream. */
   startAt(frame: number): void {
+    this.chosenFrom = undefined;
     this.options.frame = Math.min(Math.max(Math.round(frame), 0), this.lecture.frames);
   }
 
@@ -232,6 +227,13 @@ export class Session implements Environment {
     this.act((viewing) => viewing.seek(Math.round(frame)));
   }
 
+  /** A step from the place at which the page opened still continues from that place. */
+  skipTo(frame: number): void {
+    const { from } = this;
+    this.seek(frame);
+    this.chosenFrom = from;
+  }
+
   async setSpeed(speed: number): Promise<void> {
     const actedAt = this.now();
     this.options.speed = speed;
@@ -240,7 +242,7 @@ export class Session implements Environment {
   }
 
   savePlace(): void {
-    this.act((viewing) => viewing.resting || viewing.savePlace());
+    this.act((viewing) => viewing.savePlace());
   }
 
   /** Only HTTP tells of a removed lecture, a refused token, or edges that the route lacks. */
@@ -248,16 +250,9 @@ export class Session implements Environment {
     if (!this.fetchingRoute && this.routeFetches.take(this.now())) void this.fetchRoute();
   }
 
-  /** Whether the student could read that another tab or device is saving. */
-  knowsOfTakeover(began: number): boolean {
-    return this.otherPlace.mayInsist(began);
-  }
-
-  /** Takes the saved position back from another tab or device. */
-  saveHere(began = this.now()): void {
-    this.otherPlace.insist(began);
-    if (this.paused) this.play(began);
-    else this.act((viewing) => viewing.claimPlace());
+  /** After an erasure. */
+  saveAgain(): void {
+    this.act((viewing) => viewing.claimPlace());
   }
 
   private beginViewing(actedAt: number): void {
@@ -265,14 +260,14 @@ export class Session implements Environment {
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
     const frame = this.chosenFrame();
-    const { speed, limits } = options;
+    const { speed, limits, client } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     // The viewing does not see the handshake of a connection that is waiting for it.
     const { quickestHandshake } = options.sockets;
     if (quickestHandshake !== undefined) this.routes.noteHandshake(quickestHandshake);
     this.retire();
     this.device ??= options.departures.takeDevice(this.record, options.frame === undefined);
-    this.viewing = new Viewing(this, this.routes, {
+    const viewing: Viewing = new Viewing(this, this.routes, {
       lecture,
       frame,
       near: position,
@@ -282,16 +277,13 @@ export class Session implements Environment {
       ladder: this.ladder,
       still: () => this.still?.buffer,
       device: this.device,
-      mayReplace: (stored) => this.mayReplace(stored),
-      onStored: (stored) => (this.stored = stored),
+      client,
+      from: () => this.from,
+      onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
       onTrouble,
     });
+    this.viewing = viewing;
     this.tick();
-  }
-
-  private mayReplace(stored: number): boolean {
-    this.mustAsk = !this.options.unattended && !this.otherPlace.mayReplace(stored, this.position);
-    return !this.mustAsk;
   }
 
   /** The connection stays until the last save is answered. */
@@ -300,21 +292,17 @@ export class Session implements Environment {
     this.api.leaveLecture();
     this.options.sockets.onClosed(this);
     this.retire();
-    if (this.device) this.options.departures.releaseDevice(this.device);
+    this.releaseDevice();
     this.tick();
   }
 
   /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
   tick(): void {
-    if (this.mustAsk) this.viewing?.pause();
-    this.asked = (this.asked || this.mustAsk) && this.offer !== undefined;
-    this.mustAsk = false;
     const { departures, sockets } = this.options;
     if (this.viewing)
       this.viewing.mayStayConnected = !this.frugal && sockets.mayStayConnected(this);
     this.viewing?.tick();
     departures.tick(this.viewing);
-    if (this.viewing) this.watchPlace(this.viewing);
     this.sharpen();
     if (!this.closed) this.options.onTick();
     else if (departures.settled) this.timers.forEach((timer) => clearInterval(timer));
@@ -355,7 +343,7 @@ export class Session implements Environment {
 
   /** Where a first viewing starts. Absent leaves that to the store. */
   private chosenFrame(): number | undefined {
-    const unsaved = this.options.departures.unsavedPosition(this.record);
+    const unsaved = this.options.departures.unsaved(this.record)?.saver.unsettled;
     return this.options.frame ?? (unsaved && this.continuation(unsaved));
   }
 
@@ -364,36 +352,9 @@ export class Session implements Environment {
     return position < this.lecture.frames ? position : 0;
   }
 
-  private watchPlace({ id, saver, place, position, paused }: Viewing): void {
-    const { otherPlace, seen } = this;
-    const saved = saver.acknowledgedSequence;
-    // While it plays on, the student is told only that the place is saved somewhere else.
-    const elsewhere = paused ? saver.elsewhere : undefined;
-    this.seen = { id, saved, elsewhere };
-    if (id && !seen.id && this.options.frame === undefined) otherPlace.settle(position);
-    if (saved > (seen.saved ?? 0)) otherPlace.onSaved();
-    if (paused) otherPlace.onPaused();
-    if (elsewhere !== undefined && elsewhere !== seen.elsewhere)
-      otherPlace.note(elsewhere, "elsewhere");
-    // The student has come to that place by playing or seeking.
-    if (place.shownAny && !this.offer) otherPlace.settle();
-    const { position: stored = 0, version } = this.stored;
-    const known = this.options.unattended || otherPlace.needsNoAsking(stored, position);
-    if (place.shownAny && known) saver.passOver(version);
-  }
-
-  /** The position that the store must hold, unless somebody else has saved one. */
-  private ownPlace(): number | undefined {
-    const { viewing } = this;
-    if (!viewing) return this.savedPosition;
-    return viewing.saver.unsettled === undefined ? viewing.saver.acknowledged : undefined;
-  }
-
-  private onStored(position: number, ownBefore: number): void {
-    const { acknowledged, unsettled } = this.viewing?.saver ?? {};
-    if ([ownBefore, acknowledged, unsettled].includes(position)) return;
-    this.savedPosition = this.continuation(position);
-    this.otherPlace.note(position, "elsewhere");
+  private releaseDevice(): void {
+    if (this.device) this.options.departures.releaseDevice(this.device);
+    this.device = undefined;
   }
 
   private retire(): void {
@@ -417,16 +378,12 @@ export class Session implements Environment {
     this.fetchingRoute = true;
     try {
       this.api.learnEdges(this.routes.all());
-      const own = this.paused ? this.ownPlace() : undefined;
-      const { saved } = this.seen;
-      const { route, position, version } = await this.api.start(
-        this.lecture.id,
-        this.options.speed,
-      );
+      const { kept } = this.others;
+      const { route, places } = await this.api.start(this.lecture.id, this.options.speed);
       this.routes.learn(route);
-      if (version) this.stored = { position: position ?? undefined, version };
-      const outdated = (this.seen.saved ?? 0) !== (saved ?? 0);
-      if (own !== undefined && position !== null && !outdated) this.onStored(position, own);
+      // The answer to a save may have overtaken it.
+      if (!places || kept !== this.others.kept) return;
+      this.others.learn(places, places.length > 0 && places[0]!.viewing === this.device?.id);
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;
       if (status === 401) this.options.onTrouble({ kind: "expired" });

@@ -22,6 +22,18 @@ export function remember(key: string, value: unknown): void {
   }
 }
 
+/** Tells this browser from the student's others, across reloads. It proves nothing. */
+export function clientNumber(): number {
+  const key = "convoy.client";
+  const known = recall(key);
+  if (typeof known === "number" && known > 0 && known === known >>> 0) return known;
+  const fresh = 1 + Math.floor(Math.random() * 0xffff_ffff);
+  remember(key, fresh);
+  // With no storage, the size of the screen still tells a phone from a laptop.
+  if (unstored.has(key)) unstored.set(key, screen.width * screen.height + 1);
+  return recall(key) as number;
+}
+
 /** To the site's other tabs and frames. Firefox denies it wherever it denies storage. */
 export function openChannel(name: string): BroadcastChannel | undefined {
   try {

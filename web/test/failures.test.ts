@@ -212,14 +212,18 @@ test("never shows a frame that comes out of order or malformed", () => {
   }
 });
 
-test("a superseded viewing plays on, and saves no more", () => {
+test("a superseded viewing plays on, and saves into its own place", () => {
   const [rig] = playing();
-  rig.a.saveFailure = "superseded";
+  rig.store.saveElsewhere(50_000);
   rig.run(5000);
   rig.sent.length = 0;
   rig.run(20_000);
-  assert.deepEqual(rig.viewing.placeTrouble, { kind: "superseded" });
-  assert.deepEqual(new Set(rig.sent.map(({ type }) => type)), new Set(["beat"]));
+  assert.equal(rig.viewing.placeTrouble, undefined);
+  assert.deepEqual(
+    rig.saves.map(({ claim }) => claim),
+    [false, false, false, false],
+  );
+  assert.deepEqual(rig.store.frames, [50_000, rig.saves.at(-1)!.position]);
   assertUnbroken(rig, 45);
 });
 

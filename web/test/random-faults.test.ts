@@ -97,8 +97,9 @@ class Trial {
   }
 
   assertSaved(): void {
-    if (this.superseded || this.rig.painted.length === 0) return;
-    assert.equal(this.rig.stored, this.rig.viewing.position, "the place was not saved");
+    const { painted, store, viewing } = this.rig;
+    if (painted.length === 0) return;
+    assert.equal(store.frameOf(viewing.id), viewing.position, "the place was not saved");
   }
 
   private freeze(duration: number): void {

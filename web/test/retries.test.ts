@@ -46,7 +46,7 @@ const TROUBLES: Record<string, (rig: Rig) => void> = {
     rig.viewing.seek(LECTURE.frames);
     rig.run(1000);
     rig.openConnections[0]!.hangUp();
-    rig.viewing.savePlace();
+    rig.viewing.claimPlace();
     rig.a.saveFailure = rig.b.saveFailure = "no_quorum";
     admitAndDrop(rig);
   },

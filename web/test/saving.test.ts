@@ -105,7 +105,7 @@ test("saves that fail for long are owned up to, and a failover is not", () => {
 
 test("a stream server that fails before the first frame leaves the position alone", () => {
   const rig = new Rig(500);
-  rig.stored = 9000;
+  rig.store.saveElsewhere(9000);
   rig.run(20);
   rig.openConnections[0]!.interrupt();
   rig.run(100);
@@ -171,17 +171,16 @@ for (const victim of ["edge", "stream server"]) {
   });
 }
 
-test("a superseded viewing goes on after a failure, and never saves again", () => {
+test("a superseded viewing goes on after a failure, without waiting for the store", () => {
   const [rig, connection] = playing();
   rig.a.saveFailure = rig.b.saveFailure = "superseded";
   rig.run(5000);
-  rig.sent.length = 0;
   connection.interrupt();
   rig.run(2000);
   rig.a.state = "frozen";
+  Object.assign(rig.b, { hasty: true, storeDelay: 1200 });
   rig.run(3000);
-  assert.deepEqual([...rig.saves, ...rig.plays.filter(({ save }) => save)], []);
-  assert.deepEqual(rig.viewing.placeTrouble, { kind: "superseded" });
+  assert.equal(rig.viewing.placeTrouble, undefined);
   assertUnbroken(rig, 900);
 });
 
@@ -233,15 +232,15 @@ function overtaken(): Rig {
   const [rig] = playing();
   rig.viewing.pause();
   rig.run(4000);
-  Object.assign(rig, { rival: 10, stored: 50_000 });
+  rig.store.saveElsewhere(50_000);
   return rig;
 }
 
-test("a paused viewing learns where another device has got to, and leaves that alone", () => {
+test("a paused seek is kept below the place of a later device", () => {
   const rig = overtaken();
   rig.viewing.seek(1020);
   rig.run(1000);
-  assert.deepEqual([rig.viewing.saver.elsewhere, rig.stored], [50_000, 50_000]);
+  assert.deepEqual(rig.store.frames, [50_000, 1020]);
 });
 
 for (const place of [1020, 50_000]) {
@@ -252,7 +251,7 @@ for (const place of [1020, 50_000]) {
     rig.viewing.resume();
     rig.run(6000);
     assert(rig.stored! > place + 100 && rig.stored! < place + 150);
-    assert.equal(rig.viewing.saver.elsewhere, undefined);
+    assert.equal(rig.store.frames[1], 50_000);
     assert.equal(rig.viewing.placeTrouble, undefined);
   });
 }
@@ -265,22 +264,7 @@ test("a ticket that comes after a pause is not used", () => {
   rig.viewing.pause();
   rig.run(3000);
   assert(rig.heard.some(({ type }) => type === "ticket"));
-  assert.deepEqual([rig.viewing.saver.elsewhere, rig.stored], [50_000, 50_000]);
-});
-
-test("the page can keep a press from replacing a place that the student has not been told of", () => {
-  const rig = overtaken();
-  rig.mayReplace = false;
-  rig.viewing.resume();
-  rig.run(6000);
-  assert.deepEqual([rig.viewing.saver.elsewhere, rig.stored], [50_000, 50_000]);
-});
-
-test("a viewing that plays on does not take the position back from a later one", () => {
-  const [rig] = playing();
-  Object.assign(rig, { rival: 10, stored: 50_000 });
-  rig.run(12_000);
-  assert.deepEqual([rig.viewing.saver.elsewhere, rig.stored], [50_000, 50_000]);
+  assert.deepEqual(rig.store.frames, [50_000, rig.viewing.position]);
 });
 
 test("a stalled screen waits for a save of an earlier frame to be replaced", () => {

@@ -75,7 +75,7 @@ test("a route whose edges are all draining is fetched anew", async (t) => {
 
 test("a refused start leaves the position alone, and the next still continues from it", async (t) => {
   const page = new Page(t);
-  page.stored = 9000;
+  page.store.saveElsewhere(9000);
   // The page loads without its hint of the position.
   page.a.saveFailure = "no_quorum";
   const session = await page.open();
@@ -94,16 +94,16 @@ test("a refused start leaves the position alone, and the next still continues fr
 
 test("continuing twice counts no offset twice, and a look with no frame changes nothing", async (t) => {
   const page = new Page(t);
-  page.stored = 9000;
+  page.store.saveElsewhere(9000);
   for (const duration of [2000, 60, 2000]) {
-    const before: number = page.stored;
+    const before = page.stored!;
     const session = await page.open();
     session.play();
     await page.run(duration);
     session.close();
     await page.run(1000);
     const watched = Math.max(duration - 150, 0) / 40;
-    assert(Math.abs(page.stored - before - watched) < 1, `from ${before} to ${page.stored}`);
+    assert(Math.abs(page.stored! - before - watched) < 1, `from ${before} to ${page.stored}`);
   }
   assert.deepEqual(page.openConnections, []);
 });
@@ -126,103 +126,6 @@ test("a lecture that is reopened before its last save is settled continues from 
   assert.equal(page.openConnections.length, 1);
 });
 
-test("a device that lost the position to another takes it back at its next play", async (t) => {
-  const page = new Page(t);
-  const session = await page.watch(1000);
-  page.rival = 10;
-  page.stored = 50_000;
-  session.pause();
-  await page.run(1000);
-  session.savePlace();
-  await page.run(10_000);
-  assert.equal(page.stored, 50_000);
-  const { position } = session;
-  session.play();
-  await page.run(1000);
-  assert.equal(page.stored, position + 1);
-});
-
-for (const [choice, expected] of [
-  ["the other place", 50_000],
-  ["its own", 1200],
-] as const) {
-  test(`a play that meets another device's place asks first, and then saves ${choice}`, async (t) => {
-    const page = new Page(t);
-    const session = await page.watch(1000);
-    session.pause();
-    await page.run(1000);
-    page.rival = 10;
-    page.stored = 50_000;
-    session.play();
-    await page.run(10_000);
-    assert.deepEqual([session.paused, page.stored], [true, 50_000]);
-    assert.deepEqual(session.offer, { frame: 50_000, kind: "elsewhere" });
-    if (choice === "the other place") session.acceptOffer();
-    session.play();
-    await page.run(1000);
-    assert(!session.paused && Math.abs(page.stored - expected) < 25);
-  });
-}
-
-/** The page is paused near frame 1200, and offers frame 2275 of another device. */
-async function offerAnotherPlace(page: Page): Promise<Session> {
-  const session = await page.watch(1000);
-  session.pause();
-  await page.run(1000);
-  saveElsewhere(page, 2275);
-  session.checkPlace();
-  await page.run(1000);
-  assert.equal(session.offer?.frame, 2275);
-  return session;
-}
-
-function saveElsewhere(page: Page, position: number): void {
-  page.rival = (page.rival ?? 0) + 10;
-  page.stored = position;
-}
-
-for (const answer of ["acceptOffer", "declineOffer", "play"] as const) {
-  test(`after an offer, \`${answer}\` is no consent to lose a place that was saved since`, async (t) => {
-    const page = new Page(t);
-    const session = await offerAnotherPlace(page);
-    saveElsewhere(page, 6025);
-    session[answer]();
-    if (session.paused) session.play();
-    await page.run(10_000);
-    assert.deepEqual([page.stored, session.paused, session.offer?.frame], [6025, true, 6025]);
-    session.play();
-    await page.run(1000);
-    assert(!session.paused && page.stored! < 2500);
-  });
-}
-
-test("a choice to save here ends with a pause, if nothing was saved by then", async (t) => {
-  const page = new Page(t);
-  const session = await page.watch(1000);
-  saveElsewhere(page, 2275);
-  await page.run(6000);
-  page.a.saveFailure = "no_quorum";
-  session.saveHere();
-  await page.run(1000);
-  session.pause();
-  saveElsewhere(page, 6025);
-  page.a.saveFailure = undefined;
-  session.play();
-  await page.run(10_000);
-  assert.deepEqual([page.stored, session.offer?.frame], [6025, 6025]);
-});
-
-test("a first play takes over the place that it continues from, without a word", async (t) => {
-  const page = new Page(t);
-  const session = await page.open();
-  page.rival = 10;
-  page.stored = 50_000;
-  page.a.storeDelay = 1200;
-  session.play();
-  await page.run(8000);
-  assert(!session.paused && !session.offer && page.stored > 50_000);
-});
-
 test("a reloaded page is a new device, as two tabs must never be one", async (t) => {
   const page = new Page(t);
   await page.watch(1000);
@@ -233,31 +136,6 @@ test("a reloaded page is a new device, as two tabs must never be one", async (t)
     starts.map(({ device }) => device),
     [undefined, undefined],
   );
-});
-
-test("a student who chooses to save here is not asked again", async (t) => {
-  const page = new Page(t);
-  const session = await page.watch(1000);
-  page.rival = 10;
-  page.stored = 50_000;
-  await page.run(6000);
-  assert.equal(session.viewing!.placeTrouble?.kind, "superseded");
-  session.saveHere();
-  await page.run(2000);
-  assert(!session.paused && page.stored < 2000);
-});
-
-test("saving here needs no room in the cluster", async (t) => {
-  const page = new Page(t);
-  const session = await page.watch(1000);
-  saveElsewhere(page, 50_000);
-  await page.run(7000);
-  page.a.refusal = page.b.refusal = "no_slot";
-  const { position } = session;
-  session.saveHere();
-  await page.run(4000);
-  assert(session.position > position + 90, "the picture has stopped");
-  assert(page.stored! >= position && page.stored! <= session.position);
 });
 
 test("dials count as taking turns when the edges are behind one proxy", async (t) => {

@@ -28,7 +28,7 @@ test("starts on the frame asked for, between key frames, and saves every 5 s", (
 
 test("continues from the stored position", () => {
   const rig = new Rig(undefined);
-  rig.stored = 4321;
+  rig.store.saveElsewhere(4321);
   rig.run(1000);
   assert.deepEqual(rig.starts(), [4321]);
 });

@@ -18,17 +18,12 @@ export class Departures {
     this.waiting.push({ record, viewing });
   }
 
-  /** Where the student left off, if the store may not know it yet. */
-  unsavedPosition(record: string): number | undefined {
-    return this.latest(record)?.saver.unsettled;
-  }
-
   /**
-   * The store guards a place only against other devices, so each player is a device of its own. One
-   * that `continues` from an unsaved position goes on as the device that left it.
+   * The store keeps a place for each device, so each player is a device of its own. One that
+   * `continues` from an unsaved position goes on as the device that left it.
    */
   takeDevice(record: string, continues: boolean): Device {
-    const left = continues ? this.latest(record)?.device : undefined;
+    const left = continues ? this.unsaved(record)?.device : undefined;
     const device = left && !this.inUse.has(left) ? left : { lastSequence: 0 };
     this.inUse.add(device);
     return device;
@@ -48,7 +43,8 @@ export class Departures {
     });
   }
 
-  private latest(record: string): Viewing | undefined {
+  /** The viewing at which the student left off, if the store may not know its place yet. */
+  unsaved(record: string): Viewing | undefined {
     const shown = this.waiting.filter(
       (each) => each.record === record && each.viewing.place.shownAny,
     );

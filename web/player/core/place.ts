@@ -3,7 +3,7 @@ import { Playhead, SLEEP_MS } from "./playhead.js";
 import type { Saver } from "./saver.js";
 
 /** What is wrong with the viewer's place, for as long as it is. */
-export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "superseded" };
+export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "erased" };
 
 // The frames that a decoder may lose before the sound waits for it.
 const DECODER_LAG = 10;
@@ -55,7 +55,7 @@ export class Place {
   /** For a viewer who is at `position`, or has asked for it. */
   trouble(position: number): PlaceTrouble | undefined {
     if (this.rewoundFrom > position) return { kind: "rewound", from: this.rewoundFrom };
-    if (this.saver.superseded) return { kind: "superseded" };
+    if (this.saver.erased) return { kind: "erased" };
     return this.saver.overdue ? { kind: "unsaved" } : undefined;
   }
 

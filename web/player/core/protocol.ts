@@ -4,15 +4,17 @@ export const FRAMES_PER_SECOND = 25;
 export const SPEEDS = [75, 100, 125, 150, 175, 200] as const;
 export const NORMAL_SPEED = 100;
 export const STANDARD_RENDITION = 0;
+/** An edge takes a longer one for a malformed message. */
+export const LONGEST_DURATION_MS = 24 * 3600 * 1000;
 
 export function nominalPeriod(speed: number): number {
   return 1000 / ((FRAMES_PER_SECOND * speed) / 100);
 }
 
-/** What an edge says of the stored save. An erasure has no position. */
-export interface Stored {
-  position?: number;
-  version?: number;
+/** Where one of the student's viewings stands in the store. */
+export interface KeptPlace {
+  frame: number;
+  viewing: number;
 }
 
 export interface Save {
@@ -24,8 +26,12 @@ export interface Save {
   epoch: number;
   /** The student has pressed play, is still playing, and has had no acknowledgement since. */
   claim: boolean;
-  /** The `version` of a stored save that the student knew of, and has played after. */
-  replaces?: number;
+  /** The frame of the kept place from which the viewing continued, and which it replaces. */
+  from?: number;
+  /** Names the browser, so that its many viewings push out only its own places. */
+  client?: number;
+  /** Since the press of play, until a save is stored. */
+  pressed_ms?: number;
 }
 
 export interface Play {
@@ -105,7 +111,6 @@ export type EdgeMessage =
       due_in_ms?: number;
       pass?: string;
       stamp?: number;
-      version?: number;
     }
   | { type: "pass"; pass: string }
   | {
@@ -119,9 +124,17 @@ export type EdgeMessage =
       /** For a victim: an edge that may have room if the route's have none. */
       also_try?: string;
     }
-  | { type: "saved"; sequence: number; position: number; epoch: number }
-  | ({ type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" } & Stored)
-  | ({ type: "ticket"; sequence: number; epoch: number } & Stored)
+  | { type: "saved"; sequence: number; position: number; epoch: number; places?: KeptPlace[] }
+  | {
+      type: "unsaved";
+      sequence: number;
+      reason: "no_quorum" | "superseded";
+      /** It is stored below another viewing's place. If not, `superseded` means erased. */
+      kept?: boolean;
+      epoch?: number;
+      places?: KeptPlace[];
+    }
+  | { type: "ticket"; sequence: number; epoch: number }
   | { type: "interrupted"; frame: number }
   | { type: "rewound"; frame: number }
   | { type: "detached"; reason: string; retry_ms: number; short_of?: string }

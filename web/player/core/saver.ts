@@ -1,6 +1,6 @@
 import type { Environment } from "./environment.js";
 import { Backoff, RateLimit } from "./pacing.js";
-import type { Message, Save, Stored } from "./protocol.js";
+import { type KeptPlace, LONGEST_DURATION_MS, type Message, type Save } from "./protocol.js";
 import { QUORUM_RETRY_MS, RECOVERY_MS, SAVE_GAP_MS, SAVE_INTERVAL_MS } from "./timing.js";
 
 /** What makes one player's viewings a single writer to the store, and so never rivals. */
@@ -8,33 +8,34 @@ export interface Device {
   /** The first viewing's, as an edge gave it. */
   id?: number;
   lastSequence: number;
+  /** The kept place from which it continues, until its own is stored. */
+  from?: number;
 }
 
 export interface SaverOptions {
   device: Device;
+  client?: number;
   playing: () => boolean;
-  /** Asked before another device's position is taken over. False leaves it as it is. */
-  mayReplace?: (position: number) => boolean;
-  /** An edge has named the stored save. */
-  onStored?: (stored: Stored) => void;
+  /** An edge has named the other viewings' places. */
+  onPlaces?: (places: KeptPlace[], ownIsFirst: boolean) => void;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
 export class Saver {
   epoch = 0;
   acknowledged?: number;
-  acknowledgedSequence = 0;
   unsettled?: number;
-  /** Another device owns the position, so nothing is saved until the next `press`. */
+  /** This viewing's place is not the student's latest. */
   superseded = false;
-  /** What that device has saved. */
-  elsewhere?: number;
+  /** The student's places have been erased, so nothing is saved until the next `press`. */
+  erased = false;
   /** As the latest answer said. */
   lacksQuorum = false;
   /** The edge waits for a save that names this frame. */
   interrupted?: number;
   private readonly backoff: Backoff;
   private readonly limit = new RateLimit(20, SAVE_GAP_MS);
+  private acknowledgedSequence = 0;
   private wantedAt = 0;
   /** The oldest wish that no acknowledgement has followed. */
   private waitingSince = Infinity;
@@ -42,9 +43,10 @@ export class Saver {
   private awaited = 0;
   /** The latest sequence of each position that has been sent since the acknowledged one. */
   private readonly onTheirWay = new Map<number, number>();
-  /** The last sequence sent before the latest press, until a later save is acknowledged. */
-  private pressedAfter?: number;
-  private replaces?: number;
+  /** The last sequence sent before the latest press. */
+  private pressedAfter = 0;
+  /** Present until a save from after that press is answered. */
+  private pressedAt?: number;
 
   constructor(
     private readonly environment: Environment,
@@ -70,20 +72,15 @@ export class Saver {
     return this.environment.now() > this.waitingSince + RECOVERY_MS;
   }
 
-  /** The student has asked this page to play, which entitles it to the position. */
+  /** The student has asked this page to play, which makes its place the latest. */
   press(): void {
-    this.superseded = false;
-    this.elsewhere = undefined;
+    this.superseded = this.erased = false;
     this.pressedAfter = this.options.device.lastSequence;
-  }
-
-  /** The student knows of this stored save. If they are playing, a later pause may replace it. */
-  passOver(version: number | undefined): void {
-    if (this.claims) this.replaces = version;
+    this.pressedAt = this.environment.now();
   }
 
   want(position: number): void {
-    if (this.superseded) return;
+    if (this.erased) return;
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
     this.waitingSince = Math.min(this.waitingSince, this.wantedAt);
@@ -109,8 +106,14 @@ export class Saver {
     const { awaited: sequence, unsettled: position, interrupted, epoch } = this;
     this.interrupted = undefined;
     this.onTheirWay.set(position, sequence);
-    const save = { sequence, position, interrupted, epoch, claim: this.claims };
-    return save.claim || !this.replaces ? save : { ...save, replaces: this.replaces };
+    const { client, device } = this.options;
+    const save = { sequence, position, interrupted, epoch, claim: this.claims, client };
+    const since = Math.round(now - (this.pressedAt ?? -Infinity));
+    return {
+      ...save,
+      from: device.from,
+      pressed_ms: since <= LONGEST_DURATION_MS ? since : undefined,
+    };
   }
 
   /** The answer to a save that is on its way will not come. */
@@ -121,13 +124,11 @@ export class Saver {
 
   onAnswer(answer: Message<"saved" | "unsaved" | "ticket">): void {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
-    if (answer.type === "saved") return this.onSaved(answer);
-    if (answer.version) this.options.onStored?.(answer);
     if (answer.type === "ticket") {
       // A page that has stopped playing leaves the ticket unused, and saves without claiming.
-      if (this.claims) this.takeUp(answer);
-    } else if (answer.reason === "superseded" && answer.sequence > (this.pressedAfter ?? 0)) {
-      this.giveWay(answer.position);
+      if (this.claims) this.epoch = Math.max(this.epoch, answer.epoch);
+    } else if (!this.lacksQuorum && answer.sequence >= this.acknowledgedSequence) {
+      this.onVerdict(answer);
     }
     if (answer.sequence !== this.awaited) return;
     this.sendAt = this.lacksQuorum
@@ -136,31 +137,30 @@ export class Saver {
   }
 
   private get claims(): boolean {
-    return this.pressedAfter !== undefined && !this.superseded && this.options.playing();
+    return this.pressedAt !== undefined && this.options.playing();
   }
 
-  private onSaved({ sequence, position, epoch }: Message<"saved">): void {
-    if (sequence < this.acknowledgedSequence) return;
+  private onVerdict(answer: Message<"saved" | "unsaved">): void {
+    const { sequence, epoch = 0, places = [] } = answer;
+    const first = answer.type === "saved";
+    const stored = first || answer.kept === true;
+    this.options.onPlaces?.(places, first);
+    if (sequence > this.pressedAfter) {
+      this.pressedAt = undefined;
+      this.superseded = !first;
+      this.erased = !stored;
+    }
+    if (this.erased) this.giveUp();
+    if (!stored) return;
     this.acknowledgedSequence = sequence;
-    this.acknowledged = position;
-    for (const [frame, sent] of this.onTheirWay)
-      if (sent <= sequence) this.onTheirWay.delete(frame);
     this.epoch = Math.max(this.epoch, epoch);
-    if (sequence > (this.pressedAfter ?? 0)) this.pressedAfter = this.replaces = undefined;
+    this.options.device.from = undefined;
+    for (const [frame, sent] of this.onTheirWay) {
+      if (sent === sequence) this.acknowledged = frame;
+      if (sent <= sequence) this.onTheirWay.delete(frame);
+    }
+    if (first) this.acknowledged = answer.position;
     if (sequence === this.awaited) this.unsettled = undefined;
     this.waitingSince = this.unsettled === undefined ? Infinity : this.environment.now();
-  }
-
-  private takeUp({ epoch, position }: Message<"ticket">): void {
-    if (position !== undefined && this.options.mayReplace?.(position) === false) {
-      return this.giveWay(position);
-    }
-    this.epoch = Math.max(this.epoch, epoch);
-  }
-
-  private giveWay(position: number | undefined): void {
-    this.superseded = true;
-    this.elsewhere = position;
-    this.giveUp();
   }
 }

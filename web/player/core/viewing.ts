@@ -51,6 +51,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   /** Absent means the saved position, which is probably `near`. */
   frame?: number;
   near: number;
+  /** The kept place from which it continues, if that may not be where it starts. */
+  from?: () => number | undefined;
   /** When the student asked to play, if that was before now. */
   actedAt?: number;
   speed: number;
@@ -257,7 +259,7 @@ export class Viewing implements FeedListener {
     this.connectAt = -Infinity;
     this.actedAt = this.environment.now();
     const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
-    if (!this.paused) this.saver.press();
+    this.pressIfPlaying();
     // A paused viewer still wants to see where they are.
     if (this.paused && target < this.options.lecture.frames && !this.canShow(target)) {
       this.askJump({ target, speed: this.speed, optional: false });
@@ -269,20 +271,23 @@ export class Viewing implements FeedListener {
 
   setSpeed(speed: number, actedAt = this.environment.now()): void {
     if (speed === this.speed) return;
-    if (!this.paused) this.saver.press();
+    this.pressIfPlaying();
     this.actedAt = Math.max(this.actedAt, actedAt);
     if (this.jump && !this.booking) return this.askJump({ ...this.jump, speed });
     this.move(this.position, speed, !this.paused);
   }
 
-  /** Takes the position back from another device, and leaves the frames as they are. */
+  /** Saves again after an erasure, and leaves the frames as they are. */
   claimPlace(): void {
     this.saver.press();
-    this.savePlace();
+    this.place.save(this.position);
   }
 
   /** For a page that may be about to vanish. */
   savePlace(): void {
+    const { acknowledged, unsettled } = this.saver;
+    // Another device may have continued from a pause, whose place would then come back.
+    if (this.paused && unsettled === undefined && acknowledged === this.position) return;
     this.place.save(this.position);
   }
 
@@ -352,9 +357,7 @@ export class Viewing implements FeedListener {
   }
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
-    if (this.id === 0) this.id = this.options.device.id = admitted.viewing;
-    const { frame: position, version } = admitted;
-    if (version) this.options.onStored?.({ position, version });
+    if (this.id === 0) this.onBegun(play, admitted);
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.lost = this.missing = false;
@@ -514,6 +517,19 @@ export class Viewing implements FeedListener {
 
   onLinkChanged(): void {
     this.saver.onLinkChanged(this.feed.edge !== undefined);
+  }
+
+  private onBegun(play: Play, { viewing, frame }: Message<"admitted">): void {
+    const { device, from } = this.options;
+    // The store's latest place may be newer than the page's. A finished lecture starts at 0.
+    const continues = play.frame === undefined && frame > 0;
+    if (device.id === undefined) device.from = continues ? frame : (from?.() ?? frame);
+    this.id = device.id = viewing;
+  }
+
+  /** Only Play itself ends an erasure. */
+  private pressIfPlaying(): void {
+    if (!this.paused && !this.saver.erased) this.saver.press();
   }
 
   /** The screen goes on once its place is acknowledged, or goes back if the store cannot do that. */

@@ -2,15 +2,16 @@ import { captionLanguage, type Lecture } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
 import type { Release } from "../release.js";
 import type { Session } from "../session.js";
+import { setAttribute, setText } from "./dom.js";
 import { type Commands, handleKey } from "./keys.js";
 import { MESSAGES } from "./messages.js";
 import { Notice } from "./notice.js";
-import { asksWithButtons, PlaceNotice } from "./place-notice.js";
+import { Offers } from "./offers.js";
+import { PlaceNotice } from "./place-notice.js";
 import styles from "./player.css";
 import markup from "./player.html";
 import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
 import { formatTime, linkToFrame } from "./time.js";
-import { FRAMED } from "./visibility.js";
 
 const IDLE_AFTER_MS = 3000;
 
@@ -19,15 +20,6 @@ export interface ControlsOwner {
   readonly release?: Release;
   play(): unknown;
   onPreferences(preferences: Preferences): void;
-}
-
-/** Writes only what has changed, so screen readers and the layout are left in peace. */
-function setAttribute(element: Element, name: string, value: string): void {
-  if (element.getAttribute(name) !== value) element.setAttribute(name, value);
-}
-
-function setText(element: Element, text: string): void {
-  if (element.textContent !== text) element.textContent = text;
 }
 
 /** In the browser's own language. */
@@ -44,6 +36,7 @@ export class Controls implements Commands {
   readonly notice: Notice;
   readonly preferences = loadPreferences();
   private readonly placeNotice: PlaceNotice;
+  private readonly offers: Offers;
   private readonly frame: HTMLElement;
   private readonly scrub: HTMLInputElement;
   private readonly volume: HTMLInputElement;
@@ -71,11 +64,14 @@ export class Controls implements Commands {
     this.speed = this.part("speed");
     this.language = this.part("language");
     const line = root.querySelector<HTMLElement>(".notice")!;
-    const placeLine = this.part("notices").appendChild(line.cloneNode(true) as HTMLElement);
+    const placeLine = line.cloneNode(true) as HTMLElement;
+    line.after(placeLine);
     this.notice = new Notice(line);
-    this.placeNotice = new PlaceNotice(placeLine, this.part("continue"), this.part("start"), () =>
-      owner.play(),
-    );
+    this.placeNotice = new PlaceNotice(placeLine);
+    this.offers = new Offers(this.part("offers"), this.part("places"), (frame) => {
+      owner.session?.takeOffer(frame);
+      owner.play();
+    });
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
     this.speed.value = String(this.preferences.speed);
     this.part("fullscreen").hidden = !document.fullscreenEnabled;
@@ -97,9 +93,7 @@ export class Controls implements Commands {
       paused,
       outdated,
       // Not at every pause: students pause to read the slide.
-      inviting: session?.viewing
-        ? session.viewing.ended || asksWithButtons(session)
-        : !session || session !== this.browsed || session.offer !== undefined,
+      inviting: session?.viewing?.ended ?? (!session || session !== this.browsed),
       waiting: !paused && !session?.viewing?.playhead.moving,
       idle: !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
       muted: muted || volume === 0,
@@ -116,26 +110,25 @@ export class Controls implements Commands {
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(session);
+    this.offers.render(session);
     if (session) return this.renderLecture(session);
     setAttribute(this.frame, "aria-label", "Player");
     setText(this.part("invitation"), "Play");
-    setText(this.part("continue"), "");
   }
 
   togglePlay(): void {
     const { session } = this.owner;
     if (session?.paused === false) return session.pause();
-    this.placeNotice.onPlayPressed();
     this.owner.play();
   }
 
   skip(seconds: number): void {
-    this.seek(({ position }) => position + seconds * FRAMES_PER_SECOND);
+    this.seek(({ position }) => position + seconds * FRAMES_PER_SECOND, "skipTo");
   }
 
   stepFrame(direction: 1 | -1): void {
     this.owner.session?.pause();
-    this.seek(({ pictured }) => pictured + direction);
+    this.seek(({ pictured }) => pictured + direction, "skipTo");
   }
 
   seekToShare(share: number): void {
@@ -173,25 +166,17 @@ export class Controls implements Commands {
     else if (document.fullscreenEnabled) void this.frame.requestFullscreen();
   }
 
-  private seek(frameIn: (session: Session) => number): void {
+  private seek(frameIn: (session: Session) => number, how: "seek" | "skipTo" = "seek"): void {
     this.browsed = this.owner.session;
-    this.browsed?.seek(frameIn(this.browsed));
+    this.browsed?.[how](frameIn(this.browsed));
   }
 
   private listen(): void {
     const clicks = {
       play: () => this.togglePlay(),
       start: () => {
-        const { session } = this.owner;
-        const plays = !session || this.placeNotice.stayHere(session);
-        // Keys pass through any cover, so the second press must not be the same key again.
-        this.frame.focus({ preventScroll: !plays });
-        if (plays) this.togglePlay();
-      },
-      continue: () => {
-        this.frame.focus();
-        this.owner.session?.acceptOffer();
-        this.owner.play();
+        this.frame.focus({ preventScroll: true });
+        this.togglePlay();
       },
       back: () => this.skip(-10),
       forward: () => this.skip(10),
@@ -284,17 +269,8 @@ export class Controls implements Commands {
     this.language.value = captionLanguage(lecture, this.preferences.language) ?? "";
   }
 
-  private invitation({ lecture, position, offer }: Session, now: string): string {
-    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
-    if (!offer || !FRAMED) return position === 0 ? "Play" : invitation;
-    // The other button may be covered, so this one says what a press gives up.
-    const other = formatTime(offer.frame);
-    if (this.placeNotice.awaitsSecondPress) return `Press again to give up ${other}`;
-    return `${invitation} instead of ${other}`;
-  }
-
   private renderLecture(session: Session): void {
-    const { lecture, position, viewing, offer } = session;
+    const { lecture, position, viewing } = session;
     if (lecture !== this.lecture) this.listLanguages(lecture);
     setAttribute(this.frame, "aria-label", `Player: ${lecture.title}`);
     setText(this.part("title"), lecture.title);
@@ -309,7 +285,7 @@ export class Controls implements Commands {
     for (const [name, frame] of Object.entries(marks)) {
       this.scrub.style.setProperty(`--${name}`, `${((100 * frame) / lecture.frames).toFixed(1)}%`);
     }
-    setText(this.part("invitation"), this.invitation(session, now));
-    setText(this.part("continue"), offer ? `Continue from ${formatTime(offer.frame)}` : "");
+    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
+    setText(this.part("invitation"), position === 0 ? "Play" : invitation);
   }
 }

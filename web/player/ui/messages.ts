@@ -15,9 +15,10 @@ export const MESSAGES = {
   expired: "Your sign-in has expired. Open the lecture again from your course page.",
   rewound: "After an interruption, the lecture had to go back.",
   unsaved: "Your place isn’t being saved right now. The player keeps trying.",
-  superseded: "Your place is being saved in another tab or device.",
+  erased: "Your saved places were erased. Nothing is saved until you ask, or press Play.",
   elsewhere: (time: string) => `You reached ${time} in another tab or on another device.`,
-  earlier: (time: string) => `You left off at ${time}.`,
+  otherPlace: "You have another saved place.",
+  otherPlaces: "You have other saved places.",
   blocked: "The browser wants a click before it plays sound. Press Play to start.",
   badServer:
     "This page’s address for the video service is wrong. Please tell your course’s support.",

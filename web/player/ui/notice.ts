@@ -4,7 +4,6 @@ export interface NoticeOptions {
   /** By default it stays until it is dismissed or replaced. */
   until?: "playing" | "not waiting" | "read";
   action?: { label: string; run: () => void };
-  onDismissed?: () => void;
 }
 
 /** A line in which the player speaks. Screen readers announce it. */
@@ -17,10 +16,7 @@ export class Notice {
   constructor(private readonly box: HTMLElement) {
     this.text = box.querySelector("p")!;
     this.action = box.querySelector(".action")!;
-    box.querySelector<HTMLElement>(".dismiss")!.onclick = () => {
-      this.options.onDismissed?.();
-      this.close();
-    };
+    box.querySelector<HTMLElement>(".dismiss")!.onclick = () => this.close();
     this.action.onclick = () => {
       const { action } = this.options;
       this.close();

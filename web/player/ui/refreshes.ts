@@ -1,5 +1,5 @@
-import { LONGEST_REFRESH_MS } from "../core/other-place.js";
-
+// A screen that goes this long without a refresh is not being shown.
+const LONGEST_REFRESH_MS = 500;
 // Of a longer time between two requests, the page was busy or asleep, and could not have drawn.
 const LONGEST_TURN_MS = 100;
 

@@ -7,16 +7,19 @@ import type { AddressInfo } from "node:net";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
-import { READING_MS } from "../../player/core/other-place.js";
+import type { Start } from "../../player/api.js";
 import { Cluster } from "./cluster.js";
 import { launchBrowser, launchChromium, launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
 
-const BAR = `<nav style="position: fixed; inset: 0 0 auto; height: 90px; background: navy"></nav>`;
-const COVER = `<button hidden style="position: fixed; inset: 0; width: 100%; height: 100%"
-  onclick="this.remove()"></button>`;
 // It leaves a strip, as Chromium seldom refreshes a frame that is wholly hidden.
 const VEIL = `<div style="position: fixed; inset: 0 0 auto; height: 550px; background: navy;
   pointer-events: none"></div>`;
+const CAPTIONS = `WEBVTT
+
+00:00.000 --> 01:00.000
+A caption whose first line is as long as may be,
+and whose second line is no shorter than that.
+`;
 const LONG = `<div style="height: 3000px"></div>`;
 const NOTES_SOCKETS = `window.sockets = [];
   window.WebSocket = class extends WebSocket {
@@ -47,7 +50,7 @@ function elementFor(token: string): string {
 before(async () => {
   await once(site.listen(0, "127.0.0.1"), "listening");
   cluster = await Cluster.start();
-  lecture = await cluster.ingest("Frames", 60, "-an");
+  lecture = await cluster.ingest("Frames", 60, "-an", CAPTIONS);
 });
 
 after(async () => {
@@ -77,30 +80,38 @@ async function click(view: Frame, id: string): Promise<void> {
   await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
 }
 
-/** Where the browser cannot vouch for the offer, that takes a second press. */
-async function stayHere(view: Frame): Promise<void> {
+/** Plays a little from there, and pauses with the place saved. */
+async function leaveOffAt(view: Frame, seconds: number): Promise<number> {
+  await view.evaluate(`player.currentTime = ${seconds}`);
   await click(view, "start");
-  if (await view.evaluate("!player.paused")) return;
-  await view.getByText(/^Press again to give up/).waitFor();
-  await sleep(2 * READING_MS);
-  await click(view, "start");
+  await until(view, `player.currentTime > ${seconds}`);
+  return pauseAndSave(view);
 }
 
-async function leaveOffAt(view: Frame, seconds: number): Promise<void> {
-  await view.evaluate(`player.currentTime = ${seconds}`);
-  await sleep(2 * READING_MS);
-  await stayHere(view);
-  await until(view, `player.currentTime > ${seconds + 0.5}`);
+async function pauseAndSave(view: Frame): Promise<number> {
   await view.evaluate("player.pause()");
   await until(view, "player.diagnostics.saved === player.currentTime");
+  return view.evaluate("player.currentTime");
 }
 
-/** Brings on the offer, and posts to the outer page before it can have been read. */
-async function signalEarlyInTheOffer(view: Frame): Promise<void> {
-  await view.evaluate(`const line = player.shadowRoot.querySelector(".notice:last-child");
-    const leave = () => setTimeout(() => parent.postMessage("", "*"), ${READING_MS / 3});
-    new MutationObserver(leave).observe(line.firstElementChild, { childList: true });
-    dispatchEvent(new Event("focus"));`);
+/** The names of the buttons over the picture that are whole, and that nothing lies over. */
+function readableButtons(view: Frame): Promise<string[]> {
+  return view.evaluate(() => {
+    const root = player.shadowRoot!;
+    const rivals = [...root.querySelectorAll("#overlay button, #overlay p, #captions p, #bar")];
+    const outer = player.getBoundingClientRect();
+    const isClear = (button: Element): boolean => {
+      const { left, right, top, bottom, width } = button.getBoundingClientRect();
+      const covers = (box: DOMRect): boolean =>
+        Math.min(box.right - left, right - box.left, box.bottom - top, bottom - box.top) > 1;
+      const fits = width > 0 && button.scrollWidth <= width + 1;
+      const inside = left >= outer.left && right <= outer.right && top >= outer.top;
+      const others = rivals.filter((rival) => rival !== button);
+      return fits && inside && !others.some((rival) => covers(rival.getBoundingClientRect()));
+    };
+    const buttons = [...root.querySelectorAll("#overlay button")].filter(isClear);
+    return buttons.map((button) => button.getAttribute("aria-label") ?? button.textContent!.trim());
+  });
 }
 
 /** The page sets `away` once `leave` has taken effect. */
@@ -114,15 +125,11 @@ async function assertNeverHeld(view: Frame, leave: () => Promise<unknown>): Prom
   assert.equal(await view.evaluate("holds"), 0);
 }
 
-async function storedSeconds(student: string): Promise<number> {
-  const stored = await cluster.convoy("positions", "export", student);
-  return Number(/"frame": *(\d+)/.exec(stored)?.[1]) / 25;
-}
-
-/** Fails once the player stays paused. */
-async function assertGivenUp(view: Frame, student: string): Promise<void> {
-  await until(view, "player.currentTime > 13 && player.diagnostics.saved > 13");
-  assert((await storedSeconds(student)) < 40);
+/** In seconds, the latest first. */
+async function keptPlaces(view: Frame): Promise<number[]> {
+  const headers = { Authorization: `Bearer ${await view.evaluate<string>("player.token")}` };
+  const response = await fetch(`${cluster.origin}/v1/lectures/${lecture}/start`, { headers });
+  return ((await response.json()) as Start).places!.map(({ frame }) => frame / 25);
 }
 
 for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
@@ -157,224 +164,41 @@ for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox:
       return viewer.page.mainFrame();
     }
 
-    /** It has paused at 0:10, and had the time to read of 0:40. */
-    async function fallBehind(context: TestContext, student: string, view: Frame): Promise<Frame> {
+    for (const [where, openUnder] of Object.entries({ "a frame": open, "a page": openUnframed })) {
+      test(`presses through a cover over ${where} play, and lose no place`, async (t) => {
+        const student = `student-${++students}`;
+        const there = await leaveOffAt(await open(t, student), 40);
+        const view = await openUnder(t, student, VEIL);
+        await leaveOffAt(view, 10);
+        await view.locator("#play").focus();
+        await view.page().keyboard.press("Enter");
+        await until(view, "player.currentTime > 10.5");
+        const here = await pauseAndSave(view);
+        assert.deepEqual(await keptPlaces(view), [here, there]);
+        await view.getByRole("button", { name: "Continue from 0:40" }).click();
+        await until(view, "player.diagnostics?.saved > 40");
+      });
+    }
+
+    test("a frame as wide as a phone shows every offer whole, beside a caption of two lines", async (t) => {
+      const student = `student-${++students}`;
+      const view = await open(t, student);
       await leaveOffAt(view, 10);
-      await leaveOffAt(await open(context, student), 40);
+      for (const seconds of [20, 30, 40]) await leaveOffAt(await open(t, student), seconds);
+      const fresh = await open(t, student);
+      await fresh.evaluate("player.currentTime = 50");
       await view.evaluate(() => dispatchEvent(new Event("focus")));
-      await view.getByText(/You reached 0:4/).waitFor();
-      await sleep(2 * READING_MS);
-      return view;
-    }
-
-    test("no press of Play saves over an offer that a bar hides, and the choice comes into view", async (t) => {
-      const student = `student-${++students}`;
-      const view = await fallBehind(t, student, await open(t, student, BAR));
-      for (let press = 0; press < 2; press++) {
-        await click(view, "play");
-        await until(view, "player.session.asked || player.currentTime > 14");
-        assert((await storedSeconds(student)) > 40);
-        await sleep(2 * READING_MS);
+      await view.getByText("You reached 0:40").waitFor();
+      await view.getByText("A caption whose").waitFor();
+      await fresh.getByText("Play from 0:50").waitFor();
+      const offers = [40, 30, 20, 10].map((seconds) => `Continue from 0:${seconds}`);
+      for (const width of [390, 320]) {
+        for (const each of [view, fresh]) await each.evaluate(`player.style.width = "${width}px"`);
+        assert.deepEqual(await readableButtons(view), [...offers.slice(0, 3), "Dismiss"]);
+        assert.deepEqual(await readableButtons(fresh), ["Play from 0:50", ...offers, "Dismiss"]);
+        assert((await boxOf(view, "fullscreen")).right <= width, "the bar is too long");
       }
-      await view.getByRole("button", { name: /^Play from 0:1\d instead of 0:4/ }).waitFor();
-      await stayHere(view);
-      await until(view, "player.currentTime > 13 && player.diagnostics.saved < 30");
     });
-
-    test("nor over one that the player's own page covers", async (t) => {
-      const student = `student-${++students}`;
-      const view = await fallBehind(t, student, await openUnframed(t, student, BAR));
-      await click(view, "play");
-      await until(view, "player.session.asked || player.currentTime > 14");
-      assert((await storedSeconds(student)) > 40);
-    });
-
-    if (name === "Chromium") {
-      test("Play answers an offer that the browser has seen uncovered", async (t) => {
-        const student = `student-${++students}`;
-        const view = await fallBehind(t, student, await open(t, student));
-        const before = await view.evaluate<number>("player.diagnostics.saved");
-        await click(view, "play");
-        await until(view, `player.currentTime > 13 && player.diagnostics.saved > ${before}`);
-      });
-    }
-
-    test("an offer that is scrolled away at once has not been read", async (t) => {
-      const student = `student-${++students}`;
-      const scrolls = `<script>onmessage = () => scrollTo(0, 2000)</script>${LONG}`;
-      const view = await open(t, student, scrolls);
-      await leaveOffAt(view, 10);
-      await leaveOffAt(await open(t, student), 40);
-      await signalEarlyInTheOffer(view);
-      await until(view.page().mainFrame(), "scrollY > 1000");
-      await sleep(2 * READING_MS);
-      await view.evaluate("void player.play()");
-      await until(view, "player.paused || player.currentTime > 14");
-      assert((await storedSeconds(student)) > 40);
-    });
-
-    test("nor has one whose frame is made invisible at once", async (t) => {
-      const student = `student-${++students}`;
-      const hides = `<script>onmessage = () => (document.body.style.visibility = "hidden")</script>`;
-      const view = await open(t, student, hides);
-      const outer = view.page().mainFrame();
-      await leaveOffAt(view, 10);
-      await leaveOffAt(await open(t, student), 40);
-      await signalEarlyInTheOffer(view);
-      await until(outer, "document.body.style.visibility");
-      await sleep(2 * READING_MS);
-      await outer.evaluate(`document.body.style.visibility = ""`);
-      await view.evaluate("void player.play()");
-      await until(view, "player.paused || player.currentTime > 14");
-      assert((await storedSeconds(student)) > 40);
-    });
-
-    /** It would start at 0:10, and has had the time to offer 0:40. */
-    async function openBehind(context: TestContext, student: string, around = ""): Promise<Frame> {
-      await leaveOffAt(await open(context, student), 40);
-      const view = await open(context, student, around);
-      await view.evaluate("player.currentTime = 10");
-      await view.getByText(/instead of 0:4/).waitFor();
-      await sleep(2 * READING_MS);
-      return view;
-    }
-
-    /** The first click removes the cover, and the second lands on the button beneath. */
-    async function clickThroughCover(
-      view: Frame,
-      button: string,
-      counts: number[],
-      gap = 150,
-    ): Promise<void> {
-      const { x, y, width, height } = await view.evaluate<DOMRect>(
-        `player.shadowRoot.querySelector("${button}").getBoundingClientRect().toJSON()`,
-      );
-      const { mouse } = view.page();
-      await mouse.move(x + width / 2, y + height / 2);
-      for (const clickCount of counts) {
-        await mouse.down({ clickCount });
-        await mouse.up({ clickCount });
-        await sleep(gap);
-      }
-    }
-
-    for (const [act, counts, gap] of [
-      ["a double click", [1, 2], 300],
-      ["a click", [1, 1], 150],
-    ] as const) {
-      test(`${act} as the page's cover goes does not answer the offer beneath it`, async (t) => {
-        const student = `student-${++students}`;
-        const view = await openBehind(t, student, COVER.replace("hidden", ""));
-        await clickThroughCover(view, "#start", [...counts], gap);
-        await until(view, "player.paused || player.currentTime > 14");
-        assert((await storedSeconds(student)) > 40);
-        await sleep(2 * READING_MS);
-        await click(view, "start");
-        await until(view, "player.diagnostics?.saved < 30");
-      });
-    }
-
-    test("nor does it take the place back from another device", async (t) => {
-      const student = `student-${++students}`;
-      const view = await open(t, student, COVER);
-      await click(view, "start");
-      await until(view, "player.diagnostics?.saved > 0");
-      await view.page().evaluate(`document.querySelector("button").hidden = false`);
-      await leaveOffAt(await open(t, student), 40);
-      await view.getByText("Save it here").waitFor();
-      await sleep(2 * READING_MS);
-      const button = ".notice:last-child .action";
-      await clickThroughCover(view, button, [1, 1]);
-      await sleep(2 * READING_MS);
-      assert((await storedSeconds(student)) > 40);
-      await clickThroughCover(view, button, [1]);
-      await until(
-        view,
-        "!player.session.viewing.saver.superseded && player.diagnostics.saved < 40",
-      );
-    });
-
-    test("a key that is pressed again and again under a cover answers nothing", async (t) => {
-      const student = `student-${++students}`;
-      const view = await openBehind(t, student, COVER.replace("hidden", ""));
-      const { keyboard } = view.page();
-      await view.locator("#start").focus();
-      for (const key of ["Enter", "Enter", "Space"]) {
-        await keyboard.press(key);
-        await sleep(2 * READING_MS);
-        await until(view, "player.paused || player.currentTime > 14");
-        assert((await storedSeconds(student)) > 40);
-      }
-      await view.page().evaluate(`document.querySelector("button").remove()`);
-      await keyboard.press("Tab");
-      await keyboard.press("Enter");
-      await until(view, "player.diagnostics?.saved < 30");
-    });
-
-    describe("KnownBug", () => {
-      test("two clicks through a cover that lets them pass give up the place unread", async (t) => {
-        const student = `student-${++students}`;
-        const view = await openBehind(t, student, VEIL);
-        await click(view, "start");
-        await view.getByText(/^Press again to give up/).waitFor();
-        await sleep(2 * READING_MS);
-        assert(await view.evaluate("player.paused"), "one click was enough");
-        assert((await storedSeconds(student)) > 40, "one click was enough");
-        await click(view, "start");
-        await assertGivenUp(view, student);
-      });
-
-      test("so does one Play through such a cover in the player's own page", async (t) => {
-        const student = `student-${++students}`;
-        const view = await fallBehind(t, student, await openUnframed(t, student, VEIL));
-        await click(view, "play");
-        await assertGivenUp(view, student);
-      });
-    });
-
-    test("the student can stay while the other choice is below the window", async (t) => {
-      const view = await openBehind(t, `student-${++students}`, COVER.replace("hidden", ""));
-      const { bottom } = await boxOf(view, "start");
-      await view.page().setViewportSize({ width: 1100, height: Math.ceil(bottom) + 4 });
-      await sleep(READING_MS);
-      await view.page().evaluate(`document.querySelector("button").remove()`);
-      await stayHere(view);
-      await until(view, "player.diagnostics?.saved < 30");
-    });
-
-    if (name === "Chromium") {
-      test("one press chooses between places that the browser has seen uncovered", async (t) => {
-        const view = await openBehind(t, `student-${++students}`);
-        await click(view, "start");
-        await until(view, "player.diagnostics?.saved < 30");
-      });
-    }
-
-    test("a frame as wide as a phone shows both choices whole", async (t) => {
-      const view = await openBehind(t, `student-${++students}`, BAR);
-      await view.evaluate(`player.style.width = "320px"`);
-      await view.evaluate("void player.play().catch(() => {})");
-      await view.locator(".inviting .above-choices").waitFor();
-      const [label, start, other] = [
-        await boxOf(view, "invitation"),
-        await boxOf(view, "start"),
-        await boxOf(view, "continue"),
-      ];
-      assert(label.left >= start.left && label.right <= start.right, "the label is cut off");
-      assert(start.top >= (await boxOf(view, "notices")).bottom, "the notice covers a choice");
-      assert(other.bottom <= (await boxOf(view, "bar")).top, "the bar covers a choice");
-    });
-
-    if (name === "Firefox") {
-      test("a question that is in the window does not scroll the page", async (t) => {
-        const view = await openBehind(t, `student-${++students}`, LONG);
-        await view.page().evaluate(`document.body.style.paddingTop = "200px"`);
-        await view.evaluate(`player.shadowRoot.getElementById("play").click()`);
-        await view.getByRole("status").getByText(/0:4/).waitFor();
-        await sleep(READING_MS);
-        assert.equal(await view.page().evaluate("scrollY"), 0);
-      });
-    }
 
     test("a frame that is scrolled away keeps no connection, before or after it plays", async (t) => {
       const view = await open(t, `student-${++students}`, LONG);

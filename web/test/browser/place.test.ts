@@ -1,8 +1,10 @@
-// The student's latest place is never overwritten by accident.
+// The student's latest place is never lost, and each other place is offered.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
+import type { Start } from "../../player/api.js";
 import { Cluster } from "./cluster.js";
 import { chromiumOnly, launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
 
@@ -38,18 +40,22 @@ async function embed(
   return viewer;
 }
 
-async function storedSeconds(token: string, id: number): Promise<number | null> {
+/** In seconds, the latest first. */
+async function keptPlaces(token: string, id = 3): Promise<number[]> {
   const headers = { Authorization: `Bearer ${token}` };
   const response = await fetch(`${cluster.origin}/v1/lectures/${id}/start`, { headers });
-  const { position } = (await response.json()) as { position: number | null };
-  return position === null ? null : position / 25;
+  const { places } = (await response.json()) as Start;
+  return places!.map(({ frame }) => frame / 25);
+}
+
+async function storedSeconds(token: string, id: number): Promise<number | null> {
+  return (await keptPlaces(token, id))[0] ?? null;
 }
 
 /** Plays a little from there, and pauses with the place saved. */
 async function leaveOffAt(viewer: Viewer, seconds: number): Promise<number> {
   await viewer.until(() => player.duration > 0);
   await viewer.page.evaluate((time) => (player.currentTime = time), seconds);
-  await viewer.read();
   await viewer.play();
   return viewer.pauseAndSave();
 }
@@ -65,75 +71,139 @@ test("leaving a tab that was left behind does not save its place over the later 
   assert.equal(await storedSeconds(token, 3), there);
 });
 
-for (const choice of ["the other", "this"]) {
-  test(`a tab that was left behind offers the later place, and saves ${choice} one`, async (t) => {
-    const token = await newToken();
-    const first = await embed(t, `lecture="3" token="${token}"`);
-    const here = await leaveOffAt(first, 41);
-    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+test("Play in a tab that was left behind plays, and one press goes to either place", async (t) => {
+  const token = await newToken();
+  const first = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(first, 41);
+  const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+  await first.page.keyboard.press("k");
+  await first.page.getByRole("button", { name: "Continue from 2:21" }).waitFor();
+  await first.watch(10);
+  const here = await first.pauseAndSave();
+  assert.deepEqual(await keptPlaces(token), [here, there]);
 
-    await first.page.keyboard.press("k");
-    await first.page.getByText(/You reached 2:2\d in another tab/).waitFor();
-    await first.until(() => player.paused);
-    assert.equal(await storedSeconds(token, 3), there);
-    if (choice === "this") {
-      await first.read();
-      await first.page.evaluate(() => player.play());
-    } else {
-      await first.page.getByRole("button", { name: /^Continue from 2:2/ }).click();
+  await first.page.getByRole("button", { name: "Continue from 2:21" }).click();
+  await first.until((frame) => painted.at(-1)!.frame > frame, there * 25);
+  await first.page.getByRole("button", { name: /^Continue from 0:4/ }).waitFor();
+  const further = await first.pauseAndSave();
+  assert.deepEqual(await keptPlaces(token), [further, here]);
+  assert.deepEqual(await first.runStarts(false), [41 * 25, Math.round(there * 25)]);
+});
+
+test("a student with one device steps back from their place, and Play plays", async (t) => {
+  const token = await newToken();
+  const viewer = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(viewer, 120);
+  await viewer.page.reload();
+  await viewer.page.getByRole("button", { name: "Play from 2:00" }).focus();
+  for (const key of ["j", "k"]) await viewer.page.keyboard.press(key);
+  await viewer.watch(25);
+  assert(await viewer.page.getByLabel("Other saved places").isHidden());
+  const saved = await viewer.pauseAndSave();
+  assert(saved > 110 && saved < 120);
+  assert.deepEqual(await keptPlaces(token), [saved]);
+});
+
+test("a laptop's offer follows the phone, while it plays on and once it is paused", async (t) => {
+  const token = await newToken();
+  const laptop = await embed(t, `lecture="3" token="${token}" start="600"`);
+  await laptop.play();
+  await laptop.until(() => player.diagnostics?.saved);
+  const phone = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(phone, 10);
+  await laptop.page.getByText("You reached 0:10 in another tab").waitFor();
+  await phone.page.evaluate(() => (player.currentTime = 151));
+  await laptop.page.getByText("You reached 2:31 in another tab").waitFor();
+  assert(await laptop.page.evaluate(() => !player.paused));
+  const own = await laptop.pauseAndSave();
+  assert.deepEqual(await keptPlaces(token), [151, own]);
+  await phone.page.evaluate(() => (player.currentTime = 200));
+  await laptop.page.getByRole("button", { name: "Continue from 3:20" }).waitFor();
+});
+
+for (const [storage, script] of Object.entries({
+  "its storage": undefined,
+  "no storage": `Object.defineProperty(window, "localStorage", { get: () => undefined })`,
+})) {
+  test(`ten reloads of a link, with ${storage}, leave another device's place`, async (t) => {
+    const token = await newToken();
+    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 900);
+    const viewer = await embed(t, `lecture="3" token="${token}"`, { script });
+    for (let load = 1; load <= 10; load++) {
+      await leaveOffAt(viewer, 60 * load);
+      await viewer.page.reload();
     }
-    await first.watch(30);
-    const saved = await first.pauseAndSave();
-    assert.equal(await storedSeconds(token, 3), saved);
-    assert(choice === "this" ? saved > here && saved < 100 : saved > there);
+    assert.deepEqual((await keptPlaces(token)).map(Math.floor), [600, 540, 480, Math.floor(there)]);
+    await viewer.page.getByRole("button", { name: "Continue from 15:00" }).waitFor();
   });
 }
 
-for (const gesture of ["a slow click that brings the focus", "a double click"]) {
-  test(`${gesture} is no consent to the offer that it raises`, async (t) => {
-    const token = await newToken();
-    const first = await embed(t, `lecture="3" token="${token}"`);
-    await leaveOffAt(first, 41);
-    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
-    const { page } = first;
-    await page.locator("#picture").hover({ position: { x: 20, y: 100 } });
-    if (gesture === "a double click") {
-      await page.mouse.down();
-      await page.mouse.up();
+test("offers can be put away, brought back and taken with the keyboard", async (t) => {
+  const token = await newToken();
+  for (const seconds of [300, 600])
+    await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), seconds);
+  const viewer = await embed(t, `lecture="3" token="${token}" start="60"`);
+  const { page } = viewer;
+  const press = async (name: string): Promise<void> => {
+    const button = page.getByRole("button", { name });
+    await button.waitFor();
+    for (let tabs = 0; !(await button.evaluate((it) => it.matches(":focus"))); tabs++) {
+      assert(tabs < 30, `Tab does not reach ${name}`);
+      await page.keyboard.press("Tab");
     }
-    await page.mouse.down();
-    await page.evaluate(() => dispatchEvent(new Event("focus")));
-    await page.getByText(/You reached 2:2\d/).waitFor();
-    await first.read();
-    await page.mouse.up();
-    await first.read();
-    await first.until(() => player.paused);
-    assert.equal(await storedSeconds(token, 3), there);
-  });
-}
+    await page.keyboard.press("Enter");
+  };
+  await page.getByRole("status").getByText("You have other saved places.").waitFor();
+  await press("Dismiss");
+  await page.getByText("Continue from 10:00").waitFor({ state: "hidden" });
+  await page.keyboard.press("k");
+  await viewer.watch(5);
+  await press("Other saved places");
+  await press("Continue from 5:00");
+  await viewer.until(() => player.currentTime > 300 && player.currentTime < 310);
+  await page.keyboard.press("k");
+  await viewer.until(() => player.paused);
+});
 
-for (const [what, hide] of [
-  ["scrolled out of the window", "document.body.style.height = '2000px'; scrollTo(0, 120)"],
-  [
-    "under the page's own bar",
-    `document.body.appendChild(document.createElement("nav")).style.cssText =
-      "position: fixed; inset: 0 0 auto; height: 120px; z-index: 1; background: white"`,
-  ],
-] as const) {
-  test(`an offer that is ${what} has not been read`, async (t) => {
-    const token = await newToken();
-    const first = await embed(t, `lecture="3" token="${token}"`);
-    await leaveOffAt(first, 41);
-    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
-    await first.page.evaluate(`${hide}; dispatchEvent(new Event("focus"))`);
-    await first.page.getByText(/You reached 2:2\d/).waitFor();
-    await first.read();
-    await first.page.keyboard.press("k");
-    await first.until((seconds) => player.paused || player.currentTime > seconds, 44);
-    assert.equal(await storedSeconds(token, 3), there);
-    await first.until(() => scrollY < 20);
-  });
-}
+test("a pause within an outage of the store is kept, and so is the place from before", async (t) => {
+  const token = await newToken();
+  const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+  const settings = await readFile(cluster.path("convoy.toml"), "utf8");
+  const signalStore = async (signal: NodeJS.Signals): Promise<void> => {
+    for (const [name] of settings.matchAll(/(?<=^\[nodes\.)store[^\]]*/gm))
+      await cluster.kill(name, signal);
+  };
+  await signalStore("SIGSTOP");
+  t.after(() => signalStore("SIGCONT"));
+  const viewer = await embed(t, `lecture="3" token="${token}" start="41"`);
+  await viewer.play();
+  await viewer.watch(5);
+  await viewer.page.keyboard.press("k");
+  await viewer.page.getByText("isn’t being saved").waitFor();
+  await signalStore("SIGCONT");
+  const here = await viewer.pauseAndSave();
+  assert.deepEqual(new Set(await keptPlaces(token)), new Set([here, there]));
+  await viewer.page.getByText("You have another saved place.").waitFor();
+  await viewer.page.getByRole("button", { name: "Continue from 2:21" }).waitFor();
+});
+
+test("after an erasure the player says so, and saves nothing until Play is pressed", async (t) => {
+  const token = await newToken();
+  const student = `student-${students}`;
+  await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
+  const viewer = await embed(t, `lecture="3" token="${token}"`);
+  await leaveOffAt(viewer, 41);
+  await cluster.convoy("positions", "erase", student);
+  await viewer.page.keyboard.press("l");
+  await viewer.page.getByText("were erased").waitFor();
+  assert(await viewer.page.getByText("Continue from").isHidden());
+  assert.deepEqual(await keptPlaces(token), []);
+  await viewer.page.keyboard.press("k");
+  await viewer.until(() => player.diagnostics!.saved! > 50);
+  const saved = await viewer.pauseAndSave();
+  assert.deepEqual(await keptPlaces(token), [saved]);
+  assert(await viewer.page.getByText("were erased").isHidden());
+});
 
 test("a student who was sent back is still offered another device's place", async (t) => {
   const token = await newToken();
@@ -145,7 +215,8 @@ test("a student who was sent back is still offered another device's place", asyn
   await first.until(() => player.diagnostics?.saved === 1);
   await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 141);
   await first.page.keyboard.press("k");
-  await first.page.getByText(/You reached 2:2\d/).waitFor();
+  for (const name of [/^Continue from 2:2/, /^Return to 0:4/])
+    await first.page.getByRole("button", { name }).waitFor();
 });
 
 test("the last save of a lecture is made with its own token, and not the next one's", async (t) => {
@@ -209,24 +280,6 @@ test("a link's moment and the saved place are both offered", async (t) => {
   assert.deepEqual(await viewer.runStarts(false), [Math.round(there * 25)]);
 });
 
-test("Play leaves the page where it is once the offer has been read", async (t) => {
-  const token = await newToken();
-  await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 180);
-  const viewer = await embed(t, `lecture="3" token="${token}" start="83"`);
-  const scrolled = await viewer.page.evaluate(() => {
-    document.body.style.paddingBlock = "1000px";
-    scrollTo(0, 940);
-    return scrollY;
-  });
-  await viewer.page.getByText(/Continue from 3:0/).waitFor();
-  await viewer.read();
-  // In Firefox, a locator's own click scrolls its target to the middle.
-  const { x, y } = (await viewer.page.locator("#play").boundingBox())!;
-  await viewer.page.mouse.click(x + 20, y + 20);
-  await viewer.watch(25);
-  assert.equal(await viewer.page.evaluate(() => scrollY), scrolled);
-});
-
 test("a look at `currentTime` gives a link's moment to no lecture", async (t) => {
   const viewer = await embed(t, `token="${await newToken()}"`, { query: "?t=83" });
   await viewer.until(() => customElements.get("convoy-player") !== undefined);
@@ -241,11 +294,14 @@ test("a look at `currentTime` gives a link's moment to no lecture", async (t) =>
 
 test("a script that plays from a link's moment leaves the saved place on offer", async (t) => {
   const token = await newToken();
-  await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 180);
+  const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 180);
   const viewer = await embed(t, `lecture="3" token="${token}" start="83"`);
   await viewer.until(() => player.duration > 0);
   await viewer.page.evaluate(() => player.play());
-  await viewer.page.getByText(/You left off at 3:0/).waitFor();
+  await viewer.watch(5);
+  const here = await viewer.pauseAndSave();
+  assert.deepEqual(await keptPlaces(token), [here, there]);
+  await viewer.page.getByRole("button", { name: /^Continue from 3:0/ }).waitFor();
 });
 
 test("a moment to start at belongs to one lecture", async (t) => {
@@ -269,8 +325,6 @@ test("a moment to start at belongs to one lecture", async (t) => {
 
   async function leaveAtStart(student: string): Promise<void> {
     const viewer = await embed(t, `lecture="4" token="${student}" start="0"`);
-    await viewer.until(() => player.duration > 0);
-    await viewer.read();
     await viewer.play();
     await viewer.page.evaluate(() => {
       player.pause();

@@ -3,7 +3,6 @@ import { execFileSync } from "node:child_process";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type Browser, chromium, firefox, type Page } from "playwright-core";
-import { READING_MS } from "../../player/core/other-place.js";
 import type { ConvoyPlayer, Diagnostics } from "../../player/player.js";
 import { BARS } from "./cluster.js";
 
@@ -157,14 +156,12 @@ export class Viewer {
         `<script type="module" src="${server}/player.js"></script><convoy-player ${attributes}>`,
       );
     });
-    await new Promise<void>((resolve) => site.listen(0, "127.0.0.1", resolve));
+    await new Promise<void>((resolve) => site.unref().listen(0, "127.0.0.1", resolve));
     const { port } = site.address() as AddressInfo;
-    return Viewer.open(browser, `http://localhost:${port}/${options.query ?? ""}`, options).finally(
-      () => {
-        site.close();
-        site.closeAllConnections();
-      },
-    );
+    const address = `http://localhost:${port}/${options.query ?? ""}`;
+    const viewer = await Viewer.open(browser, address, options);
+    viewer.page.once("close", () => site.close().closeAllConnections());
+    return viewer;
   }
 
   async close(): Promise<void> {
@@ -175,17 +172,6 @@ export class Viewer {
   async play(): Promise<void> {
     await this.page.locator("#start").click();
     await this.watch(1);
-  }
-
-  /** Looks at the screen for long enough to have read an offer, however slowly it is drawn. */
-  async read(): Promise<void> {
-    await this.page.evaluate(async (wanted) => {
-      for (let seen = 0; seen < wanted;) {
-        const from = performance.now();
-        await new Promise(requestAnimationFrame);
-        seen += Math.min(performance.now() - from, 100);
-      }
-    }, 1.5 * READING_MS);
   }
 
   /** Returns the saved place, in seconds. */

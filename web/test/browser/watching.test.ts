@@ -154,20 +154,15 @@ test("a second device continues where the first paused, and the first is told", 
   await phone.page.getByText(/Play from 1:1\d/).waitFor();
   await phone.play();
   assert.deepEqual(await phone.runStarts(), [position]);
-  await phone.until((left) => player.diagnostics!.saved! * 25 > left + 100, position);
+  await phone.page.keyboard.press("8");
+  await phone.until(() => player.diagnostics!.saved! > 120);
 
   await laptop.page.evaluate(() => dispatchEvent(new Event("focus")));
-  await laptop.page.getByText(/You reached 1:\d\d/).waitFor();
-  // The laptop asks again if the phone has saved while the offer was being read.
-  do {
-    await laptop.read();
-    await laptop.page.getByRole("button", { name: "Play", exact: true }).click();
-    await laptop.until((left) => player.paused || player.diagnostics!.saved! * 25 > left, position);
-  } while (await laptop.page.evaluate(() => player.paused));
-  await phone.page.getByText("another tab or device").waitFor();
-  await phone.read();
-  await phone.page.getByRole("button", { name: "Save it here" }).click();
-  await laptop.page.getByText("another tab or device").waitFor();
+  await laptop.page.getByText(/You reached 2:\d\d/).waitFor();
+  await laptop.page.getByRole("button", { name: "Play", exact: true }).click();
+  await laptop.until((left) => player.diagnostics!.saved! * 25 > left, position);
+  await phone.page.getByText(/You reached 1:1\d in another tab/).waitFor();
+  assert(await phone.page.evaluate(() => !player.paused));
 });
 
 test("the end can be reached, and the lecture watched again", async (t) => {

@@ -9,6 +9,7 @@ import type {
   Route,
   Save,
 } from "../../player/core/protocol.js";
+import { Store } from "./store.js";
 
 export const LECTURE = { id: 7, frames: 90_000, key_interval: 25 };
 export const PAYLOAD_BYTES = 100;
@@ -17,7 +18,6 @@ export const ONE_WAY_MS = 10;
 const OPENING_MS = 20;
 const ANSWER_WITHIN_MS = 300;
 
-type Ticket = { viewing: number; epoch: number };
 type PlayMessage = Extract<PlayerMessage, { type: "play" }>;
 type Sent<Message> = Message & { edge: string; at: number };
 
@@ -204,22 +204,18 @@ export class Connection implements Socket {
     this.recovery = undefined;
   }
 
-  private save({ sequence, position, epoch, claim, replaces }: Save, isPlace: boolean): void {
+  private save(save: Save, isPlace: boolean): void {
+    const { sequence, position } = save;
     if (this.recovery && isPlace) this.recovery.sequence = sequence;
     this.network.later(() => {
-      const [rival, { stored, version }] = [this.network.rivalOf(this.viewing), this.network];
-      const outranked = rival !== undefined && epoch < rival && !(replaces && replaces === version);
-      const reason = this.edge.saveFailure ?? (outranked && !claim ? "superseded" : undefined);
-      if (reason) {
-        const told = outranked ? { position: stored, version } : {};
-        this.say({ type: "unsaved", sequence, reason, ...told });
-      } else if (outranked) {
-        return this.say({ type: "ticket", sequence, epoch: rival + 1, position: stored, version });
-      } else {
-        this.network.store(sequence, position, { viewing: this.viewing, epoch });
-        this.acknowledged = position;
-        this.say({ type: "saved", sequence, position, epoch: 3 });
-      }
+      const reason = this.edge.saveFailure;
+      const answer: EdgeMessage =
+        reason === "no_quorum"
+          ? { type: "unsaved", sequence, reason }
+          : this.network.store.save(this.viewing, save, reason === "superseded");
+      this.say(answer);
+      if (answer.type === "ticket") return;
+      if (answer.type === "saved") this.acknowledged = position;
       if (this.recovery?.sequence !== sequence) return;
       const { frame } = this.recovery;
       this.recovery = undefined;
@@ -275,21 +271,18 @@ export class Network implements Environment {
   readonly recoveredAt = new Map<number, number>();
   /** When a message that begins with each frame last reached the player. */
   readonly arrivedAt = new Map<number, number>();
-  /** The position in the store. */
-  stored?: number;
+  readonly store = new Store();
   protected time = 1000;
-  private storedSequence = 0;
-  private readonly versions: string[] = [];
-  /** The epoch under which another device has saved `stored`. */
-  rival?: number;
-  /** Once this is set, the store tells the page's own viewings apart too. */
-  owner?: Ticket;
-  onDisplaced?: (place: number, by: number) => void;
   private lastViewing = 41;
   private connections: Connection[] = [];
   private readonly pending: { at: number; run: () => unknown }[] = [];
 
   constructor(private seed = 1) {}
+
+  /** The latest place in the store. */
+  get stored(): number | undefined {
+    return this.store.frames[0];
+  }
 
   get openConnections(): Connection[] {
     return (this.connections = this.connections.filter(({ open }) => open));
@@ -335,28 +328,7 @@ export class Network implements Environment {
   }
 
   beginViewing(): number {
-    this.storedSequence = 0;
     return ++this.lastViewing;
-  }
-
-  /** Of the save that `stored` is from. */
-  get version(): number | undefined {
-    if (this.stored === undefined) return undefined;
-    const save = JSON.stringify([this.owner, this.rival, this.storedSequence, this.stored]);
-    return this.versions.indexOf(save) + 1 || this.versions.push(save);
-  }
-
-  rivalOf(viewing: number): number | undefined {
-    const { owner } = this;
-    return owner && owner.viewing !== viewing ? owner.epoch + 10 : this.rival;
-  }
-
-  store(sequence: number, position: number, { viewing, epoch }: Ticket): void {
-    if (this.owner && this.owner.viewing !== viewing) this.onDisplaced?.(this.stored!, viewing);
-    else if (sequence < this.storedSequence) return;
-    if (this.owner) this.owner = { viewing, epoch: Math.max(epoch, this.owner.epoch) };
-    this.storedSequence = sequence;
-    this.stored = position;
   }
 
   later(run: () => unknown, delay = ONE_WAY_MS): void {

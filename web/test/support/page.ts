@@ -40,8 +40,6 @@ export class Page extends Network {
   readonly credentials: Credentials = { token: "first" };
   /** The one that edges accept, beside those of `tokenOf`. */
   validToken = "first";
-  /** The student can see the players. */
-  inSight = true;
   /** How far the edges' clocks are ahead of the device's. */
   edgeClockLead = 0;
   httpDelay = ONE_WAY_MS;
@@ -97,10 +95,7 @@ export class Page extends Network {
       limits: DEFAULT_LIMITS,
       departures: this.departures,
       sockets: this.sockets,
-      onTick: () => {
-        const takeover = !session?.offer && session?.viewing?.saver.superseded;
-        session?.onSight(this.inSight ? { place: true, takeover } : {});
-      },
+      onTick() {},
       onTrouble: (trouble) => this.troubles.push(trouble),
     }).then((opened) => (session = opened));
     do await this.run(50);
@@ -149,10 +144,9 @@ export class Page extends Network {
     const retired = this.retired.has(host);
     const { state, saveFailure } = retired ? new Edge(host) : this.edge(host);
     const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
-    const position = saveFailure === "no_quorum" ? null : (this.stored ?? null);
-    const version = position === null ? undefined : this.version;
+    const places = saveFailure === "no_quorum" ? undefined : this.store.places;
     const time = Math.floor((Date.now() + this.edgeClockLead) / 1000);
-    const start = { route: this.route, position, version, time };
+    const start = { route: this.route, places, time };
     const body = path.includes("/start") ? start : this.lecture;
     const status = retired ? 404 : valid ? 200 : 401;
     const response = {

@@ -12,7 +12,6 @@ export class Rig extends Network {
   readonly routes: Routes;
   readonly painted: { frame: number; at: number }[] = [];
   readonly troubles: Trouble[] = [];
-  mayReplace = true;
   /** The frames of a sharper picture, fetched in a pause. */
   still?: FrameBuffer;
   /** How long a picture takes to decode. */
@@ -51,7 +50,6 @@ export class Rig extends Network {
       speed: 100,
       limits,
       still: () => this.still,
-      mayReplace: () => this.mayReplace,
       device: { lastSequence: 0 },
       onTrouble: (trouble) => this.troubles.push(trouble),
     });

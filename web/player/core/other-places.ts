@@ -1,0 +1,40 @@
+import { FRAMES_PER_SECOND, type KeptPlace } from "./protocol.js";
+
+// Places this near to each other are one to a student.
+const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
+
+export interface Offer extends KeptPlace {
+  /** Another tab or device has saved it since this one last played. */
+  later: boolean;
+}
+
+/** What the store keeps of the student's viewings, as an edge last told it. */
+export class OtherPlaces {
+  /** The latest first. */
+  kept: KeptPlace[] = [];
+  private ownWasFirst = false;
+  private overtaken = false;
+
+  constructor(private readonly lectureFrames: number) {}
+
+  learn(kept: KeptPlace[], ownIsFirst: boolean): void {
+    this.kept = kept;
+    this.ownWasFirst ||= ownIsFirst;
+    this.overtaken = this.ownWasFirst && !ownIsFirst;
+  }
+
+  /** For a student at `position`, in the viewing `own`, which is to replace the place `from`. */
+  offers(position: number, own?: number, from?: number): Offer[] {
+    const offers: Offer[] = [];
+    for (const [index, place] of this.kept.entries()) {
+      const { frame, viewing } = place;
+      if (viewing === own || frame === from) continue;
+      // The start and the end of a lecture are no places to go back to.
+      if (frame === 0 || frame >= this.lectureFrames) continue;
+      const taken = [position, ...offers.map((offer) => offer.frame)];
+      if (taken.every((other) => Math.abs(frame - other) > SAME_PLACE_FRAMES))
+        offers.push({ ...place, later: this.overtaken && index === 0 });
+    }
+    return offers;
+  }
+}
