@@ -5,7 +5,7 @@ import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder } from "./core/ladder.js";
 import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
-import type { KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
+import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";

@@ -100,6 +100,7 @@ export class Controls implements Commands {
       captioned: captions,
       "has-captions": Boolean(session?.lecture.captions),
       multilingual: (session?.lecture.caption_tracks?.length ?? 0) > 1,
+      "has-offers": Boolean(session?.offers.length),
       "has-sound": Boolean(session?.lecture.sound),
       "sound-only": session?.lecture.picture === null && !session.lecture.synthetic,
     };

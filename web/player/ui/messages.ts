@@ -16,7 +16,7 @@ export const MESSAGES = {
   rewound: "After an interruption, the lecture had to go back.",
   unsaved: "Your place isn’t being saved right now. The player keeps trying.",
   erased: "Your saved places were erased. Nothing is saved until you ask, or press Play.",
-  elsewhere: (time: string) => `You reached ${time} in another tab or on another device.`,
+  elsewhere: (time: string) => `You reached ${time} in another tab or device.`,
   otherPlace: "You have another saved place.",
   otherPlaces: "You have other saved places.",
   blocked: "The browser wants a click before it plays sound. Press Play to start.",

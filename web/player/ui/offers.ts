@@ -30,7 +30,6 @@ export class Offers {
   render(session: Session | undefined): void {
     this.offers = session?.offers ?? [];
     const { offers, open } = this;
-    this.toggle.hidden = offers.length === 0;
     setAttribute(this.toggle, "aria-expanded", String(open));
     this.line.classList.toggle("shown", open);
     setText(this.line.querySelector("p")!, open ? this.words() : "");

@@ -21,7 +21,7 @@ export class PlaceNotice {
     this.said = saying;
     if (!trouble) return this.notice.hide();
     this.box.classList.toggle("quiet", trouble.kind !== "rewound");
-    this.notice.show(MESSAGES[trouble.kind], { action: this.remedy(trouble, session!) });
+    this.notice.show(MESSAGES[trouble.kind], { action: this.remedy(trouble, session) });
   }
 
   private remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
