@@ -38,9 +38,8 @@ class StoreClient final : public PositionStore, public Actor {
   StoreClient(Network& network, std::vector<Address> seeds);
 
   void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const PositionRecord& record,
-             Callback done) override;
-  void write_in_haste(Time now, const PositionKey& key, const PositionRecord& record,
+  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
+  void write_in_haste(Time now, const PositionKey& key, const Written& written,
                       Callback done) override;
   Time poll(Time now) override;
 
@@ -70,6 +69,7 @@ class StoreClient final : public PositionStore, public Actor {
     Time deadline;
     Callback done;  // Empty once called.
     bool is_read = false;
+    bool is_update = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;
     Time intact_since = Time::min();
