@@ -43,3 +43,28 @@ left an offer of 1:31 in view, watched to 4:01 elsewhere and then clicked it, lo
 
 This is exact, because a ticket displaces no later place than it named: a later save renews its own ticket first. The seeded model
 now checks that. "Save it here" names no place, so it covers whatever is stored, until the page pauses or is acknowledged.
+
+## No consent
+
+All of the above held until 0.4.0. A record then had one place, so a save destroyed another and the player had to judge whether the student knew.
+It timed how long an offer had been in sight, hit-tested covers, joined clicks into gestures, and wanted two presses in a frame. That took
+more than a dozen fixes, and a cover with `pointer-events: none` [still defeated it](bugs/presses-pass-through-cover.md). It also stopped students with one device:
+"Play from 2:00", J and Play ended in a pause and a word about another device.
+
+The store now keeps the displaced place, so the player asks nothing. The bug files that name `consent.test.ts`, or a test about reading an offer, describe rules that are gone.
+What they protected, that the other place survives, is in `web/test/places.test.ts`.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does taking an offer do? | It begins a new viewing, so the place that is left stays on offer | A seek keeps the buffer, but one wrong press would lose the student's own place |
+| Which start replaces the place that the page opened at? | Play, also after a skip or a step | Any start: a link would destroy the place. Any place that the screen passes: a laptop left playing would swallow the phone's |
+| Does a seek make a place the latest? | No, only Play | It did. But a seek in the seconds before the player hears of an erasure would then save again |
+| When is a place too near to offer? | Within 3 s of the last acknowledged position | Of the screen: with two devices in step the offer would come and go between answers |
+| How does a paused page stay current? | It asks on focus, and every 5 s while an offer is open and the page is drawn | Focus alone: a laptop beside the phone never loses it |
+| How does an offer stay available without covering slides? | Its line fades during play and can be closed, and a button on the bar brings it back | Dismissing for good would strand a kept place |
+| What names a browser that denies storage? | The size of its screen | A fresh number: ten reloads would push another device's place out |
+
+A paused tab used to save again when it was hidden or closed. That did no harm while such a save lost. Now it would bring back a place that another device had continued from, so an
+acknowledged pause is not saved twice.
+
+The start button and the messages share one column above the captions. They were placed apart before, and in a frame of 390 px a caption covered "Continue".

@@ -243,6 +243,15 @@ describe("after an erasure", () => {
     await assertKeeps(page, session, []);
   });
 
+  test("nor does a seek that comes before the player has heard of it", async (t) => {
+    const page = new Page(t);
+    const session = await page.watch(1000);
+    page.store.erase();
+    session.seek(9000);
+    await page.run(6000);
+    assert.deepEqual(page.store.frames, []);
+  });
+
   test("saving again needs no room in the cluster", async (t) => {
     const page = new Page(t);
     const session = await erased(page);

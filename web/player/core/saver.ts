@@ -72,7 +72,7 @@ export class Saver {
     return this.environment.now() > this.waitingSince + RECOVERY_MS;
   }
 
-  /** The student has asked this page to play, which makes its place the latest. */
+  /** The student has pressed Play, which makes this place the latest. A seek does not. */
   press(): void {
     this.superseded = this.erased = false;
     this.pressedAfter = this.options.device.lastSequence;

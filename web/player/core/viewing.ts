@@ -259,7 +259,6 @@ export class Viewing implements FeedListener {
     this.connectAt = -Infinity;
     this.actedAt = this.environment.now();
     const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
-    this.pressIfPlaying();
     // A paused viewer still wants to see where they are.
     if (this.paused && target < this.options.lecture.frames && !this.canShow(target)) {
       this.askJump({ target, speed: this.speed, optional: false });
@@ -271,7 +270,6 @@ export class Viewing implements FeedListener {
 
   setSpeed(speed: number, actedAt = this.environment.now()): void {
     if (speed === this.speed) return;
-    this.pressIfPlaying();
     this.actedAt = Math.max(this.actedAt, actedAt);
     if (this.jump && !this.booking) return this.askJump({ ...this.jump, speed });
     this.move(this.position, speed, !this.paused);
@@ -525,11 +523,6 @@ export class Viewing implements FeedListener {
     const continues = play.frame === undefined && frame > 0;
     if (device.id === undefined) device.from = continues ? frame : (from?.() ?? frame);
     this.id = device.id = viewing;
-  }
-
-  /** Only Play itself ends an erasure. */
-  private pressIfPlaying(): void {
-    if (!this.paused && !this.saver.erased) this.saver.press();
   }
 
   /** The screen goes on once its place is acknowledged, or goes back if the store cannot do that. */
