@@ -38,6 +38,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of plays are refused. The dashboard says why.
+      - alert: ConvoyViewersGetNothing
+        # One failure's burst has left the window before this fires.
+        expr: sum(rate(convoy_unfed_total[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Viewers whose lecture has stopped are not getting it back. The dashboard says why.
+      - alert: ConvoyProxyFails
+        expr: convoy_reached_through_proxy == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} cannot be reached through the proxy. Check the proxy, and that it lists this edge."
       - alert: ConvoyOutOfRoom
         expr: sum by (short_of) (rate(convoy_refused_for_total[2m]) + rate(convoy_let_go_total[2m])) > 0
         for: 2m
@@ -104,7 +117,7 @@ groups:
         annotations:
           summary: Over 80% of the stream slots are in use, not counting one server's in reserve. Add stream servers.
       - alert: ConvoyEdgeNearlyFull
-        expr: convoy_viewers > 0.8 * convoy_room * convoy_newcomer_level
+        expr: convoy_viewers > 0.8 * (convoy_room > 0) * convoy_newcomer_level
         for: 10m
         labels: {severity: ticket}
         annotations:

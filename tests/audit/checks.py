@@ -12,6 +12,7 @@ from crowd import ENOUGH_WAITS, check_jitter, hits_of
 from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Violation
 from record import parse, rows_by_student
 from recovery import FREE_ATTEMPTS, check_attempts
+from screen import CAUSES
 from stage import PREFIX, Stage
 from traffic import SETTLED
 
@@ -73,7 +74,7 @@ def check_admissions(stage: Stage, viewers: list[Findings]) -> list[Violation]:
         return bisect_left(times, at - SAMPLE_REACH) < bisect_left(times, at + SAMPLE_REACH)
 
     def had_room(at: float, reason: str) -> bool:
-        if reason == "edge_full":
+        if reason == "edge_full" or reason in CAUSES:
             # An edge that misses a stream server cannot tell that the others lack slots too.
             local = near(few_slots, at) and stage.history.lacks_a_server(at - SAMPLE_REACH, at)
             return not (local or near(full_edge, at))

@@ -9,6 +9,7 @@ from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Hit, Run
 from history import History, Span, end_of_overlap
 from record import ACTIONS, Event
 from saving import REACH
+from screen import CAUSES
 
 STALL = 0.1  # A screen that holds a frame this long has run out of video.
 HICCUP = 0.3  # A healthy edge may be this late.
@@ -49,7 +50,8 @@ class Recovery:
         hit.screen = stall.end if stall else hit.since
         deadline = failed + RECOVERY_LIMIT
         back = end_of_overlap(self.history.without_capacity, failed, failed)
-        if back is not None and any(e.values[0] == "no_slot" and e.time < deadline for e in losses):
+        let_go = [e for e in losses if e.values[0] in ("no_slot", *CAUSES)]
+        if back is not None and any(e.time < deadline for e in let_go):
             hit.left_out, deadline = True, back + BACK_OFF_LIMIT
         if (resumed := max(hit.socket, hit.screen)) > deadline:
             found.broke("resume", failed, f"{label}: nothing for {resumed - failed:.2f} s")

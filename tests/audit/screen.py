@@ -4,7 +4,9 @@ from findings import BACK_OFF_LIMIT, START_LIMIT, Findings, Refusal, Run
 from history import Span
 from record import ACTIONS, FRAME_RATE, LECTURE_FRAMES, Event, frames_a_second, is_new_feed
 
-REFUSALS = {"no_slot", "edge_full", "no_quorum", "too_many_requests"}
+# The player records these in place of `edge_full`.
+CAUSES = {"no_stream_server", "slow_stream_server", "no_library", "draining"}
+REFUSALS = CAUSES | {"no_slot", "edge_full", "no_quorum", "too_many_requests"}
 
 
 class Screen:

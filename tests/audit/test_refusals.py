@@ -37,7 +37,7 @@ class RefusalTest(unittest.TestCase):
             self.assertFalse(is_just(reason, short._replace(time=28), []), reason)
 
     def test_a_failed_server_excuses_no_refusal_with_room(self) -> None:
-        for reason in ("no_slot", "edge_full"):
+        for reason in ("no_slot", "edge_full", "slow_stream_server"):
             self.assertFalse(is_just(reason, ROOMY, server_down(29, 33)), reason)
 
     def test_few_slots_give_edge_full_only_while_a_server_is_down(self) -> None:

@@ -21,9 +21,10 @@ constexpr bool kSanitized = CONVOY_SANITIZED;
 
 // On a slow machine a stream may open too late, which says nothing about positions. Sanitized nodes
 // miss the store's and the links' deadlines too, so only a release build is held to those.
-bool may_be_slowness(wire::RefusalReason reason) {
+bool may_be_slowness(const wire::Refused& refused) {
   using enum wire::RefusalReason;
-  return reason == kNoSlot || (kSanitized && (reason == kNoQuorum || reason == kEdgeFull));
+  return refused.reason == kNoSlot || refused.cause == wire::Cause::kSlowStreamServer ||
+         (kSanitized && (refused.reason == kNoQuorum || refused.reason == kEdgeFull));
 }
 
 bool is_unsaved_for_now(const wire::EdgeMessage& message) {
@@ -61,7 +62,7 @@ class Students final : public LinkHandler, public Actor {
     } else if (const auto* saved = std::get_if<wire::Saved>(&*message)) {
       answer(link, saved->position);
     } else if (const auto* refused = std::get_if<wire::Refused>(&*message);
-               refused != nullptr && may_be_slowness(refused->reason)) {
+               refused != nullptr && may_be_slowness(*refused)) {
       retries_.emplace(now + refused->retry, link);
     } else if (kSanitized && is_unsaved_for_now(*message)) {
       retries_.emplace(now + 1s, link);

@@ -218,6 +218,24 @@ TEST_P(Proxy, EdgesThatAreListedAndNotStartedCostNobodyAPage) {
   for (int page = 0; page < 20; ++page) EXPECT_EQ(get("/").status, 200);
 }
 
+TEST_P(Proxy, StatusNamesAnEdgeThatItDoesNotListAndItsOwnDeath) {
+  const auto wait_for_troubles = [&](const std::string& text) {
+    wait_until(text.c_str(), [&] {
+      const Outcome status = convoy({"status", "--json", "--config", cluster_.config_file()});
+      return nlohmann::json::parse(status.output).at("troubles").dump().starts_with(text);
+    });
+  };
+  const std::string added = cluster_.add_node("edge");
+  cluster_.launch({added});
+  wait_for_troubles(
+      "[\"Not ready (the proxy does not list it: write the proxy's settings again): " + added +
+      ".\"]");
+  stop_proxy();
+  wait_for_troubles("[\"Impaired (the proxy has stopped answering)");
+  start_proxy();
+  wait_for_troubles("[]");
+}
+
 TEST_P(Proxy, RedirectsToThePublicAddressWhateverPortItListensOn) {
   EXPECT_EQ(get("?lecture=7").headers["location"], "/video/?lecture=7");
 }

@@ -59,3 +59,25 @@ tests:
           - {labels: '{alertname="ConvoyOutOfRoom"}', value: 1}
           - {labels: '{alertname="ConvoySlotsScarce"}', value: 1}
           - {labels: '{alertname="ConvoyEdgeNearlyFull"}', value: 1}
+
+  - name: Nodes that are ready do not hide viewers who get nothing, or a proxy that fails
+    interval: 30s
+    input_series:
+      - {series: 'convoy_ready{role="edge"}', values: 1x60}
+      - {series: 'convoy_ready{role="stream"}', values: 1x60}
+      - {series: convoy_elected, values: 1x60}
+      - {series: convoy_unfed_total, values: 0x10 500x30 600+100x18}
+      - {series: convoy_reached_through_proxy, values: 1x40 0x19}
+      # A room of 0 has not been measured yet.
+      - {series: convoy_viewers, values: 500x60}
+      - {series: convoy_room, values: 0x60}
+      - {series: convoy_newcomer_level, values: 1x60}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing", alertname!="ConvoyShardWithoutQuorum"}[19m])
+        eval_time: 19m
+        exp_samples: []
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname!="ConvoyShardWithoutQuorum"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="ConvoyViewersGetNothing"}', value: 1}
+          - {labels: '{alertname="ConvoyProxyFails"}', value: 1}

@@ -76,7 +76,7 @@ class Crowded {
     return *std::ranges::max_element(cluster.stream_servers, {}, &Node::load);
   }
   std::uint64_t playing() const { return total(cluster, &EdgeStats::fed_viewers); }
-  std::uint64_t count(ShortageCounts EdgeStats::*counts) const {
+  std::uint64_t count(CountsBy<wire::Shortage> EdgeStats::*counts) const {
     std::uint64_t sum = 0;
     for (const EdgeNode& node : cluster.edges)
       sum += (node->edge.stats().*counts).of(limit_.short_of);

@@ -8,6 +8,7 @@
 #include "app/node/lti_tool.h"
 #include "app/node/node_identity.h"
 #include "app/node/planner_settings.h"
+#include "app/node/proxy_watch.h"
 #include "app/node/room_readings.h"
 #include "app/node/viewer_api.h"
 #include "app/site/lecture_site.h"
@@ -36,12 +37,14 @@ Passes::Sign pass_signer(const Config& config) {
   };
 }
 
-std::map<std::string_view, std::uint64_t> by_name(const ShortageCounts& counts) {
+constexpr std::array kShortages{Shortage::kSlots, Shortage::kProcessor, Shortage::kLink,
+                                Shortage::kCeiling, Shortage::kMedia};
+constexpr std::array kCauses{wire::Cause::kNoStreamServer, wire::Cause::kSlowStreamServer,
+                             wire::Cause::kNoLibrary, wire::Cause::kDraining};
+
+std::map<std::string_view, std::uint64_t> by_name(const auto& kinds, const auto& counts) {
   std::map<std::string_view, std::uint64_t> named;
-  for (const Shortage each : {Shortage::kSlots, Shortage::kProcessor, Shortage::kLink,
-                              Shortage::kCeiling, Shortage::kMedia}) {
-    named[wire::name_of(each)] = counts.of(each);
-  }
+  for (const auto kind : kinds) named[wire::name_of(kind)] = counts.of(kind);
   return named;
 }
 
@@ -85,6 +88,7 @@ class EdgeService final : public Service {
         site_(library_, context.tokens, [this](auto work) { loop_.post_errand(std::move(work)); }),
         platform_keys_(loop_, context.config.platform, context.tokens),
         lti_(context.config, context.tokens, platform_keys_),
+        proxy_(loop_, context.config, context.name),
         tls_(make_viewer_tls(context.config, context.addresses)) {
     loop_.listen_viewers(
         {.address = context.addresses.listen,
@@ -108,16 +112,18 @@ class EdgeService final : public Service {
     if (member_.router().edges().empty()) return "waiting for the map";
     if (edge_.stats().stream_servers == 0) return "waiting for a stream server";
     if (auto trouble = library_.obstacle()) return trouble;
+    if (proxy_.unlisted()) return "the proxy does not list it: write the proxy's settings again";
     if (member_.draining()) return kDrainingObstacle;
     return std::nullopt;
   }
 
   void describe(Condition& condition) override {
+    if (edge_.viewers() > 0) proxy_.note_visitor();
     condition.trouble = lti_.clocks_differ()
                             ? "refuses launches, as its clock differs from the platform's"
                             : platform_keys_.trouble();
     condition.locks_out = !condition.trouble.empty();
-    if (!condition.locks_out) condition.trouble = library_.trouble().value_or("");
+    if (!condition.locks_out) condition.trouble = library_.trouble().value_or(proxy_.trouble());
     condition.keyless = !platform_keys_.trouble().empty();
     condition.has_lectures = !library_.empty();
   }
@@ -140,10 +146,12 @@ class EdgeService final : public Service {
               "The share of the room that newcomers may fill");
     out.gauge("steering_share", stats.steering_share,
               "The share of the streams that the edge has the writes to steer in full");
-    out.counters("refused_for", "short_of", by_name(stats.refused_for),
+    out.counters("refused_for", "short_of", by_name(kShortages, stats.refused_for),
                  "Requests refused for want of room");
-    out.counters("let_go", "short_of", by_name(stats.let_go_for),
+    out.counters("let_go", "short_of", by_name(kShortages, stats.let_go_for),
                  "Viewers let go for want of room");
+    out.counters("denied", "cause", by_name(kCauses, stats.denied_for),
+                 "Requests refused and viewers let go, though nothing was full");
     out.histogram("first_frame_seconds", stats.first_frames,
                   "From a request's arrival to its first frame");
     out.counter("admitted", stats.admitted, "Requests admitted");
@@ -168,6 +176,8 @@ class EdgeService final : public Service {
     out.counter("unsaved", stats.unsaved, "Positions not saved, for want of a quorum");
     out.counter("interrupted", stats.interrupted, "Viewers whose stream server failed");
     out.counter("recovered", stats.recovered, "Viewers who came here after a failure");
+    out.counter("unfed", stats.unfed,
+                "Times that a viewer was let go, or refused a request to go on");
     out.counter("rewound", stats.rewound, "Viewers sent back to an acknowledged position");
     out.counter("detached", stats.detached, "Viewers let go");
     out.counter("handovers_offered", stats.handovers_offered, "Offers to move to another edge");
@@ -175,6 +185,7 @@ class EdgeService final : public Service {
     out.gauge("store_pending", store_.stats().pending, "Requests waiting for the position store");
     out.counter("launches", lti_.launches(), "Students signed in by an LTI launch");
     platform_keys_.measure(out);
+    proxy_.measure(out);
     if (tls_) {
       out.gauge("certificate_expiry_timestamp_seconds",
                 std::chrono::system_clock::to_time_t(net::certificate_expiry(tls_)),
@@ -184,6 +195,7 @@ class EdgeService final : public Service {
 
  private:
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
+    proxy_.note_visitor();
     if (api_.handle(net::EventLoop::now(), request, reply)) return;
     if (lti_.handle(request, reply) || site_.handle(request, reply)) return;
     reply(net::text_response(404, "no such path"));
@@ -201,6 +213,7 @@ class EdgeService final : public Service {
   LectureSite site_;
   PlatformKeyFollower platform_keys_;
   LtiTool lti_;
+  ProxyWatch proxy_;
   net::Tls tls_;
 };
 

@@ -41,6 +41,8 @@ struct Indicators {
   std::uint64_t refused_link = 0;
   std::uint64_t refused_ceiling = 0;
   std::uint64_t recovered = 0;
+  std::uint64_t unfed = 0;        // It keeps rising for as long as interrupted viewers get nothing.
+  std::uint64_t late_starts = 0;  // Requests that failed as a stream server was too slow.
 };
 
 struct IndicatorField {
@@ -49,7 +51,7 @@ struct IndicatorField {
 };
 
 // In the order in which they are sent. New ones go at the end.
-inline constexpr std::array<IndicatorField, 12> kIndicatorFields{{
+inline constexpr std::array<IndicatorField, 14> kIndicatorFields{{
     {"admitted", &Indicators::admitted},
     {"refused", &Indicators::refused},
     {"slow_starts", &Indicators::slow_starts},
@@ -62,6 +64,8 @@ inline constexpr std::array<IndicatorField, 12> kIndicatorFields{{
     {"refused_link", &Indicators::refused_link},
     {"refused_ceiling", &Indicators::refused_ceiling},
     {"recovered", &Indicators::recovered},
+    {"unfed", &Indicators::unfed},
+    {"late_starts", &Indicators::late_starts},
 }};
 
 // An edge's processor or link, in units that are the same on every edge.

@@ -28,6 +28,11 @@ inline constexpr auto kNames<DetachReason> =
 template <>
 inline constexpr auto kNames<Shortage> =
     std::to_array<std::string_view>({"nothing", "slots", "processor", "link", "ceiling", "media"});
+template <>
+inline constexpr auto kNames<Cause> = std::to_array<std::string_view>({"none", "no_stream_server",
+                                                                       "slow_stream_server",
+                                                                       "no_library", "draining",
+                                                                       "no_media", "withdrawn"});
 
 // In the order of the variant's alternatives.
 template <>
@@ -130,6 +135,7 @@ void fields(auto& io, Is<Refused> auto& refused) {
   io.optional("short_of", refused.short_of);
   io.optional("everywhere", refused.everywhere);
   io.optional("also_try", refused.also_try);
+  io.optional("cause", refused.cause);
 }
 
 void fields(auto& io, Is<Saved> auto& saved) {
@@ -160,6 +166,7 @@ void fields(auto& io, Is<Detached> auto& detached) {
   io.required("reason", detached.reason);
   io.required("retry_ms", detached.retry);
   io.optional("short_of", detached.short_of);
+  io.optional("cause", detached.cause);
 }
 
 void fields(auto& io, Is<Handover> auto& handover) {

@@ -147,6 +147,18 @@ enum class RefusalReason : std::uint8_t {
   kNoMedia
 };
 
+// A reason tells a player what to do, and `edge_full` and `no_slot` also serve where nothing is
+// full. Then this tells what has happened.
+enum class Cause : std::uint8_t {
+  kNone,
+  kNoStreamServer,    // None answers this edge.
+  kSlowStreamServer,  // One seemed to have room, and its first frame did not come in time.
+  kNoLibrary,
+  kDraining,
+  kNoMedia,
+  kWithdrawn  // The recording was replaced or removed.
+};
+
 struct Refused {
   RequestId request = 0;
   RefusalReason reason = RefusalReason::kNoSlot;
@@ -154,6 +166,7 @@ struct Refused {
   Shortage short_of = Shortage::kNone;
   bool everywhere = false;  // The whole cluster is full, so no other edge is worth asking.
   Address also_try;         // For a victim: an edge that may have room if the route's have none.
+  Cause cause = Cause::kNone;
 };
 
 struct Ended {};
@@ -199,6 +212,7 @@ struct Detached {
   DetachReason reason = DetachReason::kSlowReader;
   Duration retry{};
   Shortage short_of = Shortage::kNone;
+  Cause cause = Cause::kNone;
 };
 
 struct Handover {
@@ -264,6 +278,13 @@ std::string_view name_of(RefusalReason reason);
 std::string_view name_of(UnsavedReason reason);
 std::string_view name_of(DetachReason reason);
 std::string_view name_of(Shortage shortage);
+std::string_view name_of(Cause cause);
+
+// What a report calls a refusal or a detachment.
+template <typename Reason>
+std::string_view name_of(Reason reason, Cause cause) {
+  return cause == Cause::kNone ? name_of(reason) : name_of(cause);
+}
 
 std::string encode(const PlayerMessage& message);
 std::string encode(const EdgeMessage& message);

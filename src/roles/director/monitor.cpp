@@ -16,11 +16,13 @@ struct Advice {
   const char* remedy;
 };
 
-constexpr std::array<Advice, 4> kAdvice{{
+constexpr std::array<Advice, 5> kAdvice{{
     {&Indicators::refused_slots, "Stream slots ran out", "Add stream servers."},
     {&Indicators::refused_processor, "Processor time ran out", "Add cores or nodes."},
     {&Indicators::refused_link, "A node's network link was full", "Add nodes or bandwidth."},
     {&Indicators::refused_ceiling, "An edge reached edge.capacity", "Raise it, or add edges."},
+    {&Indicators::late_starts, "A stream server's first frames came too late",
+     "Check its load and its distance from the edges."},
 }};
 
 }  // namespace

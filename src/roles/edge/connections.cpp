@@ -8,6 +8,7 @@
 namespace convoy {
 namespace {
 
+using wire::Cause;
 using wire::PlayReason;
 using wire::RefusalReason;
 
@@ -128,8 +129,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   viewer.request = {play, now};
   viewer.request->play.switching =
       play.switching && play.reason != PlayReason::kHandover && viewer.seat.stream() != nullptr;
-  if (const auto refusal = check_at_door(now, viewer, play))
-    return refuse(now, viewer, *refusal, {});
+  if (const auto denial = check_at_door(now, viewer, play)) return refuse(now, viewer, *denial);
   judge(now, viewer);
   const Shedding::Fate fate = shedding_.fate_of(now, viewer);
   if (fate == Shedding::Fate::kGoes) {
@@ -162,29 +162,30 @@ void Connections::judge(Time now, Viewer& viewer) {
   }
 }
 
-std::optional<RefusalReason> Connections::check_at_door(Time now, Viewer& viewer,
-                                                        const wire::Play& play) {
+std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const wire::Play& play) {
   if (!viewer.conduct.plays_.allow(now, kPlayInterval, kPlayBurst) ||
       network_.backlog_bytes(viewer.link) > kMostUnreadBytes) {
-    return RefusalReason::kTooManyRequests;
+    return Denial{RefusalReason::kTooManyRequests};
   }
   const std::optional<LectureInfo> lecture = library_.find(play.lecture, play.rendition);
   // A new recording may lack a rendition that the old one had.
   const std::optional<LectureInfo> known = lecture ? lecture : library_.find(play.lecture);
-  if (!known && library_.unsure_of(play.lecture)) return RefusalReason::kEdgeFull;
+  if (!known && library_.unsure_of(play.lecture)) return Denial{.cause = Cause::kNoLibrary};
   if (!viewer.grant.allows(play.lecture, known.value_or(LectureInfo{}).courses)) {
-    return RefusalReason::kForbidden;
+    return Denial{RefusalReason::kForbidden};
   }
   if (known && play.recording != 0 && play.recording != known->recording) {
-    return RefusalReason::kReplaced;
+    return Denial{RefusalReason::kReplaced};
   }
-  if (!lecture || !(lecture->released || viewer.grant.preview)) return RefusalReason::kNotFound;
+  if (!lecture || !(lecture->released || viewer.grant.preview))
+    return Denial{RefusalReason::kNotFound};
   // Another edge may still reach the stream servers that this one has lost.
-  if (play.feed && table_.sources().links().answering() == 0) return RefusalReason::kEdgeFull;
-  if (!viewer.place.held() && directory_.draining()) return RefusalReason::kEdgeFull;
+  if (play.feed && table_.sources().links().answering() == 0)
+    return Denial{.cause = Cause::kNoStreamServer};
+  if (!viewer.place.held() && directory_.draining()) return Denial{.cause = Cause::kDraining};
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
       viewer.conduct.decline_.declines(play)) {
-    return RefusalReason::kEdgeFull;
+    return Denial{RefusalReason::kEdgeFull};
   }
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
   viewer.request->lecture = *lecture;
@@ -235,11 +236,15 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   routes_.send_if_owed(now, viewer);
 }
 
-void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortage short_of) {
+void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
+  const auto [reason, short_of, cause] = denial;
   const Viewer::Request request = *std::exchange(viewer.request, std::nullopt);
   if (viewer.state() == Viewer::State::kStranger) admission_.free_place(viewer);
   if (!is_final(reason)) ++stats_.refused;
   stats_.refused_for.add(short_of);
+  stats_.denied_for.add(cause);
+  const bool goes_on = request.play.reason == PlayReason::kRecover || request.play.after_failure;
+  if (goes_on && request.play.feed && !is_final(reason)) ++stats_.unfed;
   // One who is turned away at the door has not shown their pass yet.
   const bool victim = request.demand == Demand::kOwed ||
                       (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
@@ -256,7 +261,7 @@ void Connections::refuse(Time now, Viewer& viewer, RefusalReason reason, Shortag
   const bool everywhere = reason == RefusalReason::kEdgeFull && short_of != Shortage::kNone &&
                           !placed_elsewhere && request.demand == Demand::kNew &&
                           !directory_.others_have_room();
-  wire::Refused refused{request.play.request, reason, retry, short_of, everywhere};
+  wire::Refused refused{request.play.request, reason, retry, short_of, everywhere, {}, cause};
   // Every edge keeps a small part of the reserve, and companions' routes all name the same few.
   if (victim && reason == RefusalReason::kEdgeFull && !viewer.fed()) {
     refused.also_try = directory_.spare_edge(mix(viewer.round, request.play.request)).value_or("");
@@ -288,8 +293,8 @@ void Connections::on_shed(Time now, SharedStream& stream) {
   for (Viewer* viewer : stream.audience()) shedding_.undo_admission(now, *viewer);
 }
 
-void Connections::on_no_slot(Time now, SharedStream& stream, Shortage short_of) {
-  if (!end_if_withdrawn(now, stream)) plays_.on_no_slot(now, stream, short_of);
+void Connections::on_denied(Time now, SharedStream& stream, const Denial& denial) {
+  if (!end_if_withdrawn(now, stream)) plays_.on_denied(now, stream, denial);
 }
 
 void Connections::on_source_lost(Time now, SharedStream& stream) {
@@ -309,7 +314,9 @@ bool Connections::end_if_withdrawn(Time now, SharedStream& stream) {
   }
   for (Viewer* viewer : stream.audience()) {
     plays_.release(*viewer);
-    sender_.tell(now, *viewer, wire::Detached{wire::DetachReason::kNoSlot, {}, Shortage::kMedia});
+    sender_.tell(
+        now, *viewer,
+        wire::Detached{wire::DetachReason::kNoSlot, {}, Shortage::kMedia, Cause::kWithdrawn});
   }
   return true;
 }

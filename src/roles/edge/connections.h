@@ -30,13 +30,16 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
  private:
   void on_running(Time now, SharedStream& stream) override;
   void on_shed(Time now, SharedStream& stream) override;
-  void on_no_slot(Time now, SharedStream& stream, Shortage short_of) override;
+  void on_denied(Time now, SharedStream& stream, const Denial& denial) override;
   void on_source_lost(Time now, SharedStream& stream) override;
   void on_deserted(Time now, SharedStream& stream) override;
   bool stalled(Time now) const override;
   bool confirm(Time now, Viewer& viewer) override;
   void admit(Time now, Viewer& viewer, Duration due_in) override;
-  void refuse(Time now, Viewer& viewer, wire::RefusalReason reason, Shortage short_of) override;
+  void refuse(Time now, Viewer& viewer, const Denial& denial) override;
+  void refuse(Time now, Viewer& viewer, wire::RefusalReason reason, Shortage short_of) override {
+    refuse(now, viewer, {reason, short_of});
+  }
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
 
@@ -55,8 +58,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   }
   void handle(Time /*now*/, Viewer& /*viewer*/, const wire::Beat& /*beat*/) {}
 
-  std::optional<wire::RefusalReason> check_at_door(Time now, Viewer& viewer,
-                                                   const wire::Play& play);
+  std::optional<Denial> check_at_door(Time now, Viewer& viewer, const wire::Play& play);
   bool end_if_withdrawn(Time now, SharedStream& stream);
   void judge(Time now, Viewer& viewer);
   void stop_waiting(Viewer& viewer);

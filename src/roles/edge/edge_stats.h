@@ -9,16 +9,14 @@
 
 namespace convoy {
 
-// Events by what ran out.
-class ShortageCounts {
+template <typename Kind>
+class CountsBy {
  public:
-  void add(wire::Shortage shortage) { ++counts_[shortage]; }
-  std::uint64_t of(wire::Shortage shortage) const {
-    return counts_.contains(shortage) ? counts_.at(shortage) : 0;
-  }
+  void add(Kind kind) { ++counts_[kind]; }
+  std::uint64_t of(Kind kind) const { return counts_.contains(kind) ? counts_.at(kind) : 0; }
 
  private:
-  std::map<wire::Shortage, std::uint64_t> counts_;
+  std::map<Kind, std::uint64_t> counts_;
 };
 
 // An edge's own view. Promises are judged from what clients see, never from these.
@@ -40,9 +38,10 @@ struct EdgeStats {
   std::uint64_t admitted = 0;
   std::uint64_t slow_admissions = 0;  // Over 100 ms at the edge.
   std::uint64_t refused = 0;          // Not those for a lecture that the student cannot have.
-  ShortageCounts refused_for;
-  ShortageCounts let_go_for;
-  LatencyHistogram first_frames;  // From a request's arrival.
+  CountsBy<wire::Shortage> refused_for;
+  CountsBy<wire::Shortage> let_go_for;
+  CountsBy<wire::Cause> denied_for;  // Refused or let go, with nothing full.
+  LatencyHistogram first_frames;     // From a request's arrival.
   std::uint64_t merges = 0;
   std::uint64_t rate_changes = 0;
   std::uint64_t frames_sent = 0;  // One for each viewer's copy.
@@ -56,6 +55,7 @@ struct EdgeStats {
   std::uint64_t unsaved = 0;  // For want of a quorum.
   std::uint64_t interrupted = 0;
   std::uint64_t recovered = 0;  // Viewers who came from a failed edge, or back after a detach.
+  std::uint64_t unfed = 0;  // Times that one who was watching was let go, or refused the way back.
   std::uint64_t rewound = 0;
   std::uint64_t detached = 0;
   std::uint64_t cut_short = 0;  // Of those, the viewers to whom frames were flowing.

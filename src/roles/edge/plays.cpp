@@ -232,11 +232,16 @@ void Plays::detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration
   send_off(now, viewer, {reason, retry});
 }
 
-void Plays::let_go(Time now, Viewer& viewer, wire::Shortage short_of, Duration retry) {
+void Plays::let_go(Time now, Viewer& viewer, const Denial& denial, Duration retry) {
   // One who was still waiting for a first frame is refused, in effect.
   EdgeStats& stats = sender_.stats();
-  (viewer.state() == Viewer::State::kMember ? stats.let_go_for : stats.refused_for).add(short_of);
-  send_off(now, viewer, {wire::DetachReason::kNoSlot, retry, short_of});
+  (viewer.state() == Viewer::State::kMember ? stats.let_go_for : stats.refused_for)
+      .add(denial.short_of);
+  ++stats.unfed;
+  const bool unreadable = denial.reason == wire::RefusalReason::kNoMedia;
+  const wire::Cause cause = unreadable ? wire::Cause::kNoMedia : denial.cause;
+  stats.denied_for.add(cause);
+  send_off(now, viewer, {wire::DetachReason::kNoSlot, retry, denial.short_of, cause});
 }
 
 void Plays::send_off(Time now, Viewer& viewer, const wire::Detached& word) {
@@ -344,15 +349,10 @@ void Plays::on_running(Time now, SharedStream& stream) {
   }
 }
 
-void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) {
-  const bool unreadable = short_of == wire::Shortage::kMedia;
-  const bool unanswered = short_of == wire::Shortage::kNone;
-  if (!unreadable && !unanswered) short_of_slots_until_ = now + kShortage;
-  // Then the shortage may be this edge's alone, and players should ask another.
-  const bool local = unanswered || (!unreadable && table_.sources().links().misses_a_server());
-  const wire::RefusalReason reason = unreadable ? wire::RefusalReason::kNoMedia
-                                     : local    ? wire::RefusalReason::kEdgeFull
-                                                : wire::RefusalReason::kNoSlot;
+void Plays::on_denied(Time now, SharedStream& stream, const Denial& denial) {
+  const bool unreadable = denial.reason == wire::RefusalReason::kNoMedia;
+  if (!unreadable && denial.cause == wire::Cause::kNone) short_of_slots_until_ = now + kShortage;
+  const bool local = denial.reason == wire::RefusalReason::kEdgeFull;
   table_.review(stream);
   for (Viewer* viewer : stream.take_applicants()) {
     // A full server says so at once. A slow or damaged disk is no reason to keep a buffer waiting.
@@ -360,14 +360,14 @@ void Plays::on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) 
     if (request.books() && request.covered && (unreadable || now >= request.deadline())) {
       admit_patient(now, *viewer);
     } else if (!join_passing_stream(now, *viewer)) {
-      answers_.refuse(now, *viewer, reason, short_of);
+      answers_.refuse(now, *viewer, denial);
     }
   }
   // One delay for all, so that companions come back together and share a stream again.
   const Duration retry =
       local ? random_between(random_, promise::kVictimRetry, 2 * promise::kVictimRetry)
             : random_between(random_, 500ms, 1s);
-  for (Viewer* viewer : stream.audience()) let_go(now, *viewer, short_of, retry);
+  for (Viewer* viewer : stream.audience()) let_go(now, *viewer, denial, retry);
 }
 
 bool Plays::join_passing_stream(Time now, Viewer& viewer) {

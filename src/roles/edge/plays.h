@@ -16,8 +16,7 @@ class Plays {
     virtual bool confirm(Time now, Viewer& viewer) = 0;
     // `due_in` is the time to the first frame.
     virtual void admit(Time now, Viewer& viewer, Duration due_in) = 0;
-    virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
-                        wire::Shortage short_of) = 0;
+    virtual void refuse(Time now, Viewer& viewer, const Denial& denial) = 0;
   };
 
   Plays(StreamTable& table, Sender& sender, Random& random, Answers& answers)
@@ -31,14 +30,14 @@ class Plays {
   // The same at the viewer's wish, who may be about to ask for what follows their buffer.
   void halt(Time now, Viewer& viewer);
   void detach(Time now, Viewer& viewer, wire::DetachReason reason, Duration retry);
-  // Detaches a viewer for whom there is no room.
-  void let_go(Time now, Viewer& viewer, wire::Shortage short_of, Duration retry);
+  // Detaches a viewer for whom there is no room, or no stream.
+  void let_go(Time now, Viewer& viewer, const Denial& denial, Duration retry);
   // For an admitted viewer who needs `frame` by the end of their patience.
   void wait_for(Time now, Viewer& viewer, Frame frame, StreamId except = 0);
   void end_patience(Time now, Viewer& viewer);
 
   void on_running(Time now, SharedStream& stream);
-  void on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of);
+  void on_denied(Time now, SharedStream& stream, const Denial& denial);
   void on_deserted(Time now, SharedStream& stream);
   void poll(Time now);
   Time next_look() const { return looks_.next(); }

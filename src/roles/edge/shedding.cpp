@@ -126,7 +126,7 @@ void Shedding::let_go(Time now, Viewer& viewer) {
   const Duration retry =
       random_between(random_, std::max(promise::kVictimRetry, soonest_retry_), latest_retry());
   viewer.told.retry_at_ = now + std::chrono::floor<std::chrono::milliseconds>(retry);
-  plays_.let_go(now, viewer, short_of_, retry);
+  plays_.let_go(now, viewer, {.short_of = short_of_}, retry);
   admission_.free_place(viewer);
 }
 

@@ -151,17 +151,26 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
     }
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
     if (try_server(now, stream, source)) return;
+    source.met_no_room = true;
     if (source.request.demand == Demand::kOwed || now < source.request.queue_until) {
       return source.tried.clear();
     }
   }
   // Beside those that could not read it, only a server that is still trying has been asked.
   const bool unreadable = !source.starved_on.empty() && source.tried.size() <= 1;
+  const bool late = unanswered || (tap.server != nullptr && !source.met_no_room);
+  const Denial denial = unreadable ? Denial{wire::RefusalReason::kNoMedia, wire::Shortage::kMedia}
+                        : late     ? Denial{.cause = wire::Cause::kSlowStreamServer}
+                                   : lack_of_room();
   close(stream);
-  listener_.on_no_slot(now, stream,
-                       unreadable   ? wire::Shortage::kMedia
-                       : unanswered ? wire::Shortage::kNone
-                                    : links_.tightest());
+  listener_.on_denied(now, stream, denial);
+}
+
+Denial SourcePool::lack_of_room() const {
+  if (links_.answering() == 0) return {.cause = wire::Cause::kNoStreamServer};
+  // The shortage may be this edge's alone, and then players should ask another.
+  return {links_.misses_a_server() ? wire::RefusalReason::kEdgeFull : wire::RefusalReason::kNoSlot,
+          links_.tightest()};
 }
 
 void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& delivery) {
@@ -173,6 +182,7 @@ void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& de
     const StreamId stream = found->second;
     const bool lacking = std::ranges::count(delivery.starving(), tap) != 0;
     if (lacking) note_starved(source, source.trial);
+    source.met_no_room |= !lacking;
     source.trial.server->streams.erase(tap);
     close_tap(source.trial);
     if (!source.evicted_from.empty()) {
@@ -248,7 +258,7 @@ void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
   }
   close(stream);
   listener_.on_shed(now, stream);
-  listener_.on_no_slot(now, stream, links_.tightest());
+  listener_.on_denied(now, stream, lack_of_room());
 }
 
 void SourcePool::prefetch_for(const Delivery& delivery) {

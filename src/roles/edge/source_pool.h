@@ -5,6 +5,7 @@
 #include <span>
 
 #include "protocol/stream_link/kept_slots.h"
+#include "roles/edge/denial.h"
 #include "roles/edge/schedule.h"
 #include "roles/edge/server_links.h"
 
@@ -26,11 +27,10 @@ class SourcePool : ServerLinks::Listener {
     virtual void on_frames(Time now, StreamId stream, Frame first,
                            std::span<const std::string_view> payloads) = 0;
     virtual void on_frames_done(Time now, StreamId stream) = 0;
-    // A server has shed it, and no other takes it. `on_no_slot` follows.
+    // A server has shed it, and no other takes it. `on_denied` follows.
     virtual void on_shed(Time now, StreamId stream) = 0;
-    // After either of these two, the stream is closed. Nothing is short if a server that seemed to
-    // have room has fallen silent.
-    virtual void on_no_slot(Time now, StreamId stream, wire::Shortage short_of) = 0;
+    // After either of these two, the stream is closed.
+    virtual void on_denied(Time now, StreamId stream, const Denial& denial) = 0;
     virtual void on_source_lost(Time now, StreamId stream) = 0;
     // When the earliest of its viewers was admitted. The newest streams are given up first.
     virtual Duration watched_since(StreamId stream) = 0;
@@ -91,6 +91,7 @@ class SourcePool : ServerLinks::Listener {
     Time starving_since = kNever;
     std::optional<Schedule> schedule;
     bool pace_owed = false;
+    bool met_no_room = false;  // While it was opening.
 
     bool started() const { return next > request.first; }
   };
@@ -109,6 +110,7 @@ class SourcePool : ServerLinks::Listener {
   void adopt_trial(Time now, StreamId stream, Source& source);
   bool try_server(Time now, StreamId stream, Source& source);
   void tend_opening(Time now, StreamId stream);
+  Denial lack_of_room() const;
   void close_tap(Tap& tap);
   void owe_pace(StreamId stream, Source& source);
   void move_some(Time now, const ServerLinks::Server& from);

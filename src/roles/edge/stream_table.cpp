@@ -152,8 +152,8 @@ void StreamTable::on_frames_done(Time now, StreamId id) {
   schedule_release(stream);
 }
 
-void StreamTable::on_no_slot(Time now, StreamId id, wire::Shortage short_of) {
-  listener_.on_no_slot(now, *find(id), short_of);
+void StreamTable::on_denied(Time now, StreamId id, const Denial& denial) {
+  listener_.on_denied(now, *find(id), denial);
 }
 
 void StreamTable::on_source_lost(Time now, StreamId id) {

@@ -21,7 +21,7 @@ class StreamTable : SourcePool::Listener {
     virtual void on_running(Time now, SharedStream& stream) = 0;
     // The listener must move everyone off the stream.
     virtual void on_shed(Time now, SharedStream& stream) = 0;
-    virtual void on_no_slot(Time now, SharedStream& stream, wire::Shortage short_of) = 0;
+    virtual void on_denied(Time now, SharedStream& stream, const Denial& denial) = 0;
     virtual void on_source_lost(Time now, SharedStream& stream) = 0;
     // Only waiters are left, and far ahead. The listener must move them off the stream.
     virtual void on_deserted(Time now, SharedStream& stream) = 0;
@@ -80,7 +80,7 @@ class StreamTable : SourcePool::Listener {
   void expect_frames(StreamId id) override { fetch_early(*find(id)); }
   void on_frames_done(Time now, StreamId id) override;
   void on_shed(Time now, StreamId id) override { listener_.on_shed(now, *find(id)); }
-  void on_no_slot(Time now, StreamId id, wire::Shortage short_of) override;
+  void on_denied(Time now, StreamId id, const Denial& denial) override;
   void on_source_lost(Time now, StreamId id) override;
   Duration watched_since(StreamId id) override;
 

@@ -161,7 +161,8 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
     if (detached->reason != wire::DetachReason::kSlowReader)
       chooser_.suspect(now, link_->address());
     if (detached->reason == wire::DetachReason::kEdgeStalled) stalled_link_ = link_->id();
-    lose_frames(now, Flow::kStopped, wire::name_of(detached->reason), detached->retry);
+    lose_frames(now, Flow::kStopped, wire::name_of(detached->reason, detached->cause),
+                detached->retry);
   } else if (is_any_of<wire::Interrupted, wire::Rewound>(message)) {
     // The stream may go on later than the schedule that an offer was made for.
     requester_.withdraw_handover();
@@ -228,7 +229,7 @@ void Feed::deliver(Time now, const wire::Frames& frames) {
 }
 
 void Feed::tell(Time now, const std::optional<Requester::Refusal>& refusal) {
-  if (refusal) listener_.on_refused(now, refusal->reason, refusal->retry);
+  if (refusal) listener_.on_refused(now, *refusal);
 }
 
 void Feed::report_edge(Time now, std::string_view server) {

@@ -18,9 +18,7 @@ class Feed {
    public:
     virtual ~Listener() = default;
     virtual void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) = 0;
-    // No reason means that no edge could be reached.
-    virtual void on_refused(Time now, std::optional<wire::RefusalReason> reason,
-                            Duration retry) = 0;
+    virtual void on_refused(Time now, const Requester::Refusal& refusal) = 0;
     virtual void on_frames(Time now, const wire::Frames& frames) = 0;
     // The frames have stopped, and will not go on without a request.
     virtual void on_lost(Time now, std::string_view cause, Duration retry) = 0;

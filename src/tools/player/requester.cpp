@@ -79,7 +79,7 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
   const bool others_may_admit =
       refused.reason == wire::RefusalReason::kNotFound ||
       (refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere);
-  if (!others_may_admit && !must_wait) return fail({refused.reason, refused.retry});
+  if (!others_may_admit && !must_wait) return fail({refused.reason, refused.retry, refused.cause});
   request_->on_edge_full(now, refused);
   return std::nullopt;
 }
@@ -89,7 +89,8 @@ std::optional<Requester::Refusal> Requester::give_up_if_exhausted(Time now) {
   chooser_.distrust_route();
   for (const Address& edge : request_->silent_edges(now)) chooser_.suspect(now, edge);
   const std::optional<wire::Refused>& full = request_->edge_full();
-  return fail(full ? Refusal{full->reason, full->retry} : Refusal{{}, timing::kFirstRetry});
+  return fail(full ? Refusal{full->reason, full->retry, full->cause}
+                   : Refusal{{}, timing::kFirstRetry});
 }
 
 std::optional<Requester::Refusal> Requester::fail(const Refusal& refusal) {

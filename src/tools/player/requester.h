@@ -16,6 +16,7 @@ class Requester {
   struct Refusal {
     std::optional<wire::RefusalReason> reason;  // Absent if no edge could be reached.
     Duration retry;
+    wire::Cause cause = wire::Cause::kNone;
   };
 
   Requester(Context& context, EdgeChooser& chooser) : context_(context), chooser_(chooser) {}

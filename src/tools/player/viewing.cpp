@@ -321,8 +321,9 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   run_screen(now);
 }
 
-void Viewing::on_refused(Time now, std::optional<wire::RefusalReason> reason, Duration retry) {
-  const std::string_view name = reason ? wire::name_of(*reason) : kUnreachable;
+void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
+  auto [reason, retry, cause] = refusal;
+  const std::string_view name = reason ? wire::name_of(*reason, cause) : kUnreachable;
   const bool is_final =
       reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden;
   if (jump_ && jump_->books && jump_->retry_at == kNever) {

@@ -56,7 +56,7 @@ class Viewing : private Feed::Listener {
   };
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
-  void on_refused(Time now, std::optional<wire::RefusalReason> reason, Duration retry) override;
+  void on_refused(Time now, const Requester::Refusal& refusal) override;
   void on_frames(Time now, const wire::Frames& frames) override;
   void on_lost(Time now, std::string_view cause, Duration retry) override;
   bool on_revived(Time now) override;

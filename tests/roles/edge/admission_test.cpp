@@ -377,7 +377,7 @@ TEST_F(KnownBugOfAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherLosesTh
 }
 
 // A distant player gives its edge little time.
-TEST_F(KnownBug, AFirstFrameThatMissesThePlayersDeadlineIsCalledALackOfSlots) {
+TEST_F(Admitting, AFirstFrameThatMissesThePlayersDeadlineIsNoLackOfSlots) {
   start(1);
   world.host("stream0").set_distance(45ms);
   world.run_for(2s);
@@ -385,8 +385,36 @@ TEST_F(KnownBug, AFirstFrameThatMissesThePlayersDeadlineIsCalledALackOfSlots) {
   const Client& hurried = connect({.lecture = 7, .frame = 5000, .within = wire::kShortestAnswer});
   world.run_for(1s);
   ASSERT_FALSE(patient.frames.empty());
-  const RefusalReason reason = hurried.told<wire::Refused>().at(0).reason;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reason, RefusalReason::kNoSlot), "kNoSlot");
+  const wire::Refused refused = hurried.told<wire::Refused>().at(0);
+  EXPECT_EQ(refused.reason, RefusalReason::kEdgeFull);
+  EXPECT_EQ(refused.cause, wire::Cause::kSlowStreamServer);
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kSlots), 0U);
+}
+
+TEST_F(Admitting, WithNoStreamServerItSaysSoAndCountsEachViewerWhoCannotGoOn) {
+  start(1);
+  play(0);
+  world.run_for(1s);
+  world.cut("edge", "stream0");
+  world.run_for(10s);
+  const std::uint64_t before = edge->stats().unfed;
+  const Client& newcomer = play(0);
+  const Client& victim = connect(recovery(20, clients.front().told<wire::Admitted>().at(0).pass));
+  world.run_for(1s);
+  for (const Client* client : {&newcomer, &victim}) {
+    EXPECT_EQ(client->told<wire::Refused>().at(0).reason, RefusalReason::kEdgeFull);
+    EXPECT_EQ(client->told<wire::Refused>().at(0).cause, wire::Cause::kNoStreamServer);
+  }
+  EXPECT_EQ(edge->stats().unfed, before + 1);
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kSlots), 0U);
+}
+
+TEST_F(Admitting, OnlyARealLackOfSlotsHasNoOtherCause) {
+  fill_up_to_the_reserve();
+  const Client& late = play(77'777);
+  world.run_for(1s);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).reason, RefusalReason::kNoSlot);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).cause, wire::Cause::kNone);
 }
 
 class ShowingAPassAgain : public Admitting {
@@ -761,6 +789,7 @@ TEST_F(Admitting, AServersBriefSilenceIsNoLackOfSlots) {
   world.run_for(400ms);
   EXPECT_EQ(late.told<wire::Refused>().at(0).reason, RefusalReason::kEdgeFull);
   EXPECT_EQ(late.told<wire::Refused>().at(0).short_of, Shortage::kNone);
+  EXPECT_EQ(late.told<wire::Refused>().at(0).cause, wire::Cause::kSlowStreamServer);
 }
 
 // Each of ten servers of 15 slots keeps a slot and a half.

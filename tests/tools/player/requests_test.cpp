@@ -49,6 +49,20 @@ TEST_F(Requests, AnEdgeThatBeatsButCannotHearIsHedged) {
   EXPECT_EQ(b.plays[0].frame, 5000);
 }
 
+TEST_F(Requests, ARefusalIsReportedByItsCause) {
+  make_player();
+  player->play(now(), 7, 0);
+  for (auto* edge : {&a, &b}) {
+    wait();
+    edge->say(wire::Refused{.request = edge->plays.at(0).request,
+                            .reason = wire::RefusalReason::kEdgeFull,
+                            .retry = 2s,
+                            .cause = wire::Cause::kNoStreamServer});
+  }
+  wait(1s);
+  EXPECT_THAT(notes, ElementsAre("no_stream_server"));
+}
+
 TEST_F(Requests, AFullEdgeSendsThePlayerToTheNextAtOnce) {
   make_player();
   player->play(now(), 7, 0);
