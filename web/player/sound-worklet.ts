@@ -15,6 +15,11 @@ export type SoundMessage =
   | { type: "ticks"; wanted: boolean }
   | { type: "close" };
 
+export interface Tick {
+  /** The lecture's samples have gone to the speakers since the last one, however quiet they were. */
+  heard: boolean;
+}
+
 declare const currentTime: number;
 declare function registerProcessor(name: string, processor: new () => unknown): void;
 declare class AudioWorkletProcessor {
@@ -30,6 +35,7 @@ class SoundProcessor extends AudioWorkletProcessor {
   private used = HOP;
   private hops = 0;
   private ticks = false;
+  private heard = false;
   private closed = false;
 
   constructor() {
@@ -54,13 +60,14 @@ class SoundProcessor extends AudioWorkletProcessor {
 
   private renderHop(now: number): void {
     const line = this.timeline;
-    this.stretcher.render(
-      line && line.place + (now - line.time) * line.rate * SAMPLE_RATE,
-      this.hop,
-    );
+    const place = line && line.place + (now - line.time) * line.rate * SAMPLE_RATE;
+    this.stretcher.render(place, this.hop);
+    this.heard ||= place !== undefined && this.stretcher.holds(place);
     this.used = 0;
     // The page's own timers are throttled while its tab is hidden. This clock is not.
-    if (this.ticks && ++this.hops % HOPS_PER_TICK === 0) this.port.postMessage("tick");
+    if (!this.ticks || ++this.hops % HOPS_PER_TICK !== 0) return;
+    this.port.postMessage({ heard: this.heard } satisfies Tick);
+    this.heard = false;
   }
 }
 

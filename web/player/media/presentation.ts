@@ -8,6 +8,8 @@ import type { Speakers } from "./speakers.js";
 import { SYNTHETIC_SIZE, SyntheticSource } from "./synthetic-source.js";
 import { VideoSource } from "./video-source.js";
 
+type Part = "picture" | "sound" | "silent" | "captions";
+
 export interface Stage {
   canvas: HTMLCanvasElement;
   captionBox: HTMLElement;
@@ -15,8 +17,8 @@ export interface Stage {
   playsAtOnce: boolean;
   onPainted: (frame: number) => void;
   onTick: () => void;
-  onFailure: (part: "picture" | "sound" | "captions") => void;
-  onMended: (part: "picture" | "sound" | "captions") => void;
+  onFailure: (part: Part) => void;
+  onMended: (part: Part) => void;
   /** The lecture lacks captions that its description named. */
   onOutdated: () => void;
   onSilenced: () => void;
@@ -77,7 +79,11 @@ export class Presentation {
       stage.onPainted(frame);
     });
     if (lecture.sound) {
-      this.sound = new Sound(stage.speakers, stage.onSilenced);
+      this.sound = new Sound(stage.speakers, {
+        onTick: stage.onTick,
+        onSilenced: stage.onSilenced,
+        onHeard: (heard) => (heard ? stage.onMended : onFailure)("silent"),
+      });
       void this.loadSound(this.sound);
     }
   }
@@ -123,7 +129,7 @@ export class Presentation {
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!this.closed) {
       try {
-        await sound.load(stage.onTick);
+        await sound.load();
         return stage.onMended("sound");
       } catch {
         stage.onFailure("sound");

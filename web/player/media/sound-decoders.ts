@@ -40,8 +40,8 @@ const makeBrowsersOwn: MakeDecoder = (output) => {
 };
 
 /** Safari before 26 and Firefox for Android have no decoder of their own, and load `library`. */
-export async function findDecoder(library: URL): Promise<MakeDecoder> {
-  const hasOwn = typeof AudioDecoder !== "undefined";
+export async function findDecoder(library: URL, trustsOwn: boolean): Promise<MakeDecoder> {
+  const hasOwn = trustsOwn && typeof AudioDecoder !== "undefined";
   if (hasOwn && (await AudioDecoder.isConfigSupported(CONFIG)).supported) return makeBrowsersOwn;
   const { OpusDecoder } = (await import(library.href)) as typeof import("../opus.js");
   const decoder = new OpusDecoder({ channels: 2, preSkip: 0 });

@@ -3,7 +3,8 @@ import type { FrameBuffer } from "../core/frame-buffer.js";
 import type { Place } from "../core/place.js";
 import { nominalPeriod, NORMAL_SPEED } from "../core/protocol.js";
 import type { Viewing } from "../core/viewing.js";
-import type { SoundMessage, Timeline } from "../sound-worklet.js";
+import type { SoundMessage, Tick, Timeline } from "../sound-worklet.js";
+import { AudioClock } from "./audio-clock.js";
 import { splitPayload } from "./payload.js";
 import type { MakeDecoder, SoundDecoder } from "./sound-decoders.js";
 import type { Speakers } from "./speakers.js";
@@ -17,12 +18,25 @@ const CUSHION_MS = 120;
 const MOST_SPEAKER_DELAY_MS = 400;
 // A browser that forbids sound does not say so. One that allows it starts within this time.
 const LONGEST_START_MS = 600;
+// Far longer than a start or a seek keeps the speakers waiting.
+const LONGEST_SILENCE_MS = 2000;
+// Of a longer time between two looks, the page was busy or asleep, and could not have heard.
+const LONGEST_LOOK_MS = 100;
+
+export interface SoundListener {
+  onTick(): void;
+  /** The system has taken the sound away, as for a phone call. */
+  onSilenced(): void;
+  /** Whether the lecture's sound reaches the speakers while it plays, each time that changes. */
+  onHeard(heard: boolean): void;
+}
 
 /** Decodes an ingested lecture's sound, and keeps it on the playhead. */
 export class Sound {
   private readonly context: AudioContext;
   private readonly gain: GainNode;
   private readonly lifetime = new AbortController();
+  private readonly clock = new AudioClock();
   private node?: AudioWorkletNode;
   private makeDecoder?: MakeDecoder;
   private decoder?: SoundDecoder;
@@ -31,11 +45,14 @@ export class Sound {
   private sounding = false;
   private ticks = false;
   private volume = 1;
+  /** The student has been told of that instead. */
+  private loadFailed = false;
+  private lookedAt = 0;
+  private silentFor = 0;
 
-  /** `onSilenced` means that the system has taken the sound away, as for a phone call. */
   constructor(
     private readonly speakers: Speakers,
-    onSilenced: () => void,
+    private readonly listener: SoundListener,
   ) {
     // Without this, an iPhone's silent switch mutes Web Audio as it does a game's.
     const { audioSession } = navigator as { audioSession?: { type: string } };
@@ -43,7 +60,7 @@ export class Sound {
     this.context = speakers.take();
     this.gain = new GainNode(this.context);
     const onChange = (): void => {
-      if (this.sounding && this.silenced) onSilenced();
+      if (this.sounding && this.silenced) listener.onSilenced();
     };
     this.context.addEventListener("statechange", onChange, { signal: this.lifetime.signal });
   }
@@ -67,14 +84,24 @@ export class Sound {
   }
 
   /** Rejects if the browser cannot make sound, or a script has not come. */
-  async load(onTick: () => void): Promise<void> {
-    this.makeDecoder = await this.speakers.decoder();
+  async load(): Promise<void> {
+    try {
+      this.makeDecoder = await this.speakers.decoder();
+      this.loadFailed = false;
+    } catch (error) {
+      this.loadFailed = true;
+      throw error;
+    }
     if (this.lifetime.signal.aborted) return;
     this.node = new AudioWorkletNode(this.context, "convoy-sound", {
       numberOfInputs: 0,
       outputChannelCount: [2],
     });
-    this.node.port.onmessage = onTick;
+    this.node.port.onmessage = ({ data: { heard } }: MessageEvent<Tick>) => {
+      if (heard && this.silentFor >= LONGEST_SILENCE_MS) this.listener.onHeard(true);
+      if (heard) this.silentFor = 0;
+      this.listener.onTick();
+    };
     this.node.connect(this.gain).connect(this.context.destination);
   }
 
@@ -90,14 +117,15 @@ export class Sound {
   }
 
   follow({ playhead, buffer, paused, place: { cut } }: Viewing): void {
+    const now = performance.now();
+    this.watchForSilence(now, playhead.moving && this.volume > 0 && !this.loadFailed);
     if (!this.node) return;
     // In an outage too, or a hidden tab would try again only once a minute.
     if (paused === this.ticks) this.tell({ type: "ticks", wanted: (this.ticks = !paused) });
     const speakerDelay = 1000 * (this.context.baseLatency + (this.context.outputLatency || 0));
     playhead.leastCushion = CUSHION_MS + Math.min(speakerDelay, MOST_SPEAKER_DELAY_MS);
-    // What the speaker is playing at this instant, on both clocks.
-    const { contextTime, performanceTime } = this.context.getOutputTimestamp();
-    if (!playhead.moving || !contextTime || !performanceTime) return this.setTimeline(undefined);
+    const time = this.clock.read(this.context.currentTime, now);
+    if (!playhead.moving || time === undefined) return this.setTimeline(undefined);
     const behind = this.unfed < playhead.position - PRE_ROLL_FRAMES;
     if (cut !== this.cut || !this.sounding || behind || !this.decoder?.working) {
       this.cut = cut;
@@ -105,8 +133,8 @@ export class Sound {
     }
     this.decode(buffer, playhead.position + DECODE_AHEAD_FRAMES);
     this.setTimeline({
-      time: contextTime,
-      place: playhead.placeAt(performanceTime) * SAMPLES_PER_FRAME,
+      time: time - speakerDelay / 1000,
+      place: playhead.placeAt(now) * SAMPLES_PER_FRAME,
       rate: nominalPeriod(NORMAL_SPEED) / playhead.period,
     });
   }
@@ -117,6 +145,22 @@ export class Sound {
     this.tell({ type: "close" });
     this.gain.disconnect();
     this.speakers.release();
+  }
+
+  /** Whatever the cause: no speakers, a clock that stands, or a decoder that fails or keeps all. */
+  private watchForSilence(now: number, soundIsDue: boolean): void {
+    const before = this.silentFor;
+    if (soundIsDue) this.silentFor += Math.min(now - this.lookedAt, LONGEST_LOOK_MS);
+    this.lookedAt = now;
+    if (before >= LONGEST_SILENCE_MS || this.silentFor < LONGEST_SILENCE_MS) return;
+    this.listener.onHeard(false);
+    // Only if it was at work can the decoder be to blame.
+    if (!this.sounding) return;
+    this.speakers.distrustOwnDecoder();
+    this.speakers.decoder().then((makeDecoder) => {
+      this.makeDecoder = makeDecoder;
+      this.cut = undefined;
+    }, console.error);
   }
 
   private setTimeline(timeline: Timeline | undefined): void {

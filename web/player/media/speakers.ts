@@ -13,6 +13,7 @@ export class Speakers {
   private worklet?: Promise<void>;
   private loaded?: Promise<URL>;
   private failures = 0;
+  private trustsOwnDecoder = true;
   private users = 0;
   private restTimer = 0;
 
@@ -37,7 +38,12 @@ export class Speakers {
 
   /** A decoder for one lecture. Rejects if the browser cannot make sound, or a script has not come. */
   async decoder(): Promise<MakeDecoder> {
-    return findDecoder(await this.load());
+    return findDecoder(await this.load(), this.trustsOwnDecoder);
+  }
+
+  /** A browser may offer a decoder that does not work. */
+  distrustOwnDecoder(): void {
+    this.trustsOwnDecoder = false;
   }
 
   /** Gives the address under which the browser holds the decoder's library, if it needs that. */
@@ -67,7 +73,7 @@ export class Speakers {
         throw error;
       });
     const library = new URL(`opus.js${query}`, this.player);
-    await Promise.all([findDecoder(library), this.worklet]);
+    await Promise.all([findDecoder(library, this.trustsOwnDecoder), this.worklet]);
     return library;
   }
 }

@@ -40,6 +40,10 @@ export class Stretcher {
     }
   }
 
+  holds(place: number): boolean {
+    return place >= this.from && place < this.to;
+  }
+
   /** Fills `output` with one hop from about sample `place`. With none, it fades to silence. */
   render(place: number | undefined, output: Stereo): void {
     const { natural } = this;
@@ -55,7 +59,7 @@ export class Stretcher {
   }
 
   private sample(channel: 0 | 1, at: number): number {
-    return at >= this.from && at < this.to ? this.ring[channel][at % RING_SAMPLES]! : 0;
+    return this.holds(at) ? this.ring[channel][at % RING_SAMPLES]! : 0;
   }
 
   private chooseStart(place: number): number {

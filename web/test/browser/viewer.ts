@@ -75,7 +75,7 @@ export function launchChromium(ignoreDefaultArgs: string[] = []): Promise<Browse
 }
 
 /** Runs in the page, before its own scripts. It looks and listens, and changes nothing. */
-function watchAndListen(bars: number): void {
+export function watchAndListen(bars: number): void {
   Object.assign(window, { painted: [], ears: [] });
   Object.defineProperty(window, "player", { get: () => document.querySelector("convoy-player") });
   const strip = new OffscreenCanvas(bars, 1).getContext("2d", { willReadFrequently: true })!;
