@@ -6,6 +6,8 @@ import { handOver } from "../catalogue/token.js";
 
 // A platform that offers storage may still not answer, and then the cookie has to do.
 const ANSWER_MS = 2000;
+// Its frame, or that frame's script, may come after this page, and a message to nobody is lost.
+const TRIES = 20;
 
 interface Answer {
   subject?: string;
@@ -27,13 +29,18 @@ function ask(subject: string, value?: string): Promise<string> {
       resolve(typeof data.value === "string" ? data.value : "");
     };
     setTimeout(() => resolve(""), ANSWER_MS);
-    const page = (parent === self ? opener : parent) as Window & Record<string, Window>;
-    // This throws if there is no such window.
-    (frame === "_parent" ? page : page[frame]!).postMessage(
-      { subject, message_id, key, value },
-      origin,
-    );
-  }).catch(() => "");
+    const page = (parent === self ? opener : parent) as (Window & Record<string, Window>) | null;
+    if (!page) return resolve("");
+    const send = (): void => {
+      try {
+        const storage = frame === "_parent" ? page : page[frame]!;
+        storage.postMessage({ subject, message_id, key, value }, origin);
+      } catch {
+        // There is no such frame yet.
+      }
+    };
+    for (let turn = 0; turn < TRIES; turn++) setTimeout(send, (turn * ANSWER_MS) / TRIES);
+  });
 }
 
 if (errand.token) {

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
-import { type AddressInfo, connect, createServer } from "node:net";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
 import { studentOf } from "../../player/claims.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, freePort } from "./cluster.js";
 import { type Link, Platform } from "./platform.js";
 import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
 
@@ -20,14 +20,6 @@ let site: string;
 let algebra: number;
 let history: number;
 let exam: number;
-
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
-}
 
 async function startProxy(port: number): Promise<ChildProcess> {
   const put = async (name: string, text: string): Promise<string> => {
@@ -222,9 +214,9 @@ test("a message that is no launch is refused with its reason", async () => {
 test("a launch whose cookie is dropped uses the platform's storage, if that is offered", async () => {
   const viewer = await Viewer.open(browser, "about:blank");
   await viewer.page.setExtraHTTPHeaders({ "X-No-Cookies": "1" });
-  for (const storage of ["_parent", "kept", "missing", undefined]) {
+  for (const storage of ["_parent", "kept", "late", "missing", undefined]) {
     const [, frame] = await launch("ada", { course: "17", storage }, viewer);
-    const works = storage === "_parent" || storage === "kept";
+    const works = storage !== undefined && storage !== "missing";
     await frame.getByText(works ? "Algebra" : "blocks its cookie").waitFor();
   }
   await viewer.page.setExtraHTTPHeaders({});

@@ -17,6 +17,13 @@ const STORAGE = `<script>
   };
 </script>`;
 
+// Its frame is added after the tool has begun, and listens later still.
+const LATE_STORAGE = `<script>
+  const frame = Object.assign(document.createElement("iframe"), { name: "late", hidden: true });
+  setTimeout(() => document.body.append(frame), 600);
+  setTimeout(() => (frame.src = "/storage"), 1200);
+</script>`;
+
 export interface Link {
   course: string;
   /** The custom parameter. */
@@ -169,7 +176,8 @@ export class Platform {
       ...(link.storage && { lti_storage_target: link.storage }),
     }).map(([name, value]) => `<input type=hidden name=${name} value='${value}'>`);
     const storage =
-      link.storage === "_parent" ? STORAGE : `<iframe name=kept src=/storage hidden></iframe>`;
+      { _parent: STORAGE, late: LATE_STORAGE }[link.storage ?? ""] ??
+      `<iframe name=kept src=/storage hidden></iframe>`;
     response.end(`${storage}<iframe name=tool width=1000 height=750 allow="autoplay; fullscreen"></iframe>
       <form method=post target=${link.newWindow ? "_self" : "tool"} action="${this.tool}/lti/login">${fields.join("")}</form>
       <script>onload = () => document.forms[0].submit()</script>`);
