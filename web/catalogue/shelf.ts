@@ -1,5 +1,5 @@
 import { type Api, type Lecture, type Start } from "../player/api.js";
-import { messageForFinalError } from "../player/ui/messages.js";
+import { messageForFinalError, messageForOutage } from "../player/ui/messages.js";
 import { formatTime } from "../player/ui/time.js";
 import { Posters } from "./posters.js";
 
@@ -76,7 +76,7 @@ export class Shelf {
       if (query !== this.latestQuery) return;
       const final = messageForFinalError(error);
       this.outOfReach = final === undefined;
-      part("#message").textContent = final ?? "Can’t reach the video service. Trying again soon…";
+      part("#message").textContent = final ?? messageForOutage(error);
     }
   }
 

@@ -9,6 +9,8 @@ export interface Counts {
   saved: number;
   unsaved: number;
   recovered: number;
+  /** It keeps rising for as long as interrupted viewers get nothing. */
+  unfed: number;
 }
 
 export interface Moment extends Counts {

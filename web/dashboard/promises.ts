@@ -28,6 +28,16 @@ function blindness(history: Moment[], status: Status): string | undefined {
   return seconds < WINDOW_SECONDS ? `this director knows only the last ${seconds} s` : undefined;
 }
 
+/** The kind of node without which nobody gets frames, if none of them serves. */
+function lacking({ nodes }: Status): string | undefined {
+  const serves = (wanted: string): boolean =>
+    nodes.some(({ role, state }) => role === wanted && ["up", "full", "draining"].includes(state));
+  // A director that has only just begun has heard of nobody.
+  if (nodes.length === 0) return undefined;
+  if (!serves("stream")) return "no stream server is ready";
+  return serves("edge") ? undefined : "no edge is ready";
+}
+
 /** Sets the last minute against each promise. `status` is absent if the director does not answer. */
 export function indicators(history: Moment[], status: Status | undefined): Indicator[] {
   const gain = gainsIn(history);
@@ -38,19 +48,28 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     if (faults > 0) return { promise, verdict: "check", evidence };
     return { promise, verdict: blind ? "unknown" : "fine", evidence: blind ?? evidence };
   };
+  // Viewers who get nothing cause no late frame, and were interrupted only once.
+  const outage = status && lacking(status);
+  const starved =
+    gain("unfed") > 0 ? `viewers were left without frames ${said("unfed")} times` : outage;
   const breaks = [
     gain("interrupted") > 0 && `${said("interrupted")} interruptions`,
     gain("recovered") > 0 && `${said("recovered")} requests to go on after a failure`,
+    starved,
   ].filter(Boolean);
   const busiest = status?.lectures[0];
   return [
     judge("Order", breaks.length, breaks.join(", ") || "no viewer interrupted"),
-    judge("Rate", gain("late_frames"), `${said("late_frames")} frames left late`),
-    judge(
-      "Start",
-      gain("slow_starts") + gain("refused"),
-      `${said("admitted")} admitted, ${said("slow_starts")} slowly; ${said("refused")} refused`,
-    ),
+    starved
+      ? judge("Rate", 1, starved)
+      : judge("Rate", gain("late_frames"), `${said("late_frames")} frames left late`),
+    outage
+      ? judge("Start", 1, outage)
+      : judge(
+          "Start",
+          gain("slow_starts") + gain("refused"),
+          `${said("admitted")} admitted, ${said("slow_starts")} slowly; ${said("refused")} refused`,
+        ),
     status?.saving === false
       ? judge("Resume", 1, "places are not being saved")
       : judge(

@@ -73,12 +73,12 @@ export class Recorder {
       if (play.feed !== false && viewing.jumping) this.retry?.();
       call();
     });
-    watch(viewing, "onRefused", (call, reason, wait) => {
+    watch(viewing, "onRefused", (call, reason, wait, cause) => {
       const { awaitsAnswer, paused, position, speed, lecture, id } = viewing;
       const frame = viewing.jumpTarget ?? "";
       call();
       if (!awaitsAnswer || paused || reason === "unreachable") return;
-      write("refused", reason, 1000 * wait);
+      write("refused", cause ?? reason, 1000 * wait);
       if (!viewing.jumping) return;
       this.retry = (): void => {
         this.retry = undefined;

@@ -49,6 +49,9 @@ export class HttpError extends Error {
   }
 }
 
+/** An edge was reached, and says that it cannot serve the request now. */
+export class Unable extends HttpError {}
+
 const TIMEOUT_MS = 5000;
 const HEDGE_MS = 500;
 // In an outage every player asks, and a large route names every edge.
@@ -276,8 +279,9 @@ export class Api {
       if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
     }
     const response = await anyAnswer();
-    if (!response) throw new HttpError(503);
-    return response;
+    if (response) return response;
+    const failures = await Promise.all(attempts.map((each) => each.catch((why: unknown) => why)));
+    throw (failures.find((why) => why instanceof Unable) as Unable) ?? new HttpError(503);
   }
 
   private async ask(host: string, path: string, cache: RequestCache): Promise<Response> {
@@ -285,7 +289,8 @@ export class Api {
     const response = await this.fetchFrom(host, path, cache);
     if (response.ok) this.provenToken = token;
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
-    if (!answered) throw new HttpError(503);
+    if (!answered)
+      throw isFromAnEdge(response) ? new Unable(503, await response.text()) : new HttpError(503);
     this.host = host;
     return response;
   }

@@ -18,7 +18,12 @@ import { openChannel } from "./storage.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
 import { Device } from "./ui/device.js";
 import { gestureBegan } from "./ui/gesture.js";
-import { messageForFinalError, messageForRefusal, MESSAGES } from "./ui/messages.js";
+import {
+  messageForFinalError,
+  messageForOutage,
+  messageForRefusal,
+  MESSAGES,
+} from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { Refreshes } from "./ui/refreshes.js";
 import { parseTime } from "./ui/time.js";
@@ -324,7 +329,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       } catch (error) {
         if (signal.aborted) return;
         const final = messageForFinalError(error);
-        this.controls.notice.show(final ?? MESSAGES.unreachable);
+        this.controls.notice.show(final ?? messageForOutage(error));
         if (error instanceof HttpError && error.opensIn !== undefined) {
           void api.findEdges();
           await this.awaitRelease(error.opensIn, signal);
@@ -471,7 +476,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private onTrouble(trouble: Parameters<SessionOptions["onTrouble"]>[0]): void {
-    if (trouble.kind === "refused") this.onRefused(trouble.reason, trouble.retrying);
+    if (trouble.kind === "refused")
+      this.onRefused(trouble.cause ?? trouble.reason, trouble.retrying);
     else this.controls.notice.show(this.tokenNotice(), { until: "playing" });
   }
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Moment, Sighting, Status } from "../dashboard/api.js";
+import type { ClusterNode, Moment, Sighting, Status } from "../dashboard/api.js";
 import { indicators } from "../dashboard/promises.js";
 import { TRACE_SECONDS, Traces } from "../dashboard/traces.js";
 
@@ -17,6 +17,7 @@ function moment(time: number, refused: number): Moment {
     saved: 0,
     unsaved: 0,
     recovered: 0,
+    unfed: 0,
   };
   return { time, refused, viewers: 0, receiving: 0, streams: 0, ...rest };
 }
@@ -58,13 +59,16 @@ test("streams are not live once their sightings stop, even if all do", () => {
   assert.deepEqual(traces.livePositions(), []);
 });
 
+function node(role: string, state = "up"): ClusterNode {
+  return { name: `${role}-1`, role, state, address: "", obstacle: "", used: 0, capacity: 0 };
+}
+
 function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | undefined)[] {
-  const edge = { name: "edge-1", role: "edge", address: "", state: "up", obstacle: "" };
   const status: Status = {
     ...{ director: "", troubles: [], unheard_edges: [], history_from: 0, lectures: [] },
     saving: true,
     totals: history.at(-1)!,
-    nodes: [{ ...edge, used: 0, capacity: 0 }],
+    nodes: [node("edge"), node("stream")],
     ...changes,
   };
   return indicators(history, status)
@@ -91,4 +95,18 @@ test("no report is never read as fine", () => {
 test("resume is not fine while the store cannot save, though nobody watches", () => {
   const quiet = [moment(0, 0), moment(30, 0), moment(90, 0)];
   assert.deepEqual(verdicts(quiet, { saving: false }), ["fine", "fine", "fine", "check"]);
+});
+
+test("an outage that began over a minute ago is not fine", () => {
+  const quiet = [moment(0, 0), moment(30, 0), moment(90, 0)];
+  for (const nodes of [
+    [node("edge", "unready"), node("stream", "down")],
+    [node("edge", "unready"), node("stream")],
+  ])
+    assert.deepEqual(verdicts(quiet, { nodes }), ["check", "check", "check", "fine"]);
+});
+
+test("viewers who get nothing are not fine, though every node is up", () => {
+  const history = [0, 30, 90].map((time) => ({ ...moment(time, 0), unfed: 500 * time }));
+  assert.deepEqual(verdicts(history), ["check", "check", "fine", "fine"]);
 });

@@ -2,6 +2,7 @@ import { EdgeWatch } from "./edge-watch.js";
 import type { Environment } from "./environment.js";
 import type { Link, LinkEvents } from "./link.js";
 import {
+  type Cause,
   type EdgeMessage,
   type Frames,
   type Message,
@@ -24,7 +25,7 @@ export interface FeedListener {
   /** How long the link may need for the first message of a run. */
   timeToCarry(rendition: number): number;
   onAdmitted(play: Play, admitted: Message<"admitted">): void;
-  onRefused(reason: Refusal, retry: number): void;
+  onRefused(reason: Refusal, retry: number, cause?: Cause): void;
   /** A lead-in comes whole, with the frames that it leads to. */
   onFrames(frames: Frames, leadIn?: Frames): void;
   /** The frames have stopped, and will not go on without a request. */
@@ -291,7 +292,7 @@ export class Feed implements LinkEvents {
   }
 
   private tell(refused: Refused | undefined): void {
-    if (refused) this.listener.onRefused(refused.reason, refused.retry_ms);
+    if (refused) this.listener.onRefused(refused.reason, refused.retry_ms, refused.cause);
   }
 
   private routeNews(link: Link, news: StreamNews): void {

@@ -90,6 +90,9 @@ export type RefusalReason =
   | "replaced"
   | "no_media";
 
+/** What has happened, if `edge_full` or `no_slot` only tells what to do. Edges may know more. */
+export type Cause = "no_stream_server" | "slow_stream_server" | "no_library" | "draining";
+
 /** Asking again cannot help. */
 export function isFinal(reason: string): boolean {
   return reason === "not_found" || reason === "forbidden" || reason === "replaced";
@@ -114,6 +117,7 @@ export type EdgeMessage =
       reason: RefusalReason;
       retry_ms: number;
       short_of?: string;
+      cause?: Cause;
       /** The whole cluster is full, so no other edge is worth asking. */
       everywhere?: boolean;
       /** For a victim: an edge that may have room if the route's have none. */

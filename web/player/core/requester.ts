@@ -2,7 +2,7 @@ import type { Environment } from "./environment.js";
 import { KeptLinks } from "./kept-links.js";
 import type { Link, LinkEvents } from "./link.js";
 import { RateLimit } from "./pacing.js";
-import type { Message, Play, RefusalReason } from "./protocol.js";
+import type { Cause, Message, Play, RefusalReason } from "./protocol.js";
 import { Request } from "./request.js";
 import type { Routes } from "./routes.js";
 import {
@@ -17,6 +17,7 @@ export type Refusal = RefusalReason | "unreachable";
 export interface Refused {
   reason: Refusal;
   retry_ms: number;
+  cause?: Cause;
 }
 
 /**

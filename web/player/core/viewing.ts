@@ -6,6 +6,7 @@ import { Backoff } from "./pacing.js";
 import { Place, type PlaceTrouble } from "./place.js";
 import type { Playhead } from "./playhead.js";
 import {
+  type Cause,
   bytesOf,
   type Frames,
   isFinal,
@@ -38,7 +39,7 @@ import {
 } from "./timing.js";
 
 /** What the viewer may need to be told. */
-export type Trouble = { kind: "refused"; reason: Refusal; retrying: boolean };
+export type Trouble = { kind: "refused"; reason: Refusal; retrying: boolean; cause?: Cause };
 
 export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   lecture: {
@@ -378,7 +379,7 @@ export class Viewing implements FeedListener {
     this.place.save(admitted.frame);
   }
 
-  onRefused(reason: Refusal, retry: number): void {
+  onRefused(reason: Refusal, retry: number, cause?: Cause): void {
     if (this.booking && this.awaitsAnswer) {
       // The booking took the place of any request that had no answer yet.
       this.patient &&= this.feed.flowing;
@@ -435,7 +436,12 @@ export class Viewing implements FeedListener {
       this.jump = undefined;
       if (!this.place.gated && !this.playhead.running) this.runScreen();
     }
-    this.options.onTrouble({ kind: "refused", reason, retrying: retrying && !slows });
+    this.options.onTrouble({
+      kind: "refused",
+      reason,
+      retrying: retrying && !slows,
+      ...(cause && { cause }),
+    });
   }
 
   onFrames(frames: Frames, leadIn?: Frames): void {

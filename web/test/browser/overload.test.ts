@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Status } from "../../dashboard/api.js";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, Viewer } from "./viewer.js";
+import { launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
 
 test("a student who is refused is told so, and starts when a slot is free", async (t) => {
   const cluster = await Cluster.startWithSlots(2);
@@ -51,4 +53,32 @@ test("a paused seek that is refused says why the screen is blank", async (t) => 
   });
   await viewer.page.getByText("A lot of people are watching").waitFor();
   await viewer.close();
+});
+
+test("with every stream server dead, neither a viewer nor a newcomer reads of a crowd", async (t) => {
+  const cluster = await Cluster.start(["--stream-servers", "1"]);
+  t.after(() => cluster.stop());
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const open = async (student: string): Promise<Viewer> => {
+    const token = await cluster.convoy("token", student);
+    return Viewer.openEmbedded(browser, cluster.origin, `lecture="3" token="${token}"`);
+  };
+  const [viewer, newcomer] = [await open("ana"), await open("ben")];
+  await viewer.play();
+  await cluster.kill("stream-1");
+  await viewer.page.getByText("The video service has a fault").waitFor();
+  await newcomer.page.locator("#start").click();
+  await newcomer.page.getByText("The video service has a fault").waitFor();
+  const unfed = async (): Promise<number> =>
+    (
+      JSON.parse(
+        await cluster.convoy("status", "--json").catch((error: { stdout: string }) => error.stdout),
+      ) as Status
+    ).totals.unfed;
+  // The dashboard's verdicts rest on this count, which must not stand still while viewers wait.
+  const first = await unfed();
+  for (const end = Date.now() + PATIENCE_MS; (await unfed()) < first + 3; await sleep(200))
+    assert(Date.now() < end);
+  for (const each of [viewer, newcomer]) await each.close();
 });
