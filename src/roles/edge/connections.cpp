@@ -253,7 +253,8 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
                                     waiting_[request.demand] * edge_rules::kBetweenRetries);
   const Duration retry = random_between(random_, soonest, 3 * soonest);
   // One who is still being fed plays on, and does not ask again.
-  if (short_of != Shortage::kNone && !viewer.fed())
+  // A server may be slow because it is overloaded, so those retries are spaced out too.
+  if ((short_of != Shortage::kNone || cause == Cause::kSlowStreamServer) && !viewer.fed())
     ++waiting_[*(viewer.conduct.waiting_ = request.demand)];
   viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
   // A full edge still serves those who hold a place on it.
