@@ -52,7 +52,7 @@ list_workload_jobs() {
 list_size_jobs() {
   local name policy size scale seeds
   for name in brief study buffered; do
-    for size in 0.0015:3 0.005:3 0.015:3 0.05:3 0.15:1 0.5:1 1:1; do
+    for size in 0.0015:200 0.005:60 0.015:30 0.05:20 0.15:6 0.5:3 1:1; do
       scale=${size%:*} seeds=${size#*:}
       for policy in "${rivals[@]}"; do
         job "$seeds" "curve-$policy" "$scale" "$name" --policy "$policy" --lead 0 --scale "$scale"

@@ -1,6 +1,7 @@
 # Turns the runs of run.sh into Markdown tables and gnuplot data. A figure is the mean of the seeds.
 
 def mean(f): map(f) | add / length;
+def standard_error: mean(.) as $mean | mean(pow(. - $mean; 2)) / (length - 1) | sqrt;
 def fixed($digits): pow(10; $digits) as $unit | (. * $unit | round) as $n
   | "\($n / $unit | floor).\($n % $unit + $unit | tostring | .[1:])";
 def percent: . * 100 | fixed(if . < 10 then 2 else 1 end) + "%";
@@ -21,6 +22,8 @@ def column_names: "brief, no buffer", "study, no buffer", "study", "night, new l
 def streams: mean(.streams_per_playing_viewer) | percent;
 def last_hop: mean(.last_hop_per_playing_viewer) * 100 | round | "\(.)%";
 def with_hop: "\(streams) (\(last_hop))";
+def with_error: if length == 1 then with_hop else
+  "\(streams) ± \(map(100 * .streams_per_playing_viewer) | standard_error | fixed(2)) (\(last_hop))" end;
 
 def summary:
   map(select(.table == "policies" and .row == "convoy")) | [columns] as $columns
@@ -37,7 +40,7 @@ def summary:
 # Two lists of runs, in the same order of seeds: the mean excess in percent, and its standard error.
 def excess($rival):
   [., $rival | map(.streams_per_playing_viewer)] | transpose | map(100 * (.[0] / .[1] - 1))
-  | mean(.) as $mean | (mean(pow(. - $mean; 2)) / (length - 1) | sqrt) as $error
+  | mean(.) as $mean | standard_error as $error
   | "\(if $mean < 0 then "−" else "+" end)\($mean | fabs | fixed(2)) ± \($error | fixed(2))";
 
 def paired:
@@ -67,7 +70,7 @@ def tables:
   table("edges"; ["Edges", "brief, no buffer", "study, no buffer", "study"];
     of("brief", "study", "buffered") | streams),
   table("curve-convoy"; ["Scale", "brief, no buffer", "study, no buffer", "study"];
-    of("brief", "study", "buffered") | with_hop);
+    of("brief", "study", "buffered") | with_error);
 
 # A block for each case. Columns: viewers, each policy, the floor.
 def curves:
