@@ -1,93 +1,22 @@
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <iostream>
-#include <random>
 
-#include "adapters/auth/key_folder.h"
-#include "adapters/net/event_loop.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
+#include "app/commands/layout_commands.h"
+#include "app/commands/store_console.h"
 #include "protocol/positions/clock_epoch.h"
 #include "roles/store/backup.h"
 #include "roles/store/backup_file.h"
 #include "roles/store/first_issuer.h"
-#include "roles/store/layout_change.h"
 #include "roles/store/restore.h"
-#include "roles/store/status_report.h"
 #include "roles/store/student_data.h"
 
 namespace convoy::store {
 namespace {
 
 using net::EventLoop;
-
-std::vector<Address> seeds_of(const Config& config) {
-  return first_layout(config.store.shards).addresses();
-}
-
-// Runs a session on real sockets, and logs its progress.
-class Console final : public Actor {
- public:
-  explicit Console(const Config& config)
-      : loop_({.cluster_secret =
-                   auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
-               .encrypt_node_links = config.cluster.encrypt}),
-        session_(loop_, seeds_of(config), EventLoop::now()) {
-    loop_.add(session_);
-    loop_.add(*this);
-    loop_.on_signal([this] { session_.end(false, "interrupted; it is safe to run it again"); });
-  }
-
-  Session& session() { return session_; }
-
-  // Returns the session's message, or throws it if the session failed.
-  std::string run() {
-    loop_.run();
-    const auto [success, message] = session_.outcome().value_or(Session::Outcome());
-    if (!success) throw std::runtime_error(message);
-    return message;
-  }
-
-  // For calls inside the loop: an exception ends the session.
-  void guard(const std::function<void()>& work) {
-    try {
-      work();
-    } catch (const std::exception& error) {
-      session_.end(false, error.what());
-    }
-  }
-
-  Time poll(Time now) override {
-    if (session_.outcome()) loop_.stop();
-    if (now >= next_report_) {
-      spdlog::info("{}", session_.activity());
-      next_report_ = now + kReportPeriod;
-    }
-    return next_report_;
-  }
-
- private:
-  static constexpr Duration kReportPeriod = 2s;
-
-  EventLoop loop_;
-  Session session_;
-  Time next_report_ = EventLoop::now() + kReportPeriod;
-};
-
-std::string show_status(Console& console, bool json) {
-  Session& session = console.session();
-  session.survey(EventLoop::now(), {}, [&](Time, const Caller::Replies& replies) {
-    if (replies.empty()) {
-      return session.end(false,
-                         "no node of store.shards answers: check that they run, and that "
-                         "keys.folder has their cluster secret");
-    }
-    const auto status = describe_status(session.layout(), replies);
-    std::cout << (json ? status.dump() + '\n' : format_status(status));
-    session.end(status["available"], status["available"] ? "" : "the store lacks a quorum");
-  });
-  return console.run();
-}
 
 struct Student {
   StudentId stored_id;
@@ -168,21 +97,6 @@ std::string handle_student(Console& console, StudentData::Action action, const S
   return console.run();
 }
 
-template <typename Change>
-std::string change_layout(Console& console, const Change& change) {
-  const LayoutChange job(console.session(), change, std::random_device()());
-  const std::string message = console.run();
-  std::vector<std::string> shards;
-  for (const Shard& shard : console.session().layout().shards) {
-    shards.push_back(
-        fmt::format(R"(["{}", "{}", "{}"])", shard[0].address, shard[1].address, shard[2].address));
-  }
-  return fmt::format(
-      "{}\nSo that nodes find the store when they next start, put this under [store] in "
-      "their config:\nshards = [{}]",
-      message, fmt::join(shards, ", "));
-}
-
 std::string back_up(Console& console, const std::string& path) {
   BackupFileWriter file(path);
   const Backup job(
@@ -235,15 +149,11 @@ std::string restore(Console& console, const Config& config, const std::string& p
 
 Command::Action define(CLI::App& app) {
   struct Options {
-    bool json = false;
     PositionKey key;
     std::string issuer;
-    Replacement replacement;
-    std::vector<Address> shard;
     std::string file;
   };
   auto options = std::make_shared<Options>();
-  const auto address = CLI::Validator(check_address, "HOST:PORT");
   const auto student = CLI::Validator(
       [](const std::string& name) {
         return name.empty() || name.size() > kMaxStudentBytes
@@ -253,8 +163,7 @@ Command::Action define(CLI::App& app) {
       "ID");
   app.require_subcommand(1)->fallthrough();
 
-  auto* status = app.add_subcommand("status", "Show the layout and the state of each replica");
-  status->add_flag("--json", options->json, "Print one JSON object");
+  const LayoutAction reshape = add_layout_commands(app);
   auto* get = app.add_subcommand("get", "Show one student's position in one lecture");
   get->add_option("student", options->key.student)->required()->check(student);
   get->add_option("lecture", options->key.lecture)->required();
@@ -267,13 +176,6 @@ Command::Action define(CLI::App& app) {
         "--issuer", options->issuer,
         "The student's course platform, if it is an earlier one. `none` for one with no issuer");
   }
-  auto* replace = app.add_subcommand("replace", "Give a replica's place to a new store node");
-  replace->add_option("old", options->replacement.leaving)->required()->check(address);
-  replace->add_option("new", options->replacement.joining)->required()->check(address);
-  replace->add_flag("--accept-loss", options->replacement.accept_loss,
-                    "Go on although another of the shard's disks is new, or may be old");
-  auto* add = app.add_subcommand("add-shard", "Move a share of the positions to three new nodes");
-  add->add_option("nodes", options->shard)->required()->expected(kReplicas)->check(address);
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");
   backup->add_option("file", options->file, "Or - for standard output")->required();
   auto* put_back =
@@ -291,14 +193,12 @@ Command::Action define(CLI::App& app) {
             : find_student(config, options->issuer, options->key.student, erase->parsed());
     Console console(config);
     const std::string message =
-        *status    ? show_status(console, options->json)
-        : *get     ? show_position(console, {student.stored_id, options->key.lecture})
-        : *show    ? handle_student(console, StudentData::Action::kExport, student)
-        : *erase   ? handle_student(console, StudentData::Action::kErase, student)
-        : *replace ? change_layout(console, options->replacement)
-        : *add     ? change_layout(console, options->shard)
-        : *backup  ? back_up(console, options->file)
-                   : restore(console, config, options->file, options->issuer);
+        *get        ? show_position(console, {student.stored_id, options->key.lecture})
+        : *show     ? handle_student(console, StudentData::Action::kExport, student)
+        : *erase    ? handle_student(console, StudentData::Action::kErase, student)
+        : *backup   ? back_up(console, options->file)
+        : *put_back ? restore(console, config, options->file, options->issuer)
+                    : reshape(console);
     if (!message.empty()) std::cout << message << '\n';
     return 0;
   };

@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t kFormatVersion = 1;
-constexpr std::size_t kReplicasPerShard = 3;
 constexpr int kAdminPortOffset = 1000;
 
 struct Range {
@@ -286,9 +285,9 @@ std::string check_consistency(const Config& config) {
     return "platform.client_id and platform.login_url go together, and need platform.issuer";
   }
   for (const std::vector<Address>& shard : config.store.shards) {
-    if (shard.size() != kReplicasPerShard ||
-        std::set(shard.begin(), shard.end()).size() != kReplicasPerShard) {
-      return "each of store.shards needs three different addresses";
+    if ((shard.size() != 5 && shard.size() != 3) ||
+        std::set(shard.begin(), shard.end()).size() != shard.size()) {
+      return "each of store.shards needs five or three different addresses";
     }
   }
   return {};

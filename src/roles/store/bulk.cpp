@@ -46,9 +46,11 @@ Slot count_slots(const Ranges& ranges) {
 
 struct BulkReader::Attempt {
   OnPage done;  // Empty once the attempt is over.
-  std::optional<Page> first;
+  Shard shard;
+  std::vector<Page> pages;
   Day first_day_kept = 0;
-  std::size_t failures = 0;
+  Seats answered;
+  Seats failed;
 };
 
 BulkReader::BulkReader(Session& session, const std::vector<KeyRange>& ranges)
@@ -73,10 +75,14 @@ void BulkReader::next(Time now, OnPage done) {
   request.mutable_fetch()->set_to(std::min(range.to, slot_boundary(end)));
   request.mutable_fetch()->set_only_if_serving(true);
   const Caller::Message message = session_.caller().encode(std::move(request));
-  const auto count = [this, attempt = std::make_shared<Attempt>(Attempt{std::move(done)})](
-                         Time then, const pb::Reply* reply) { count_reply(then, *attempt, reply); };
-  for (const Member& member : layout.shards[shard]) {
-    if (!session_.caller().call(now, member.address, message, count)) count(now, nullptr);
+  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done), layout.shards[shard]});
+  for (std::size_t seat = 0; seat < attempt->shard.size(); ++seat) {
+    const auto count = [this, attempt, seat](Time then, const pb::Reply* reply) {
+      count_reply(then, *attempt, seat, reply);
+    };
+    if (!session_.caller().call(now, attempt->shard[seat].address, message, count)) {
+      count(now, nullptr);
+    }
   }
 }
 
@@ -90,21 +96,19 @@ void BulkReader::hand_over(Time now, const OnPage& done) {
   done(now, std::move(entries));
 }
 
-void BulkReader::count_reply(Time now, Attempt& attempt, const pb::Reply* reply) {
+void BulkReader::count_reply(Time now, Attempt& attempt, std::size_t seat, const pb::Reply* reply) {
   if (!attempt.done) return;
   if (reply == nullptr || !is_page(*reply, ranges_.front().from)) {
-    if (++attempt.failures < 2) return;
+    if (is_quorum(attempt.shard, ~attempt.failed.set(seat))) return;
     return session_.at(now + kRetryPause, [this, done = std::exchange(attempt.done, nullptr)](
                                               Time then) { next(then, done); });
   }
-  Page page{reply->entries(), reply->end()};
+  attempt.pages.push_back({reply->entries(), reply->end()});
   attempt.first_day_kept =
       std::max(attempt.first_day_kept, static_cast<Day>(reply->first_day_kept()));
-  if (!attempt.first) {
-    attempt.first = std::move(page);
-    return;
-  }
-  page = combine(*attempt.first, page, attempt.first_day_kept);
+  if (!is_quorum(attempt.shard, attempt.answered.set(seat))) return;
+  Page page{.end = reply->end()};
+  for (const Page& each : attempt.pages) page = combine(page, each, attempt.first_day_kept);
   for (const auto& [key, value] : unpack_trusted(page.entries)) {
     if (is_erasure(key)) forgetting_.note_erasure(key, value);
   }

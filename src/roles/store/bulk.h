@@ -10,8 +10,8 @@
 
 namespace convoy::store {
 
-// Reads ranges page by page, each from two serving replicas, so it sees every write that was
-// acknowledged before it began. It leaves out what was erased by then, and carries on through
+// Reads ranges page by page, each from a quorum of serving replicas, so it sees every write that
+// was acknowledged before it began. It leaves out what was erased by then, and carries on through
 // changes of the layout.
 class BulkReader {
  public:
@@ -28,7 +28,7 @@ class BulkReader {
   struct Attempt;
 
   void hand_over(Time now, const OnPage& done);
-  void count_reply(Time now, Attempt& attempt, const pb::Reply* reply);
+  void count_reply(Time now, Attempt& attempt, std::size_t seat, const pb::Reply* reply);
 
   Session& session_;
   std::deque<KeyRange> ranges_;

@@ -17,11 +17,11 @@ KeyRange all_keys() { return {slot_boundary(0), slot_boundary(kSlots)}; }
 
 bool has_quorum(const Shard& shard, const Caller::Replies& replies) {
   Votes votes;
-  for (std::size_t index = 0; index < kReplicas; ++index) {
+  for (std::size_t index = 0; index < shard.size(); ++index) {
     const auto reply = replies.find(shard[index].address);
     if (reply != replies.end()) votes[index] = vote_in(reply->second);
   }
-  return find_quorum(votes).has_value();
+  return find_quorum(shard, votes).any();
 }
 
 }  // namespace
@@ -75,8 +75,8 @@ void ErasureCopier::send(Time now, const PositionKey& key, const PositionRecord&
     self->end_step(then);
   };
   Caller& caller = surroundings_.caller;
-  caller.call_all(now, {shard[0].address, shard[1].address, shard[2].address},
-                  caller.encode(std::move(request)), done, std::bind_front(has_quorum, shard));
+  caller.call_all(now, addresses_of(shard), caller.encode(std::move(request)), done,
+                  std::bind_front(has_quorum, shard));
 }
 
 void ErasureCopier::end_step(Time now) {

@@ -44,6 +44,7 @@ Time Follower::advance(Time now, bool serving) {
     comparison_.reset();
   }
   level_ = level_ || (reached_head_ && !comparison_);
+  level_with_serving_ = level_with_serving_ || (reached_head_ && !comparison_ && head_was_served_);
   if (level_ || comparison_) own_changes_.reset();
   if (own_changes_ && !own_changes_->load()) return now + kRetryPause;
   if (now >= next_ask_) ask(now);
@@ -69,7 +70,10 @@ void Follower::ask(Time now) {
 void Follower::take(Time now, const pb::Reply* reply) {
   const Duration pause = serving_ ? surroundings_.settings.follow_period : kRetryPause;
   if (reply != nullptr) surroundings_.on_answer(*reply);
-  if (reply == nullptr || !reply->ok()) return rest(now + pause);
+  peer_never_served_ = reply != nullptr && reply->never_served();
+  refused_ = reply == nullptr || !reply->ok();
+  if (refused_) return rest(now + pause);
+  peer_serves_ = reply->crash_vector_size() > 0;
   const bool gap = reply->changes().gap() && !planted(Bug::kIgnoreGaps);
   if (gap || !cursor_) return compare(now, *reply);
   const auto entries = unpack_entries(pages_.emplace_back(reply->entries()));
@@ -97,6 +101,7 @@ void Follower::compare(Time now, const pb::Reply& reply) {
   cursor_ = from_message(reply.changes().head());
   keep_from_ = cursor_->offset;
   reached_head_ = true;
+  head_was_served_ = peer_serves_;
   rest(now + surroundings_.settings.follow_period);
 }
 
@@ -114,6 +119,7 @@ void Follower::merge_gathered(Time now) {
     cursor_ = read_to_;
     if (comparison_) keep_from_ = read_to_.value_or(Mark()).offset;
     reached_head_ = reached_head_ || read_all_;
+    if (read_all_) head_was_served_ = peer_serves_;
     const Duration period = surroundings_.settings.follow_period;
     return rest(!read_all_ ? now
                            : now + (gathered_.empty() ? std::max(period, kIdlePause) : period));

@@ -28,6 +28,11 @@ class Follower : public std::enable_shared_from_this<Follower> {
   Time advance(Time now, bool serving);
   // Whether the disk holds all that the peer held when this began.
   bool level() const { return level_; }
+  // The same, at a time when the peer was serving.
+  bool level_with_serving() const { return level_with_serving_; }
+  // By the peer's last answer, or its lack of one.
+  bool is_refused() const { return refused_; }
+  bool peer_never_served() const { return peer_never_served_; }
   double share_done() const { return level_ ? 1 : comparison_ ? comparison_->share_done() : 0; }
 
   // Nothing while it compares.
@@ -54,6 +59,11 @@ class Follower : public std::enable_shared_from_this<Follower> {
   bool serving_ = false;
   bool reached_head_ = false;
   bool level_ = false;
+  bool peer_serves_ = false;
+  bool head_was_served_ = false;  // The last head that it reached was a serving peer's.
+  bool level_with_serving_ = false;
+  bool refused_ = false;
+  bool peer_never_served_ = false;
   Time next_ask_{};  // kNever during a round.
 
   // A round gathers changes first, since a viewer's key is in the log once for every save.

@@ -47,34 +47,47 @@ std::vector<KeyRange> ranges(const Layout& layout, std::size_t shard, bool held,
   return found;
 }
 
+bool is_well_formed(const Shard& shard) {
+  const auto role_at = [&](std::size_t index) {
+    return index < kFewestReplicas ? Role::kSettled : std::min(shard.back().role, Role::kLearner);
+  };
+  for (std::size_t index = 0; index < shard.size(); ++index) {
+    if (shard[index].role != role_at(index)) return false;
+  }
+  return is_shard_size(shard.size());
+}
+
 bool is_well_formed(const Layout& layout) {
+  const auto is_sound = [](const Shard& shard) { return is_well_formed(shard); };
   const std::vector<Address> addresses = layout.addresses();
   return layout.shards.size() >= (layout.moving ? 2 : 1) &&
-         addresses.size() <= kMaxShards * kReplicas && !(layout.moving && layout.joining) &&
+         layout.shards.size() + (layout.joining ? 1 : 0) <= kMaxShards &&
+         std::ranges::all_of(layout.shards, is_sound) &&
+         (!layout.joining || (!layout.moving && is_sound(*layout.joining))) &&
          std::set(addresses.begin(), addresses.end()).size() == addresses.size();
 }
 
-using Members = google::protobuf::RepeatedPtrField<pb::Layout::Member>;
-
-void append(const Shard& shard, Members& members) {
+void append(const Shard& shard, google::protobuf::RepeatedPtrField<pb::Layout::Member>& members) {
   for (const Member& member : shard) {
     pb::Layout::Member& added = *members.Add();
     added.set_address(member.address);
     added.set_since(member.since);
     added.set_replaced(member.replaced);
+    added.set_role(static_cast<std::uint32_t>(member.role));
   }
 }
 
-Shard shard_at(const Members& members, int next) {
-  Shard shard;
-  for (Member& member : shard) {
-    member = {members[next].address(), members[next].since(), members[next].replaced()};
-    ++next;
-  }
-  return shard;
+Member from_message(const pb::Layout::Member& member) {
+  return {member.address(), member.since(), member.replaced(), static_cast<Role>(member.role())};
 }
 
 }  // namespace
+
+std::vector<Address> addresses_of(const Shard& shard) {
+  std::vector<Address> addresses(shard.size());
+  std::ranges::transform(shard, addresses.begin(), &Member::address);
+  return addresses;
+}
 
 bool Layout::supersedes(const Layout& current) const {
   return number > current.number && (!current.known() || store == current.store);
@@ -82,7 +95,7 @@ bool Layout::supersedes(const Layout& current) const {
 
 std::optional<Seat> Layout::seat_of(const Address& address) const {
   for (std::size_t shard = 0; shard < shards.size() + (joining ? 1 : 0); ++shard) {
-    for (std::size_t index = 0; index < kReplicas; ++index) {
+    for (std::size_t index = 0; index < shard_of({shard}).size(); ++index) {
       if (at({shard, index}).address == address) return Seat{shard, index};
     }
   }
@@ -96,12 +109,6 @@ std::vector<Address> Layout::addresses() const {
   }
   if (joining) std::ranges::transform(*joining, std::back_inserter(all), &Member::address);
   return all;
-}
-
-bool Layout::has_two_in_every_shard(const std::function<bool(const Address&)>& counts) const {
-  return std::ranges::all_of(shards, [&](const Shard& shard) {
-    return std::ranges::count_if(shard, counts, &Member::address) >= 2;
-  });
 }
 
 Route Layout::route(Slot slot) const {
@@ -119,14 +126,13 @@ std::vector<KeyRange> Layout::ranges_not_held(std::size_t shard) const {
 Layout first_layout(const std::vector<std::vector<Address>>& shards) {
   Layout layout{.number = 1};
   for (const std::vector<Address>& addresses : shards) {
-    if (addresses.size() != kReplicas) {
-      throw std::invalid_argument("store.shards: each shard needs exactly three addresses");
-    }
-    layout.shards.push_back({{{addresses[0], 1}, {addresses[1], 1}, {addresses[2], 1}}});
+    Shard& shard = layout.shards.emplace_back();
+    for (const Address& address : addresses) shard.push_back({address, 1});
   }
   if (!is_well_formed(layout)) {
-    throw std::invalid_argument(
-        fmt::format("store.shards: give 1 to {} shards, and no address twice", kMaxShards));
+    throw std::invalid_argument(fmt::format(
+        "store.shards: give 1 to {} shards of five or three addresses, and no address twice",
+        kMaxShards));
   }
   const std::string names = fmt::format("{}", fmt::join(layout.addresses(), " "));
   layout.store = XXH3_64bits(names.data(), names.size());
@@ -138,17 +144,26 @@ void to_message(const Layout& layout, pb::Layout& message) {
   message.set_store(layout.store);
   message.set_number(layout.number);
   message.set_moving(layout.moving);
-  for (const Shard& shard : layout.shards) append(shard, *message.mutable_members());
+  for (const Shard& shard : layout.shards) {
+    append(shard, *message.mutable_members());
+    message.add_sizes(shard.size());
+  }
   if (layout.joining) append(*layout.joining, *message.mutable_joining());
 }
 
 Layout from_message(const pb::Layout& message) {
-  if (message.members_size() % kReplicas != 0) return {};
   Layout layout{.store = message.store(), .number = message.number(), .moving = message.moving()};
-  for (int first = 0; first < message.members_size(); first += kReplicas) {
-    layout.shards.push_back(shard_at(message.members(), first));
+  std::size_t size = 0;
+  for (const pb::Layout::Member& member : message.members()) {
+    if (const int shard = static_cast<int>(layout.shards.size());
+        shard == 0 || layout.shards.back().size() == size) {
+      size = shard < message.sizes_size() ? message.sizes(shard) : kFewestReplicas;
+      layout.shards.emplace_back();
+    }
+    layout.shards.back().push_back(from_message(member));
   }
-  if (message.joining_size() == kReplicas) layout.joining = shard_at(message.joining(), 0);
+  if (message.joining_size() > 0) layout.joining.emplace();
+  for (const auto& member : message.joining()) layout.joining->push_back(from_message(member));
   return is_well_formed(layout) ? layout : Layout{};
 }
 

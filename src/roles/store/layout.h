@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -14,21 +14,43 @@ namespace pb {
 class Layout;
 }
 
-inline constexpr std::size_t kReplicas = 3;
+inline constexpr std::size_t kFewestReplicas = 3;
+inline constexpr std::size_t kMostReplicas = 5;
 inline constexpr std::size_t kMaxShards = 64;
+
+// A shard grows in three layouts, in which its two new members take these roles from last to first.
+enum class Role : std::uint8_t {
+  kSettled,
+  kNewcomer,  // It votes, but a quorum needs a majority of the settled members too.
+  kLearner,   // It only copies.
+};
 
 struct Member {
   Address address;
   // The layout that seated it. An address that leaves and comes back is a new member.
   std::uint64_t since = 0;
-  // Whose seat it took. An earlier release drops this from the layouts that it passes on.
-  Address replaced;
+  Address replaced;  // Whose seat it took.
+  Role role = Role::kSettled;
   bool operator==(const Member& other) const {
     return address == other.address && since == other.since;
   }
 };
 
-using Shard = std::array<Member, kReplicas>;
+using Shard = std::vector<Member>;
+// Some members of one shard, by index.
+using Seats = std::bitset<kMostReplicas>;
+
+constexpr bool is_shard_size(std::size_t size) {
+  return size == kFewestReplicas || size == kMostReplicas;
+}
+inline bool is_growing(const Shard& shard) { return shard.back().role != Role::kSettled; }
+std::vector<Address> addresses_of(const Shard& shard);
+
+Seats seats_where(const Shard& shard, const auto& holds) {
+  Seats seats;
+  for (std::size_t index = 0; index < shard.size(); ++index) seats[index] = holds(shard[index]);
+  return seats;
+}
 
 struct Seat {
   std::size_t shard = 0;
@@ -49,21 +71,21 @@ struct Layout {
   std::uint64_t number = 0;  // 0 while no layout is known.
   std::vector<Shard> shards;
   bool moving = false;  // The last shard is still receiving its keys.
-  // Seated after the last shard, and with no keys yet. They begin to move once all three serve.
+  // Seated after the last shard, and with no keys yet. They begin to move once all of them serve.
   std::optional<Shard> joining;
   bool operator==(const Layout&) const = default;
 
   bool known() const { return number != 0; }
   // Whether `this` should take the place of `current`.
   bool supersedes(const Layout& current) const;
-  // These three, and the ranges, include the shard that is joining.
-  const Member& at(Seat seat) const {
-    return (joining && is_joining(seat) ? *joining : shards[seat.shard])[seat.index];
+  // These four, and the ranges, include the shard that is joining.
+  const Shard& shard_of(Seat seat) const {
+    return joining && is_joining(seat) ? *joining : shards[seat.shard];
   }
+  const Member& at(Seat seat) const { return shard_of(seat)[seat.index]; }
   std::optional<Seat> seat_of(const Address& address) const;
   std::vector<Address> addresses() const;
   bool is_joining(Seat seat) const { return seat.shard == shards.size(); }
-  bool has_two_in_every_shard(const std::function<bool(const Address&)>& counts) const;
 
   Route route(Slot slot) const;
   // The keys that a shard must hold, in pieces of at most `max_slots`, and the others.
@@ -72,7 +94,7 @@ struct Layout {
 };
 
 // Layout 1, with a hash of the addresses in place of `store`. Throws std::invalid_argument unless
-// each shard has three addresses, all different.
+// each shard has three or five addresses, all different.
 Layout first_layout(const std::vector<std::vector<Address>>& shards);
 
 void to_message(const Layout& layout, pb::Layout& message);

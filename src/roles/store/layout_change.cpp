@@ -20,6 +20,17 @@ LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_sha
   adds_shard_ = true;
 }
 
+LayoutChange::LayoutChange(Session& session, const Growth& growth, std::uint32_t seed)
+    : LayoutChange(session, growth.joining, seed, /*accept_loss=*/false,
+                   [&session, growth](const auto& replies) {
+                     return plan_growth(session.layout(), replies, growth);
+                   }) {}
+
+LayoutChange::LayoutChange(Session& session, AcceptLoss /*word*/, std::uint32_t seed)
+    : LayoutChange(session, {}, seed, /*accept_loss=*/true, [&session](const auto& replies) {
+        return plan_accepting_loss(session.layout(), replies);
+      }) {}
+
 LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed,
                            bool accept_loss, Plan plan)
     : session_(session),
@@ -31,26 +42,23 @@ LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::u
   session_.at({}, [this](Time now) { look(now); });
 }
 
-// The old shards delete their copies when the move ends. So two of the new replicas must have run
+// The old shards delete their copies when the move ends. So a quorum of the new one must have run
 // since before the copy, as any that has restarted may have lost what it was given.
 Step LayoutChange::plan_move(const Caller::Replies& replies) {
   const Layout& layout = session_.layout();
   if (!layout.moving) return plan_new_shard(layout, replies, others_, copied_);
-  int unbroken = 0;
-  int silent = 0;
-  for (const Member& member : layout.shards.back()) {
-    const auto before = before_copy_.find(member.address);
-    const auto reply = replies.find(member.address);
-    if (before == before_copy_.end()) continue;
-    if (reply == replies.end()) {
-      ++silent;
-    } else if (reply->second.incarnation() == before->second.incarnation()) {
-      ++unbroken;
-    }
-  }
-  copied_ = copied_ && unbroken + silent >= 2;
-  if (copied_ && unbroken < 2) {
-    return {Step::Kind::kWait, "waiting for two replicas of the new shard"};
+  const Shard& shard = layout.shards.back();
+  const Seats silent = seats_where(shard, [&](const Member& member) {
+    return before_copy_.contains(member.address) && !replies.contains(member.address);
+  });
+  const Seats unbroken = seats_where(shard, [&](const Member& member) {
+    return before_copy_.contains(member.address) && replies.contains(member.address) &&
+           before_copy_.at(member.address).incarnation() ==
+               replies.at(member.address).incarnation();
+  });
+  copied_ = copied_ && is_quorum(shard, unbroken | silent);
+  if (copied_ && !is_quorum(shard, unbroken)) {
+    return {Step::Kind::kWait, "waiting for a quorum of the new shard"};
   }
   if (!copied_) before_copy_ = replies;
   return plan_new_shard(layout, replies, others_, copied_);
@@ -59,7 +67,7 @@ Step LayoutChange::plan_move(const Caller::Replies& replies) {
 void LayoutChange::look(Time now) {
   session_.survey(now, others_, [this](Time then, const Caller::Replies& replies) {
     if (!session_.layout().known()) return look_again(then);
-    take(then, plan_(replies));
+    take(then, plan_(replies), replies);
   });
 }
 
@@ -68,7 +76,7 @@ void LayoutChange::look_again(Time now) {
   session_.at(now + random_between(random_, 20ms, 200ms), [this](Time then) { look(then); });
 }
 
-void LayoutChange::take(Time now, const Step& step) {
+void LayoutChange::take(Time now, const Step& step, const Caller::Replies& replies) {
   const bool first_time = steps_seen_.insert(step.text).second;
   if (first_time) session_.note_progress(now);
   // A vote that fails says why.
@@ -82,6 +90,14 @@ void LayoutChange::take(Time now, const Step& step) {
       reader_ = std::make_unique<BulkReader>(
           session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
       return copy(now);
+    case Step::Kind::kVouch:
+      for (const Address& address : step.vouched) {
+        pb::Request request;
+        request.set_vouch(replies.at(address).incarnation());
+        Caller& caller = session_.caller();
+        caller.call(now, address, caller.encode(std::move(request)), [](Time, const auto*) {});
+      }
+      return look_again(now);
     case Step::Kind::kDone:
       return adds_shard_ ? copy_erasures(now, step.text) : session_.end(true, step.text);
     case Step::Kind::kRefuse:
@@ -94,7 +110,7 @@ void LayoutChange::propose(Time now, const Layout& wanted) {
     if (!result.agreed) {
       session_.set_activity(
           result.proposed == wanted
-              ? "waiting for two replicas of every shard to agree on the new layout"
+              ? "waiting for a quorum of every shard to agree on the new layout"
               : fmt::format("finishing an earlier command, whose layout ({}) would leave a shard "
                             "with no quorum now. Bring its replicas back, or run replace with "
                             "--accept-loss",

@@ -16,6 +16,8 @@ class LayoutChange {
   // Each starts at the session's next poll. `seed` must differ between operators.
   LayoutChange(Session& session, const Replacement& replacement, std::uint32_t seed);
   LayoutChange(Session& session, const std::vector<Address>& new_shard, std::uint32_t seed);
+  LayoutChange(Session& session, const Growth& growth, std::uint32_t seed);
+  LayoutChange(Session& session, AcceptLoss /*word*/, std::uint32_t seed);
 
  private:
   using Plan = std::function<Step(const Caller::Replies&)>;
@@ -26,7 +28,7 @@ class LayoutChange {
   Step plan_move(const Caller::Replies& replies);
   void look(Time now);
   void look_again(Time now);
-  void take(Time now, const Step& step);
+  void take(Time now, const Step& step, const Caller::Replies& replies);
   void propose(Time now, const Layout& wanted);
   void copy(Time now);
   void copy_erasures(Time now, const std::string& report);

@@ -50,9 +50,10 @@ bool LayoutKeeper::holds(Slot slot) const {
 }
 
 std::optional<Mark> LayoutKeeper::cursor(const Member& self, std::size_t seat) const {
-  if (state_.cursors_since() != self.since || state_.cursors_size() != kReplicas) return {};
+  if (state_.cursors_since() != self.since || std::cmp_greater_equal(seat, state_.cursors_size()))
+    return {};
   const Mark mark = from_message(state_.cursors(static_cast<int>(seat)));
-  // No disk has the branch 0. It stands for no cursor, and for a peer of 0.2.0, which has no log.
+  // No disk has the branch 0. It stands for no cursor.
   return mark.branch == 0 ? std::nullopt : std::optional(mark);
 }
 
@@ -60,7 +61,7 @@ bool LayoutKeeper::set_cursor(const Member& self, std::size_t seat, Mark cursor)
   if (this->cursor(self, seat).value_or(Mark()) == cursor) return false;
   if (state_.cursors_since() != self.since) state_.clear_cursors();
   state_.set_cursors_since(self.since);
-  while (state_.cursors_size() < static_cast<int>(kReplicas)) state_.add_cursors();
+  while (std::cmp_less_equal(state_.cursors_size(), seat)) state_.add_cursors();
   *state_.mutable_cursors(static_cast<int>(seat)) = to_message(cursor);
   return true;
 }
@@ -68,6 +69,9 @@ bool LayoutKeeper::set_cursor(const Member& self, std::size_t seat, Mark cursor)
 bool LayoutKeeper::notice_salvage() {
   if (state_.disk() == disk_.identity()) return false;
   state_.set_disk(disk_.identity());
+  // One of three is always copied together with the third, so its gaps can hide nothing.
+  const bool harmless = seat_ && newest_layout_.shard_of(*seat_).size() == kFewestReplicas;
+  state_.set_vouched_since(harmless ? state_.caught_up_since() : 0);
   state_.clear_caught_up_since();
   state_.clear_cursors();
   holds_stray_keys_ = true;
@@ -91,6 +95,12 @@ void LayoutKeeper::note_served_as(const Member& member) {
   save();
 }
 
+void LayoutKeeper::vouch_for(const Member& member) {
+  if (has_served_as(member) || state_.vouched_since() == member.since) return;
+  state_.set_vouched_since(member.since);
+  save();
+}
+
 void LayoutKeeper::note_first_day_kept(Day day) {
   if (day == first_day_kept()) return;
   state_.set_first_day_kept(day);
@@ -111,7 +121,9 @@ void LayoutKeeper::report_votes(pb::Reply& reply) const {
 }
 
 void LayoutKeeper::recover_votes(const pb::Reply& peer) {
-  if (peer.promised_ballot() == 0 || peer.layout_number() != newest_layout_.number) return;
+  const bool news = peer.promised_ballot() > state_.promised_ballot() ||
+                    peer.accepted().ballot() > state_.accepted().ballot();
+  if (!news || peer.layout_number() != newest_layout_.number) return;
   state_.set_promised_ballot(std::max(state_.promised_ballot(), peer.promised_ballot()));
   if (peer.accepted().ballot() > state_.accepted().ballot())
     *state_.mutable_accepted() = peer.accepted();

@@ -28,6 +28,10 @@ class LayoutKeeper {
   bool has_served_as(const Member& member) const {
     return state_.caught_up_since() == member.since;
   }
+  // Whether peers may catch up from it. Two empty disks must not vouch for each other's gaps.
+  bool is_source_as(const Member& member) const {
+    return has_served_as(member) || (state_.vouched_since() == member.since && !saving());
+  }
 
   // By the newest layout heard of.
   bool holds(Slot slot) const;
@@ -46,6 +50,8 @@ class LayoutKeeper {
   // Ignores a layout that is not newer.
   void adopt(const Layout& layout);
   void note_served_as(const Member& member);
+  // Makes it a source, at a founding or on the operator's word.
+  void vouch_for(const Member& member);
   Day first_day_kept() const { return static_cast<Day>(state_.first_day_kept()); }
   void note_first_day_kept(Day day);
   // A prepare or an accept for the layout after the current one. Answers once its word is synced.

@@ -37,26 +37,32 @@ void LayoutVote::put(Time now, pb::Request request, const Layout& next, Done fai
   caller_.call_all(now, current_.addresses(), caller_.encode(std::move(request)), count, enough);
 }
 
-// A replica that is catching up may have forgotten a vote, so it has none. A replacement needs both
-// replicas that stay, which are then the quorum. As every layout needs that shard's votes, it can
-// take the word of other shards' replicas that are catching up, which may be for a long time.
+// A replica that is catching up may have forgotten a vote, so it has none. Those that vote must be
+// a quorum under the next layout too. As every layout needs the votes of a shard that loses a
+// member, it can take the word of other shards' replicas that are catching up, which may be for
+// long.
 bool LayoutVote::is_carried(const Layout& next, const Caller::Replies& replies) const {
   if (next.number != current_.number + 1) return false;
   const auto stays = [&](const Member& member) { return next.seat_of(member.address).has_value(); };
-  const auto is_kept = [&](const Shard& shard) { return std::ranges::all_of(shard, stays); };
+  const auto is_kept = [&](const Shard& shard) {
+    return (seats_where(shard, std::not_fn(stays)) & voters_of(shard)).none();
+  };
   const bool replaces = !std::ranges::all_of(current_.shards, is_kept);
-  return std::ranges::all_of(current_.shards, [&](const Shard& shard) {
+  for (std::size_t number = 0; number < current_.shards.size(); ++number) {
+    const Shard& shard = current_.shards[number];
     const bool trusted = accept_loss_ || (replaces && is_kept(shard));
     Votes votes;
-    for (std::size_t index = 0; index < kReplicas; ++index) {
+    for (std::size_t index = 0; index < shard.size(); ++index) {
       const auto reply = replies.find(shard[index].address);
       if (reply == replies.end()) continue;
       if (trusted || (stays(shard[index]) && reply->second.status().phase() == pb::SERVING)) {
         votes[index] = vote_in(reply->second);
       }
     }
-    return find_quorum(votes).has_value();
-  });
+    if (find_quorum(shard, votes).none() || number >= next.shards.size()) return false;
+    if (!accept_loss_ && !is_quorum(next.shards[number], seats_of(votes))) return false;
+  }
+  return true;
 }
 
 }  // namespace convoy::store

@@ -16,7 +16,7 @@ class LayoutVote {
   using Done = std::function<void(Time, const Result&)>;
 
   // `current` is the caller's layout. `seed` must differ between proposers. With `accept_loss` any
-  // two replicas of a shard will do, whatever becomes of its quorum.
+  // majority of a shard will do, whatever becomes of its quorum.
   LayoutVote(Caller& caller, const Layout& current, std::uint32_t seed, bool accept_loss = false)
       : caller_(caller), current_(current), seed_(seed), accept_loss_(accept_loss) {}
 

@@ -1,5 +1,7 @@
 #include "roles/store/peer.h"
 
+#include <utility>
+
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
@@ -13,18 +15,12 @@ void Peer::hear(const pb::Hello& hello) {
   incarnation_known_ = true;
 }
 
-void Peer::scrub(const std::vector<KeyRange>& ranges) {
-  if (!scrub_) scrub_ = std::make_shared<Pull>(surroundings_, member_.address, ranges);
-}
-
 Time Peer::advance(Time now, bool serving) {
   if (known_as_ != self_.incarnation) {
     if (now >= next_hello_) say_hello(now);
     return next_hello_;
   }
-  if (scrub_) scrub_->advance(now);
-  if (scrub_ && scrub_->done()) scrub_.reset();
-  return std::min(follower_->advance(now, serving), scrub_ ? now + kRetryPause : kNever);
+  return follower_->advance(now, serving);
 }
 
 void Peer::say_hello(Time now) {
@@ -38,17 +34,19 @@ void Peer::say_hello(Time now) {
                                 [weak = weak_from_this()](Time then, const pb::Reply* reply) {
                                   if (const auto self = weak.lock()) self->take_answer(then, reply);
                                 });
-  next_hello_ = sent ? kNever : now + kRetryPause;
+  next_hello_ = kNever;
+  if (!sent) take_answer(now, nullptr);
 }
 
 void Peer::take_answer(Time now, const pb::Reply* reply) {
   next_hello_ = now + kRetryPause;
-  if (reply == nullptr || !reply->ok() || reply->crash_vector_size() != kReplicas) return;
+  hello_failed_ = reply == nullptr || !reply->ok() ||
+                  std::cmp_less_equal(reply->crash_vector_size(), std::max(seat_, self_.seat));
+  if (hello_failed_) return;
   // A hello of the peer's that overtook this answer may come from a later incarnation.
   if (!incarnation_known_) incarnation_ = reply->crash_vector(seat_);
   incarnation_known_ = true;
   known_as_ = reply->crash_vector(self_.seat);
-  if (known_as_ == self_.incarnation) keeper_.recover_votes(*reply);
   next_hello_ = now;
 }
 

@@ -16,10 +16,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
   };
 
   // `placeholder` is random, and stands for the peer's incarnation until that is known.
-  Peer(const Pull::Surroundings& surroundings, LayoutKeeper& keeper, Self self, std::size_t seat,
-       Member member, Incarnation placeholder, std::shared_ptr<Follower> follower)
+  Peer(const Pull::Surroundings& surroundings, Self self, std::size_t seat, Member member,
+       Incarnation placeholder, std::shared_ptr<Follower> follower)
       : surroundings_(surroundings),
-        keeper_(keeper),
         self_(self),
         seat_(seat),
         member_(std::move(member)),
@@ -35,8 +34,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // Returns when to call it again.
   Time advance(Time now, bool serving);
   Follower& follower() { return *follower_; }
-  // Compares the two disks in full, unless it is doing so. That reads every block of both.
-  void scrub(const std::vector<KeyRange>& ranges);
+  // It gave nothing to copy when it was last asked.
+  bool is_unavailable() const { return hello_failed_ || follower_->is_refused(); }
 
   // The offset in our own log from which the peer may still ask.
   std::uint64_t needs_changes_from = 0;
@@ -46,7 +45,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void take_answer(Time now, const pb::Reply* reply);
 
   const Pull::Surroundings& surroundings_;
-  LayoutKeeper& keeper_;
   Self self_;
   std::size_t seat_;
   Member member_;
@@ -54,8 +52,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   bool incarnation_known_ = false;
   Incarnation known_as_ = 0;  // The incarnation that it last gave as ours.
   Time next_hello_{};
+  bool hello_failed_ = false;
   std::shared_ptr<Follower> follower_;
-  std::shared_ptr<Pull> scrub_;
 };
 
 }  // namespace convoy::store

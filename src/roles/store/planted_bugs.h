@@ -17,6 +17,9 @@ enum class Bug : std::uint8_t {
   kWriteOnlyToOldShard,
   kIgnoreRivalProposals,
   kIgnoreGaps,
+  kCopyTwoOfFive,
+  kCopyEmptyPeers,
+  kTrustNewcomers,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

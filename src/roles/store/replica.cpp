@@ -17,6 +17,8 @@ constexpr int kRoundsOfAHungDisk = 2;
 constexpr int kRoundsOfAnAbandonedVote = 2;
 constexpr Slot kSlotsPerPiece = kSlots / 8;
 
+KeyRange all_keys() { return {slot_boundary(0), slot_boundary(kSlots)}; }
+
 }  // namespace
 
 const char* name_of(Phase phase) {
@@ -42,6 +44,7 @@ Replica::Replica(Network& network, Disk& disk, ReplicaSettings settings, std::ui
                     stats_,
                     [this](const pb::Reply& reply) {
                       hear_retention(reply);
+                      if (!caught_up_) keeper_.recover_votes(reply);
                       check_incarnation(reply);
                     }},
       vote_(caller_, keeper_.layout(), static_cast<std::uint32_t>(random_())) {}
@@ -51,7 +54,11 @@ ReplicaStats Replica::stats() const {
   stats.phase = reported_phase();
   stats.layout_number = layout().number;
   const std::optional<Seat> seat = layout().seat_of(settings_.self);
-  if (seat && !layout().is_joining(*seat)) stats.shard = seat->shard + 1;
+  if (seat && !layout().is_joining(*seat) && layout().at(*seat).role != Role::kLearner) {
+    stats.shard = seat->shard + 1;
+    stats.voters = voters_of(layout().shard_of(*seat)).count();
+  }
+  stats.files_checked = seat_ && files_checked_;
   stats.shards = layout().shards.size();
   return stats;
 }
@@ -95,7 +102,8 @@ void Replica::on_disk_error(Time now) {
 
 void Replica::leave_seat() {
   seat_.reset();
-  peers_ = {};
+  peers_.clear();
+  scrub_.reset();
   copier_.reset();
   layout_seen_ = 0;
 }
@@ -103,43 +111,57 @@ void Replica::leave_seat() {
 void Replica::take_seat(Time now) {
   invariant(!disk_failed_, "a replica takes a seat only with a working disk");
   if (keeper_.notice_salvage()) ++stats_.salvages;
-  layout_seen_ = layout().number;
   const std::optional<Seat> seat = layout().seat_of(settings_.self);
+  // A learner lacks the last writes that were made without it, so to vote it catches up anew.
+  const bool promoted =
+      seat && member_.role == Role::kLearner && layout().at(*seat).role != Role::kLearner;
+  if (!seat || seat != seat_ || layout().at(*seat) != member_ ||
+      (promoted && !planted(Bug::kTrustNewcomers))) {
+    leave_seat();
+  }
+  layout_seen_ = layout().number;
   caller_.set_recruiting(seat && !layout().is_joining(*seat));
   if (!seat) {
-    spdlog::info("store: layout {} does not list {}: a spare", layout_seen_, settings_.self);
-    seat_.reset();
-    peers_ = {};
-    copier_.reset();
-    return;
+    return spdlog::info("store: layout {} does not list {}: a spare", layout_seen_, settings_.self);
   }
-  spdlog::info("store: layout {}, shard {} of {}", layout_seen_, seat->shard + 1,
-               layout().addresses().size() / kReplicas);
-  if (seat != seat_ || layout().at(*seat) != member_) {
+  spdlog::info("store: layout {}, shard {}", layout_seen_, seat->shard + 1);
+  if (!seat_) {
     if (layout().at(*seat) != member_) retention_.forget_agreement();
     seat_ = seat;
-    member_ = layout().at(*seat);
     incarnation_ = random_();
-    peers_ = {};
-    caught_up_ = false;
+    caught_up_ = files_checked_ = false;
     seated_at_ = now;
     next_sweep_ = incarnation_ % kSlots;
     next_complaint_ = now + kComplaintPeriod;
     first_hello_ = now + kTimeToCheckAddress;
     check_address(now);
+    check_files(all_keys());
   }
+  member_ = layout().at(*seat);
   copier_ =
       std::make_shared<ErasureCopier>(surroundings_, layout(), seat->shard, settings_.scrub_period);
   const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
-  for (std::size_t index = 0; index < kReplicas; ++index) {
+  peers_.resize(layout().shard_of(*seat).size());
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Member& member = layout().at({seat->shard, index});
     if (index == seat->index || (peers_[index] && peers_[index]->member() == member)) continue;
     peers_[index] = std::make_shared<Peer>(
-        surroundings_, keeper_, Peer::Self{seat->index, incarnation_}, index, member, random_(),
+        surroundings_, Peer::Self{seat->index, incarnation_}, index, member, random_(),
         std::make_shared<Follower>(surroundings_, keeper_, member.address,
                                    ranges_to_compare(*seat, index), keeper_.cursor(member_, index),
                                    own_changes));
   }
+}
+
+// Following a log reads no table, so only this shows that the disk still has what it acknowledged.
+void Replica::check_files(KeyRange range) {
+  const auto go_on = [this, range, asked_as = incarnation_](Time now, const auto& page) {
+    if (!seat_ || asked_as != incarnation_) return;
+    if (!page) return on_disk_error(now);
+    if (page->end < range.to) return check_files({page->end, range.to});
+    files_checked_ = true;
+  };
+  disk_.scan(std::move(range), settings_.pull.log_page_bytes(), go_on);
 }
 
 // A machine whose address has gone to another can still dial out, and would displace its successor.
@@ -157,7 +179,7 @@ void Replica::check_address(Time now) {
 
 // If it was displaced all the same, the other process may have voted. So this is a new start.
 void Replica::check_incarnation(const pb::Reply& reply) {
-  if (!seat_ || reply.crash_vector_size() != kReplicas ||
+  if (!seat_ || std::cmp_less_equal(reply.crash_vector_size(), seat_->index) ||
       reply.crash_vector(static_cast<int>(seat_->index)) == incarnation_) {
     return;
   }
@@ -167,33 +189,72 @@ void Replica::check_incarnation(const pb::Reply& reply) {
 
 std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) const {
   std::vector<KeyRange> ranges = layout().ranges_held(own.shard, kSlotsPerPiece);
-  // The two pulls start from opposite ends, so that what one fetches the other finds in place.
-  if (index == (own.index + 1) % kReplicas) std::ranges::reverse(ranges);
+  // The pulls start at different places, so that what one fetches the others find in place.
+  const std::size_t turn = (index + peers_.size() - own.index - 1) % peers_.size();
+  const auto first = static_cast<int>(turn * ranges.size() / (peers_.size() - 1));
+  std::ranges::rotate(ranges, ranges.begin() + first);
   return ranges;
 }
 
 Time Replica::advance_peers(Time now, Seat own) {
   if (now < first_hello_) return first_hello_;
-  const bool scrub = caught_up_ && now >= next_scrub_;
-  if (scrub) next_scrub_ = now + settings_.scrub_period;
-  const bool complain = !caught_up_ && now >= next_complaint_;
-  if (complain) next_complaint_ = now + kComplaintPeriod;
-  bool behind = false;
-  Time next = kNever;
-  for (std::size_t index = 0; index < kReplicas; ++index) {
-    if (!peers_[index]) continue;
-    Peer& peer = *peers_[index];
-    if (scrub) peer.scrub(ranges_to_compare(own, index));
-    next = std::min(next, peer.advance(now, caught_up_));
-    if (peer.follower().level() || planted(Bug::kSkipCatchUp)) continue;
-    behind = true;
-    if (complain) {
-      spdlog::info("store: catching up from {}: {:.0f}%", peer.member().address,
-                   100 * peer.follower().share_done());
+  Time next = caught_up_ ? scrub(now, own) : kNever;
+  for (const auto& peer : peers_) {
+    if (peer) next = std::min(next, peer->advance(now, caught_up_));
+  }
+  if (!caught_up_) catch_up(now, own);
+  return next;
+}
+
+Time Replica::scrub(Time now, Seat own) {
+  if (now >= next_scrub_) {
+    next_scrub_ = now + settings_.scrub_period;
+    check_files(all_keys());
+    const std::size_t index = (own.index + 1 + random_() % (peers_.size() - 1)) % peers_.size();
+    scrub_ = std::make_shared<Pull>(surroundings_, peers_[index]->member().address,
+                                    ranges_to_compare(own, index));
+  }
+  if (scrub_) scrub_->advance(now);
+  if (scrub_ && scrub_->done()) scrub_.reset();
+  return scrub_ ? now + kSeekPeriod : kNever;
+}
+
+Seats Replica::peers_where(const std::function<bool(Peer&)>& holds) const {
+  Seats seats;
+  for (std::size_t seat = 0; seat < peers_.size(); ++seat) {
+    seats[seat] = peers_[seat] && holds(*peers_[seat]);
+  }
+  return seats;
+}
+
+// A quorum of serving peers has every write, whatever became of the other disks. Failing that it
+// must trust peers that restarted too, of which one may have an old disk. That is safe only if its
+// own disk is sound. So it waits for each peer that may add something: for as long as that peer
+// answers, or for good if its own disk is known to be lost.
+void Replica::catch_up(Time now, Seat own) {
+  const Shard& shard = layout().shard_of(own);
+  const Seats level = peers_where([](Peer& peer) { return peer.follower().level(); });
+  const Seats serving =
+      peers_where([](Peer& peer) { return peer.follower().level_with_serving(); });
+  const Seats empty = peers_where([](Peer& peer) { return peer.follower().peer_never_served(); });
+  // A founding: no member has ever served. A shard that is joining has nothing to lose either.
+  if (empty.count() == shard.size() - 1 || layout().is_joining(own) ||
+      planted(Bug::kCopyEmptyPeers)) {
+    keeper_.vouch_for(member_);
+  }
+  const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Peer::is_unavailable) : empty;
+  const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
+  const bool enough = is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
+                      (awaited.none() && is_enough_to_copy(shard, own.index, level, serving));
+  if (!enough && now >= next_complaint_) {
+    next_complaint_ = now + kComplaintPeriod;
+    for (const auto& peer : peers_) {
+      if (!peer || peer->follower().level()) continue;
+      spdlog::info("store: catching up from {}: {:.0f}%", peer->member().address,
+                   100 * peer->follower().share_done());
     }
   }
-  if (caught_up_ || behind || keeper_.saving()) return next;
-  invariant(std::ranges::count(peers_, nullptr) == 1, "a replica has caught up from both peers");
+  if (!enough || keeper_.saving()) return;
   caught_up_ = true;
   ++stats_.catch_ups;
   // Spread out, so that replicas that started together do not scrub together.
@@ -202,12 +263,11 @@ Time Replica::advance_peers(Time now, Seat own) {
   keeper_.note_served_as(member_);
   spdlog::info("store: serving, caught up in {:.1f} s", to_seconds(now - seated_at_));
   save_cursors();
-  return next;
 }
 
 void Replica::save_cursors() {
   std::vector<std::pair<std::weak_ptr<Peer>, Mark>> moved;
-  for (std::size_t index = 0; index < kReplicas; ++index) {
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
     const auto cursor = peers_[index] ? peers_[index]->follower().cursor() : std::nullopt;
     if (cursor && keeper_.set_cursor(member_, index, *cursor))
       moved.emplace_back(peers_[index], *cursor);
@@ -241,8 +301,8 @@ void Replica::tidy_disk() {
 void Replica::hear_retention(const pb::Reply& reply) {
   const std::optional<Seat> peer = layout().seat_of(reply.address());
   if (seat_ && peer && peer->shard == seat_->shard && peer->index != seat_->index) {
-    keeper_.note_first_day_kept(
-        retention_.hear(seat_->index, peer->index, reply, keeper_.first_day_kept()));
+    keeper_.note_first_day_kept(retention_.hear(layout().shard_of(*seat_), seat_->index,
+                                                peer->index, reply, keeper_.first_day_kept()));
   }
 }
 

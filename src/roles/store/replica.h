@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/random/mersenne_twister.hpp>
 #include <memory>
 
@@ -23,13 +22,13 @@ struct ReplicaSettings {
   Layout first_layout;
   PullSettings pull;
   RetentionSettings retention;
-  // How often a serving replica reads all of its disk and its peers', which finds damage.
+  // How often a serving replica checks its files, and compares them with one peer's.
   Duration scrub_period = 1h;
   std::function<std::uint64_t()> clock = [] { return 0; };  // As an epoch.
 };
 
 // One store node. It cannot know that its disk is old, so after every start or disk error it takes
-// a new incarnation, and votes only when it is level with both other members of its shard.
+// a new incarnation, and votes only when it is level with enough other members of its shard.
 class Replica final : public LinkHandler, public Actor {
  public:
   // `entropy` must differ at every start.
@@ -68,12 +67,16 @@ class Replica final : public LinkHandler, public Actor {
 
   // Its own life: replica.cpp.
   const Layout& layout() const { return keeper_.layout(); }
+  std::shared_ptr<Peer> peer_at(std::size_t seat) const {
+    return seat < peers_.size() ? peers_[seat] : nullptr;
+  }
   Phase phase() const;
   Phase reported_phase() const;
   void on_saved(Time now, bool saved);
   void on_disk_error(Time now);
   void leave_seat();
   void take_seat(Time now);
+  void check_files(KeyRange range);
   void check_address(Time now);
   void check_incarnation(const pb::Reply& reply);
   std::vector<KeyRange> ranges_to_compare(Seat own, std::size_t index) const;
@@ -84,6 +87,9 @@ class Replica final : public LinkHandler, public Actor {
   void look_for_members(Time now);
   void finish_vote(Time now);
   Time advance_peers(Time now, Seat own);
+  Time scrub(Time now, Seat own);
+  void catch_up(Time now, Seat own);
+  Seats peers_where(const std::function<bool(Peer&)>& holds) const;
 
   // Finding a store with a new disk: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
@@ -106,7 +112,9 @@ class Replica final : public LinkHandler, public Actor {
   std::optional<Seat> seat_;
   Member member_;
   Incarnation incarnation_ = 0;
-  std::array<std::shared_ptr<Peer>, kReplicas> peers_;  // Null at its own seat.
+  std::vector<std::shared_ptr<Peer>> peers_;  // Null at its own seat.
+  std::shared_ptr<Pull> scrub_;
+  bool files_checked_ = false;  // Since it took the seat.
   std::shared_ptr<ErasureCopier> copier_;
   bool caught_up_ = false;
   Time seated_at_{};

@@ -29,7 +29,7 @@ void Replica::join_store(Time now) {
   const bool ask = now >= next_search_;
   if (ask) next_search_ = now + kSeekPeriod;
   bool confirmed = !seat;
-  for (std::size_t index = 0; seat && index < kReplicas; ++index) {
+  for (std::size_t index = 0; seat && index < chosen->shard_of(*seat).size(); ++index) {
     if (index == seat->index) continue;
     const Address& peer = chosen->at({seat->shard, index}).address;
     const std::optional<std::uint64_t> store = caller_.store_at(peer);

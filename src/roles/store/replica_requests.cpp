@@ -42,6 +42,9 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
     case pb::Request::kShare:
       hear_of(now, from_message(request.share()));
       return report_status(ticket);
+    case pb::Request::kVouch:
+      if (can_honour(ticket) && request.vouch() == incarnation_) keeper_.vouch_for(member_);
+      return report_status(ticket);
     case pb::Request::BODY_NOT_SET:
       return report_status(ticket);
   }
@@ -91,7 +94,7 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
   disk_.merge(retention_.stamp(*unpacked), std::move(done));
 }
 
-// Served while catching up too, or three replicas that start together would wait for ever.
+// Served while catching up too, or replicas that start together would wait for ever.
 void Replica::fetch(const Ticket& ticket, pb::Fetch request) {
   KeyRange range{request.from(), std::min(request.to(), slot_boundary(kSlots))};
   if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) ||
@@ -119,7 +122,7 @@ void Replica::fetch(const Ticket& ticket, pb::Fetch request) {
 
 void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
   if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) ||
-      scans_ >= kMaxScans || request.seat() >= kReplicas || !peers_[request.seat()] ||
+      scans_ >= kMaxScans || !peer_at(request.seat()) || !keeper_.is_source_as(member_) ||
       !retention_.knows_what_has_expired()) {
     return answer(ticket, {});
   }
@@ -129,13 +132,14 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
       [this, ticket, request](Time now, const std::optional<Changes>& changes) {
         --scans_;
         if (!changes) on_disk_error(now);
-        const std::shared_ptr<Peer>& peer = peers_[request.seat()];
+        const std::shared_ptr<Peer> peer = peer_at(request.seat());
         if (!changes || !can_honour(ticket) || !peer) return answer(ticket, {});
         invariant(changes->reached.offset <= changes->head.offset, "a log ends at its head");
         peer->needs_changes_from = changes->gap ? changes->head.offset : request.keep_from();
         // Until it serves, it may not have heard the follower's name.
         pb::Reply reply = ticket.serving ? reply_with_crash_vector() : pb::Reply();
         reply.set_ok(true);
+        keeper_.report_votes(reply);
         reply.set_entries(changes->entries);
         reply.mutable_changes()->set_gap(changes->gap);
         *reply.mutable_changes()->mutable_reached() = to_message(changes->reached);
@@ -145,13 +149,9 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
 }
 
 void Replica::hear(const Ticket& ticket, const pb::Hello& hello) {
-  if (!can_honour(ticket) || hello.seat() >= kReplicas || !peers_[hello.seat()]) {
-    return answer(ticket, {});
-  }
+  if (!can_honour(ticket) || !peer_at(hello.seat())) return answer(ticket, {});
   peers_[hello.seat()]->hear(hello);
-  pb::Reply reply = reply_with_crash_vector();
-  keeper_.report_votes(reply);
-  answer(ticket, std::move(reply));
+  answer(ticket, reply_with_crash_vector());
 }
 
 void Replica::vote(const Ticket& ticket, const pb::Request& request) {
@@ -176,9 +176,13 @@ void Replica::report_status(const Ticket& ticket) {
     status.set_configured_shards(settings_.first_layout.store);
   }
   status.set_disk_has_served(seat_ ? keeper_.has_served_as(member_) : keeper_.has_served());
+  status.set_is_source(seat_ && keeper_.is_source_as(member_));
+  status.set_files_checked(seat_ && files_checked_);
   double pulled = 0;
-  for (const auto& peer : peers_) pulled += peer ? peer->follower().share_done() : 0;
-  status.set_percent_caught_up(100 * pulled / (kReplicas - 1));
+  for (const auto& peer : peers_) {
+    if (peer) pulled += peer->follower().share_done() / static_cast<double>(peers_.size() - 1);
+  }
+  status.set_percent_caught_up(100 * pulled);
   answer(ticket, std::move(reply));
 }
 
@@ -193,6 +197,7 @@ pb::Reply Replica::reply_with_crash_vector() const {
 void Replica::answer(const Ticket& ticket, pb::Reply reply) {
   reply.set_id(ticket.id);
   reply.set_incarnation(incarnation_);
+  reply.set_never_served(can_honour(ticket) && !keeper_.has_served_as(member_));
   retention_.tell(reply, keeper_.first_day_kept());
   reply.set_address(settings_.self);
   reply.set_store(layout().store);

@@ -18,8 +18,10 @@ const char* name_of(Phase phase);
 struct ReplicaStats {
   Phase phase = Phase::kSeekingLayout;
   std::uint64_t layout_number = 0;
-  std::uint32_t shard = 0;  // From 1. 0 if it is in none.
+  std::uint32_t shard = 0;  // From 1. 0 if it votes in none.
   std::uint32_t shards = 0;
+  std::uint32_t voters = 0;  // In its shard.
+  bool files_checked = false;
   // Counted since the process started.
   std::uint64_t reads = 0;
   std::uint64_t writes = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "roles/store/quorum.h"
+
 namespace convoy::store {
 
 Day Retention::wanted() const {
@@ -11,6 +13,7 @@ Day Retention::wanted() const {
 }
 
 Day Retention::today() const {
+  if (peers_.empty()) return settings_.today();
   std::int64_t latest = 0;
   for (const std::optional<Peer>& peer : peers_) {
     if (!peer || peer->today == 0) return settings_.today();
@@ -22,15 +25,12 @@ Day Retention::today() const {
 }
 
 bool Retention::knows_what_has_expired() const {
-  return wanted() == 0 || in_force() || has_heard_all();
-}
-
-bool Retention::has_heard_all() const {
-  return std::ranges::all_of(peers_, &std::optional<Peer>::has_value);
+  return wanted() == 0 || in_force() || has_heard_enough_;
 }
 
 void Retention::forget_agreement() {
-  peers_ = {};
+  peers_.clear();
+  has_heard_enough_ = false;
   if (std::exchange(expiry_, {}) != Expiry()) disk_.set_expiry(expiry_);
 }
 
@@ -48,11 +48,12 @@ void Retention::note_time(Time now) {
   }
 }
 
-Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply,
-                    Day stored) {
+Day Retention::hear(const Shard& shard, std::size_t own_seat, std::size_t peer_seat,
+                    const pb::Reply& reply, Day stored) {
   const Peer heard{static_cast<Day>(reply.first_day_wanted()),
                    static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today()),
                    static_cast<Day>(reply.first_day_stored())};
+  peers_.resize(shard.size() - 1);
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
   Day all_want = wanted();
   Day any_wants = wanted();
@@ -64,11 +65,17 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
     latest = latest != 0 && peer && peer->today != 0 ? std::max(latest, peer->today) : 0;
     peers_hide = std::min(peers_hide, peer.value_or(Peer()).in_force);
   }
-  const bool all_heard = has_heard_all();
-  std::array on_disks{stored, peers_[0].value_or(Peer()).stored, peers_[1].value_or(Peer()).stored};
-  std::ranges::sort(on_disks);
+  Seats answered;
+  std::vector<Day> on_disks{stored};
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    answered[index + (index < own_seat ? 0 : 1)] = peers_[index].has_value();
+    on_disks.push_back(peers_[index].value_or(Peer()).stored);
+  }
+  has_heard_enough_ = is_quorum(shard, answered);
+  std::ranges::sort(on_disks, std::greater());
   const Day agreed = on_disks[1];
-  const Day known = std::max({expiry_.hide_before, heard.in_force, all_heard ? agreed : Day{0}});
+  const Day known =
+      std::max({expiry_.hide_before, heard.in_force, has_heard_enough_ ? agreed : Day{0}});
   const Day hide_before = std::clamp(known, all_want, any_wants);
   const Expiry expiry{.hide_before = hide_before,
                       .drop_before = std::min(hide_before, peers_hide),
@@ -76,7 +83,7 @@ Day Retention::hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply
                       .latest = latest};
   if (expiry != expiry_) disk_.set_expiry(expiry);
   expiry_ = expiry;
-  return all_heard ? hide_before : stored;
+  return has_heard_enough_ ? hide_before : stored;
 }
 
 std::string Retention::stamp(const std::vector<Entry>& entries) const {

@@ -15,8 +15,8 @@ struct RetentionSettings {
 };
 
 // Agrees with the shard's other replicas which days have expired, and tells the disk. A day expires
-// only when all three want it to, so one wrong clock or config deletes nothing. It is kept again
-// once all three want that.
+// only when all of them want it to, so one wrong clock or config deletes nothing. It is kept again
+// once all of them want that.
 class Retention {
  public:
   Retention(Disk& disk, RetentionSettings settings) : disk_(disk), settings_(std::move(settings)) {}
@@ -28,9 +28,10 @@ class Retention {
   // For a new seat, whose shard may have another period by now.
   void forget_agreement();
   // Call it before merging anything that the peer has sent. It returns the first day kept, which is
-  // `stored` until both peers are heard. Keep that on disk, or one slow clock could lower it when
-  // all three restart. It counts only as far as two disks have it, since one may be old.
-  Day hear(std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply, Day stored);
+  // `stored` until a quorum of peers is heard. Keep that on disk, or one slow clock could lower it
+  // when all restart. It counts only as far as two disks have it, since one may be old.
+  Day hear(const Shard& shard, std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply,
+           Day stored);
   // Call it often: it tells how old the peers' dates are.
   void note_time(Time now);
   // Gives today's date to each of these entries that is a write and has none.
@@ -46,13 +47,13 @@ class Retention {
   };
 
   Day wanted() const;
-  bool has_heard_all() const;
-  // By its own clock, unless that is ahead of both peers'.
+  // By its own clock, unless that is ahead of all its peers'.
   Day today() const;
 
   Disk& disk_;
   RetentionSettings settings_;
-  std::array<std::optional<Peer>, kReplicas - 1> peers_;
+  std::vector<std::optional<Peer>> peers_;  // Empty until one is heard.
+  bool has_heard_enough_ = false;
   Time now_;
   Expiry expiry_;
 };

@@ -19,8 +19,34 @@ std::string describe_node(const Layout& layout, const Caller::Replies& replies,
   if (!pb::Phase_IsValid(status.phase())) return "unknown";
   std::string text = name_of(static_cast<Phase>(status.phase()));
   if (status.phase() == pb::CATCHING_UP) text += fmt::format(", {}%", status.percent_caught_up());
+  if (status.phase() == pb::SERVING && !status.files_checked()) text += ", checking its files";
   if (reply.layout_number() != 0 && reply.layout_number() != layout.number) {
     text += fmt::format(", under layout {}", reply.layout_number());
+  }
+  return text;
+}
+
+// For the operator: what the shard cannot outlast, and what to do.
+std::string advise(const Shard& shard, const Roll& roll, bool whole) {
+  if (roll.stuck && (roll.present & ~roll.sources).any()) {
+    return "has no quorum, and new disks that cannot catch up. Bring back the replicas or disks "
+           "that are missing, or run `convoy positions accept-loss`.";
+  }
+  if (roll.stuck) return "has no quorum until more of its replicas run.";
+  if (!is_quorum(shard, roll.serving)) return "has no quorum until its replicas have caught up.";
+  std::string text = whole ? "is whole. " : "is not whole. ";
+  const int spare = seats_to_spare(shard, roll.sound);
+  text += spare >= 2   ? "It outlasts two failures, and not a third."
+          : spare == 1 ? "It outlasts one failure, and not a second, be that only a restart."
+                       : "It cannot outlast another failure, be that only a restart.";
+  if (is_growing(shard)) {
+    text +=
+        fmt::format(" It is growing: unless that runs, run `convoy positions grow {} {} {}`.",
+                    shard.front().address, shard[kFewestReplicas].address, shard.back().address);
+  } else if (shard.size() == kFewestReplicas) {
+    text +=
+        " Three replicas cannot outlast two lost disks, or a power cut from which one does "
+        "not return. Five can: see `convoy positions grow`.";
   }
   return text;
 }
@@ -28,27 +54,26 @@ std::string describe_node(const Layout& layout, const Caller::Replies& replies,
 }  // namespace
 
 Json describe_status(const Layout& layout, const Caller::Replies& replies) {
-  const auto serving = [&](const Address& address) {
-    const pb::Status* status = status_under(layout, replies, address);
-    return status != nullptr && status->phase() == pb::SERVING;
-  };
-  Json report{{"layout", layout.number},
-              {"moving", layout.moving},
-              {"available", layout.known() && layout.has_two_in_every_shard(serving)},
-              {"shards", Json::array()},
-              {"others", Json::object()}};
+  Json report{{"layout", layout.number}, {"moving", layout.moving}, {"available", layout.known()},
+              {"shards", Json::array()}, {"health", Json::array()}, {"others", Json::object()}};
   for (const Shard& shard : layout.shards) {
     Json& states = report["shards"].emplace_back();
     for (const Member& member : shard) {
-      states[member.address] = describe_node(layout, replies, member.address);
+      states[member.address] = describe_node(layout, replies, member.address) +
+                               (member.role == Role::kLearner ? ", with no vote yet" : "");
     }
+    const Roll roll(layout, shard, replies);
+    const bool whole = roll.sound.count() == shard.size() && !is_growing(shard);
+    if (!is_quorum(shard, roll.serving)) report["available"] = false;
+    report["health"].push_back({{"whole", whole},
+                                {"outlasts", std::max(0, seats_to_spare(shard, roll.sound))},
+                                {"advice", advise(shard, roll, whole)}});
   }
   for (const auto& [address, reply] : replies) {
     if (!layout.seat_of(address))
       report["others"][address] = describe_node(layout, replies, address);
   }
-  for (std::size_t index = 0; layout.joining && index < kReplicas; ++index) {
-    const Address& address = (*layout.joining)[index].address;
+  for (const Address& address : addresses_of(layout.joining.value_or(Shard()))) {
     report["others"][address] = describe_node(layout, replies, address) + ", awaits add-shard";
   }
   return report;
@@ -65,6 +90,10 @@ std::string format_status(const Json& status) {
   std::size_t number = 0;
   for (const Json& shard : status["shards"]) list(fmt::format("shard {}", ++number), shard);
   list("no shard", status["others"]);
+  number = 0;
+  for (const Json& health : status["health"]) {
+    text += fmt::format("Shard {} {}\n", ++number, health["advice"].get<std::string>());
+  }
   if (status["moving"]) {
     text += "Keys are moving to the last shard. If add-shard is not running, run it again.\n";
   }

@@ -1,5 +1,7 @@
 #include "roles/store/store_choice.h"
 
+#include "roles/store/quorum.h"
+
 namespace convoy::store {
 namespace {
 
@@ -44,7 +46,7 @@ std::size_t StoreChoice::shards_left(const Layout& layout) const {
     return store != Caller::kNoStore && store != layout.store;
   };
   return std::ranges::count_if(layout.shards, [&](const Shard& shard) {
-    return std::ranges::count_if(shard, has_left) >= 2;
+    return !is_quorum(shard, ~seats_where(shard, has_left));
   });
 }
 

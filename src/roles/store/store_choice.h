@@ -19,7 +19,7 @@ class StoreChoice {
   // The store that most witnesses name, among those that no shard has left if there is one. Null
   // in a tie, and for a moment while silent witnesses could still outvote the others.
   const Layout* choose(Time now, const std::vector<Address>& witnesses) const;
-  // In how many of its shards two members answer for another store. It has no quorum there again.
+  // In how many of its shards so many members answer for another store that no quorum is left.
   std::size_t shards_left(const Layout& layout) const;
 
  private:

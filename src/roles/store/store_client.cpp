@@ -124,7 +124,7 @@ std::optional<Time> StoreClient::last_reached() const {
 
 std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::uint64_t own) const {
   if (!layout_.known()) return own;
-  std::array<std::uint64_t, kReplicas> clocks{};
+  std::array<std::uint64_t, kMostReplicas> clocks{};
   const Shard& shard = layout_.shards[layout_.route(slot_for(key.student)).source];
   std::ranges::transform(shard, clocks.begin(), [&](const Member& member) {
     const std::optional<Duration> offset = caller_.clock_offset(member.address);
@@ -139,12 +139,17 @@ bool StoreClient::reaches(Time now, const Shard& shard, Dating date) const {
 }
 
 Time StoreClient::last_quorum(const Shard& shard, Dating date) const {
-  std::array<Time, kReplicas> times;
-  std::ranges::transform(shard, times.begin(), [&](const Member& member) {
-    return caller_.last_serving(member.address, layout_.store).*date;
-  });
-  std::ranges::sort(times, std::greater());
-  return times[1];
+  std::vector<std::pair<Time, std::size_t>> sightings;
+  for (const Member& member : shard) {
+    sightings.emplace_back(caller_.last_serving(member.address, layout_.store).*date,
+                           sightings.size());
+  }
+  std::ranges::sort(sightings, std::greater());
+  Seats seen;
+  for (const auto& [time, seat] : sightings) {
+    if (is_quorum(shard, seen.set(seat))) return time;
+  }
+  return Time::min();
 }
 
 void StoreClient::greet(Time now) {
@@ -162,7 +167,7 @@ void StoreClient::try_detours(Time now) {
   if (!layout_.known()) caller_.try_detours(now, seeds_, relays_());
   for (const Shard& shard : layout_.shards) {
     if (reaches(now, shard, kByArrival)) continue;
-    caller_.try_detours(now, {shard[0].address, shard[1].address, shard[2].address}, relays_());
+    caller_.try_detours(now, addresses_of(shard), relays_());
   }
 }
 
@@ -248,11 +253,14 @@ void StoreClient::start_batch(Time now, Route route, std::vector<Operation> oper
 void StoreClient::ask(Time now, Batch& batch) {
   batch.rests_until = {};
   for (ShardVotes& shard : batch.shards) {
-    if (find_quorum(shard.votes)) continue;
-    // Two votes that are no quorum span a restart, and only fresh ones can agree.
-    const bool outdated = std::ranges::count_if(shard.votes, &std::optional<Vote>::has_value) >= 2;
-    for (std::size_t index = 0; index < kReplicas; ++index) {
-      if (shard.waiting[index] || (shard.votes[index] && !outdated)) continue;
+    const Shard& members = layout_.shards[shard.shard];
+    if (find_quorum(members, shard.votes).any()) continue;
+    // Votes that are enough, and yet no quorum, span a restart. Only fresh ones can agree.
+    const Seats voted = seats_of(shard.votes);
+    const Seats to_ask =
+        voters_of(members) & ~shard.waiting & ~(is_quorum(members, voted) ? Seats() : voted);
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      if (!to_ask[index]) continue;
       const Seat seat{shard.shard, index};
       shard.waiting[index] =
           caller_.call(now, layout_.at(seat).address, batch.message,
@@ -288,9 +296,11 @@ void StoreClient::count_reply(Time now, std::uint64_t id, Seat seat, const pb::R
 
   std::vector<const Vote*> quorum;
   for (const ShardVotes& shard : batch.shards) {
-    const auto pair = find_quorum(shard.votes);
-    if (!pair) return;
-    quorum.insert(quorum.end(), pair->begin(), pair->end());
+    const Seats seats = find_quorum(layout_.shards[shard.shard], shard.votes);
+    if (seats.none()) return;
+    for (std::size_t index = 0; index < seats.size(); ++index) {
+      if (const auto& each = shard.votes[index]; each && seats[index]) quorum.push_back(&*each);
+    }
   }
   bound_ = true;
   conclude(now, batch, quorum);
@@ -311,10 +321,10 @@ void StoreClient::wake_one(Time now, std::size_t shard) {
 }
 
 void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum) {
-  invariant(quorum.size() == 2 * batch.shards.size(), "two replicas of each shard have voted");
   Time intact_since = Time::min();
   for (const ShardVotes& voted : batch.shards) {
-    intact_since = std::max(intact_since, restarts_[voted.shard].intact_since());
+    intact_since =
+        std::max(intact_since, restarts_[voted.shard].intact_since(layout_.shards[voted.shard]));
   }
   for (std::size_t i = 0; i < batch.operations.size(); ++i) {
     Operation& operation = batch.operations[i];

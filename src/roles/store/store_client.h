@@ -20,7 +20,7 @@ struct ClientStats {
   std::uint64_t pending = 0;
 };
 
-// Asks all three replicas of a key and goes on with the first two, so one that is dead, frozen or
+// Asks all the replicas of a key and goes on with the first quorum, so one that is dead, frozen or
 // slow costs no time. Operations leave in batches when it is polled: add it to the loop after the
 // actors that call it.
 class StoreClient final : public PositionStore, public Actor {
@@ -47,9 +47,9 @@ class StoreClient final : public PositionStore, public Actor {
   // For a shard that is out of reach, it tries the nodes that `relays` names. Each runs a Relay.
   void use_relays(std::function<std::vector<Address>()> relays) { relays_ = std::move(relays); }
 
-  // A bit for each shard of which two replicas have lately said that they serve, with no relay.
+  // A bit for each shard of which a quorum has lately said that it serves, with no relay.
   std::uint64_t shards_reached(Time now) const;
-  // Two replicas of every shard have said at that time or later that they serve.
+  // A quorum of every shard has said at that time or later that it serves.
   std::optional<Time> last_reached() const;
   // The time as an epoch: the median of `own` and the clocks of the key's two fastest replicas, so
   // that no one wrong clock counts. It is `own` until two have told theirs.
@@ -77,7 +77,7 @@ class StoreClient final : public PositionStore, public Actor {
   struct ShardVotes {
     std::size_t shard = 0;
     Votes votes;
-    std::array<bool, kReplicas> waiting{};
+    Seats waiting;
   };
   // One attempt, under one layout, at operations that share a route.
   struct Batch {

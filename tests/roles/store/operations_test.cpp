@@ -335,7 +335,8 @@ TEST_F(Operations, StatusNamesWhatIsWrong) {
             "layout 1: NO QUORUM\n"
             "shard 1   a0                       no answer\n"
             "shard 1   b0                       catching up, 50%\n"
-            "shard 1   c0                       serving\n");
+            "shard 1   c0                       serving\n"
+            "Shard 1 has no quorum until more of its replicas run.\n");
 }
 
 }  // namespace

@@ -175,7 +175,7 @@ class Storm {
 
   void lose_disk(std::size_t group) {
     if (!may_lose_disk(group)) return;
-    lost_[group] = groups_[group][below(store::kReplicas)];
+    lost_[group] = groups_[group][below(groups_[group].size())];
     SimulatedStoreNode& node = cluster_.node(lost_[group]);
     if (chance(3)) return damage(node, group);
     const auto& old = snapshots_[lost_[group]];
@@ -193,14 +193,14 @@ class Storm {
     const store::Slot end = first + 1 + below(store::kSlots - first);
     node.disk().contents.damage = {store::slot_boundary(first), store::slot_boundary(end)};
     ++result_.disks_damaged;
-    if (chance(2)) crash(cluster_.node(groups_[group][below(store::kReplicas)]));
+    if (chance(2)) crash(cluster_.node(groups_[group][below(groups_[group].size())]));
   }
 
   // The replica that leaves counts as the shard's lost disk. It may run on, cut off from the news.
   void choose_replacement(Change& change) {
     const std::size_t group = below(cluster_.shards.size());
     if (!may_lose_disk(group)) return;
-    Address& seat = groups_[group][below(store::kReplicas)];
+    Address& seat = groups_[group][below(groups_[group].size())];
     change.replacement = {.leaving = seat, .joining = "new"};
     if (chance(2)) {
       for (const auto& [address, node] : cluster_.nodes) cut(address, seat);

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/auth/key_folder.h"
+#include "adapters/net/event_loop.h"
+#include "base/config/config.h"
+#include "roles/store/session.h"
+
+namespace convoy::store {
+
+// Runs a session on real sockets, and logs its progress.
+class Console final : public Actor {
+ public:
+  explicit Console(const Config& config)
+      : loop_({.cluster_secret =
+                   auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
+               .encrypt_node_links = config.cluster.encrypt}),
+        session_(loop_, first_layout(config.store.shards).addresses(), net::EventLoop::now()) {
+    loop_.add(session_);
+    loop_.add(*this);
+    loop_.on_signal([this] { session_.end(false, "interrupted; it is safe to run it again"); });
+  }
+
+  Session& session() { return session_; }
+
+  // Returns the session's message, or throws it if the session failed.
+  std::string run() {
+    loop_.run();
+    const auto [success, message] = session_.outcome().value_or(Session::Outcome());
+    if (!success) throw std::runtime_error(message);
+    return message;
+  }
+
+  // For calls inside the loop: an exception ends the session.
+  void guard(const std::function<void()>& work) {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      session_.end(false, error.what());
+    }
+  }
+
+  Time poll(Time now) override {
+    if (session_.outcome()) loop_.stop();
+    if (now >= next_report_) {
+      spdlog::info("{}", session_.activity());
+      next_report_ = now + kReportPeriod;
+    }
+    return next_report_;
+  }
+
+ private:
+  static constexpr Duration kReportPeriod = 2s;
+
+  net::EventLoop loop_;
+  Session session_;
+  Time next_report_ = net::EventLoop::now() + kReportPeriod;
+};
+
+}  // namespace convoy::store
