@@ -1,6 +1,6 @@
 import { expiryOf, permitTheSame, studentOf } from "./claims.js";
 import type { Rendition } from "./core/ladder.js";
-import type { Route } from "./core/protocol.js";
+import type { KeptPlace, Route } from "./core/protocol.js";
 
 /** As docs/lectures.md describes it. */
 export interface Lecture {
@@ -26,8 +26,8 @@ export function captionLanguage(lecture: Lecture, wanted?: string): string | und
 
 export interface Start {
   route: Route;
-  position: number | null;
-  version?: number;
+  /** The latest first. Absent if the store gave no answer. */
+  places?: KeptPlace[];
   /** The edge's Unix time. */
   time?: number;
 }
@@ -48,6 +48,9 @@ export class HttpError extends Error {
     super(`HTTP status ${status}`);
   }
 }
+
+/** An edge was reached, and says that it cannot serve the request now. */
+export class Unable extends HttpError {}
 
 const TIMEOUT_MS = 5000;
 const HEDGE_MS = 500;
@@ -276,8 +279,9 @@ export class Api {
       if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
     }
     const response = await anyAnswer();
-    if (!response) throw new HttpError(503);
-    return response;
+    if (response) return response;
+    const failures = await Promise.all(attempts.map((each) => each.catch((why: unknown) => why)));
+    throw (failures.find((why) => why instanceof Unable) as Unable) ?? new HttpError(503);
   }
 
   private async ask(host: string, path: string, cache: RequestCache): Promise<Response> {
@@ -285,7 +289,8 @@ export class Api {
     const response = await this.fetchFrom(host, path, cache);
     if (response.ok) this.provenToken = token;
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
-    if (!answered) throw new HttpError(503);
+    if (!answered)
+      throw isFromAnEdge(response) ? new Unable(503, await response.text()) : new HttpError(503);
     this.host = host;
     return response;
   }

@@ -80,6 +80,20 @@ TEST_F(Erasure, SurvivesAnOldDiskAndAReplicaThatWasAway) {
   EXPECT_EQ(store.place(), std::nullopt);
 }
 
+TEST_F(Erasure, FindsNoStudentLeftOnAReplacedNodeThoughThatWasAway) {
+  store.node("new");
+  store.node("c0").stop();
+  store.run<LayoutChange>(Replacement{"c0", "new"}, 1);
+  store.erase();
+  store.node("new").host().freeze();
+  store.node("c0").start();
+  store.world.run_for(10s);
+  EXPECT_FALSE(store.node("c0").disk().contents.entries.empty()) << "its successor must serve";
+  store.node("new").host().wake();
+  store.world.run_for(10s);
+  EXPECT_EQ(store.disks_that_name_ada(), 0);
+}
+
 TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
   store.world.cut("operator", "c0");
   store.world.cut("a0", "c0");
@@ -97,7 +111,8 @@ TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
 
 TEST_F(Erasure, AViewingThatPlaysOnStoresNothingAndANewOneDoes) {
   store.erase();
-  const auto answer = store.write(kAda, PlaceUpdate{{9, 2, 1125}}).record.value_or(PositionRecord());
+  const auto answer =
+      store.write(kAda, PlaceUpdate{{9, 2, 1125}}).record.value_or(PositionRecord());
   EXPECT_EQ(answer.place(), std::nullopt);
   EXPECT_GT(answer.erased, 50);
   store.write({"ada", 10}, reservation({1, 6}));

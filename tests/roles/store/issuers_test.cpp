@@ -64,7 +64,8 @@ class Platform {
 
 // As an edge wrote it before each shard had a copy.
 void claim_as_an_earlier_release(StoreCluster& cluster, const char* issuer) {
-  const testing::OldValue claim{~std::uint64_t{1000}, id_of_issuer(issuer), 0, kNoPosition, 65'535, true};
+  const testing::OldValue claim{
+      ~std::uint64_t{1000}, id_of_issuer(issuer), 0, kNoPosition, 65'535, true};
   cluster.write(kFirstIssuer, decode_fact(claim.upgraded(kFirstIssuer)).value());
 }
 

@@ -59,8 +59,9 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     cluster.node(address).start();
   }
   std::unique_ptr<OperatedStore> upgraded_store() {
-    std::vector<std::vector<Address>> shards{{"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"},
-                                             {"127.0.0.1:7604", "127.0.0.1:7605", "127.0.0.1:7606"}};
+    std::vector<std::vector<Address>> shards{
+        {"127.0.0.1:7601", "127.0.0.1:7602", "127.0.0.1:7603"},
+        {"127.0.0.1:7604", "127.0.0.1:7605", "127.0.0.1:7606"}};
     shards.resize(GetParam() < 3 ? 1 : 2);
     auto cluster = std::make_unique<OperatedStore>(shards);
     cluster->set_clock(epoch_of_day(30'000));

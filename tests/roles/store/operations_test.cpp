@@ -46,7 +46,8 @@ TEST_F(Operations, ReservationsAndFactsGoThroughMoves) {
   for (std::size_t i = 1; i < 9; ++i) cluster.write(key(kKeys + i), Fact{{{i, i}}});
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
   EXPECT_EQ(cluster.read(key(kKeys)).record, reservation({8, 3}));
-  for (std::size_t i = 1; i < 9; ++i) EXPECT_EQ(cluster.read(key(kKeys + i)).fact, (Fact{{{i, i}}}));
+  for (std::size_t i = 1; i < 9; ++i)
+    EXPECT_EQ(cluster.read(key(kKeys + i)).fact, (Fact{{{i, i}}}));
 }
 
 TEST_F(Operations, ARestoreBringsBackALaterSaveOfTheViewingThatOwnsThePosition) {
@@ -188,7 +189,7 @@ TEST_F(Operations, AnInterruptedMoveServesBacksUpAndResumes) {
     ASSERT_TRUE(cluster.run_until([&] { return held_by("a1") > 20; }));
   }
   EXPECT_EQ(cluster.read_many(kKeys / 2), kKeys / 2);
-  back_up();
+  EXPECT_EQ(OperatedStore(1, 2).restore(cluster.back_up()), "restored 600 positions");
   EXPECT_THAT(add_shard(StoreCluster::shard(2)).message, HasSubstr("add-shard a1 b1 c1"));
   ASSERT_TRUE(add_shard(shard).success);
   EXPECT_EQ(cluster.read_many(kKeys), kKeys);
@@ -250,17 +251,9 @@ TEST_F(Operations, ABackupHasWhatOnlyOneAnsweringReplicaHolds) {
   cluster.world.cut("client", "a0");
   ASSERT_EQ(cluster.write_many(kKeys, 2), kKeys);
   cluster.node("b0").host().freeze();
-  StoreCluster fresh(3);
-  restore(fresh, back_up());
+  OperatedStore fresh(3, 2);
+  fresh.restore(cluster.back_up());
   EXPECT_EQ(fresh.read_many(kKeys, 2), kKeys);
-}
-
-TEST_F(Operations, ARestoreKeepsNewerPositions) {
-  const std::vector<std::string> pages = back_up();
-  ASSERT_EQ(cluster.write_many(kKeys / 2, 2), kKeys / 2);
-  restore(cluster, pages, kKeys / 2);
-  EXPECT_EQ(cluster.read_many(kKeys, 2), kKeys / 2);
-  EXPECT_EQ(cluster.read_many(kKeys, 1), kKeys / 2);
 }
 
 TEST_F(Operations, ABackupWithoutAQuorumFails) {
@@ -290,7 +283,8 @@ TEST_F(Operations, StatusNamesWhatIsWrong) {
             "layout 1: NO QUORUM\n"
             "shard 1   a0                       no answer\n"
             "shard 1   b0                       catching up, 50%\n"
-            "shard 1   c0                       serving\n");
+            "shard 1   c0                       serving\n"
+            "Shard 1 has no quorum until more of its replicas run.\n");
 }
 
 }  // namespace

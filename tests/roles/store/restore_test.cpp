@@ -11,11 +11,11 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-using ::testing::UnorderedElementsAre;
 using testing::key;
 using testing::OldValue;
 using testing::OperatedStore;
 using testing::Pages;
+using ::testing::UnorderedElementsAre;
 
 const PositionKey kAda{"ada", 7};
 const PositionKey kAdasOther{"ada", 8};
@@ -265,7 +265,8 @@ class GoneBackInTime : public ::testing::Test {
 };
 
 TEST_F(GoneBackInTime, ARestorePutsTheLaterPlaceOnTop) {
-  EXPECT_EQ(store.restore(save_back_up_and_go_back(at(kMonday, 9) + kMinute)), "restored 1 positions");
+  EXPECT_EQ(store.restore(save_back_up_and_go_back(at(kMonday, 9) + kMinute)),
+            "restored 1 positions");
   EXPECT_THAT(store.places(), ElementsAre(50'000, 1000));
 }
 

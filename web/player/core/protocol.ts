@@ -4,15 +4,17 @@ export const FRAMES_PER_SECOND = 25;
 export const SPEEDS = [75, 100, 125, 150, 175, 200] as const;
 export const NORMAL_SPEED = 100;
 export const STANDARD_RENDITION = 0;
+/** An edge takes a longer one for a malformed message. */
+export const LONGEST_DURATION_MS = 24 * 3600 * 1000;
 
 export function nominalPeriod(speed: number): number {
   return 1000 / ((FRAMES_PER_SECOND * speed) / 100);
 }
 
-/** What an edge says of the stored save. An erasure has no position. */
-export interface Stored {
-  position?: number;
-  version?: number;
+/** Where one of the student's viewings stands in the store. */
+export interface KeptPlace {
+  frame: number;
+  viewing: number;
 }
 
 export interface Save {
@@ -24,8 +26,12 @@ export interface Save {
   epoch: number;
   /** The student has pressed play, is still playing, and has had no acknowledgement since. */
   claim: boolean;
-  /** The `version` of a stored save that the student knew of, and has played after. */
-  replaces?: number;
+  /** The frame of the kept place from which the viewing continued, and which it replaces. */
+  from?: number;
+  /** Names the browser, so that its many viewings push out only its own places. */
+  client?: number;
+  /** Since the press of play, until a save is stored. */
+  pressed_ms?: number;
 }
 
 export interface Play {
@@ -90,6 +96,9 @@ export type RefusalReason =
   | "replaced"
   | "no_media";
 
+/** What has happened, if `edge_full` or `no_slot` only tells what to do. Edges may know more. */
+export type Cause = "no_stream_server" | "slow_stream_server" | "no_library" | "draining";
+
 /** Asking again cannot help. */
 export function isFinal(reason: string): boolean {
   return reason === "not_found" || reason === "forbidden" || reason === "replaced";
@@ -105,7 +114,6 @@ export type EdgeMessage =
       due_in_ms?: number;
       pass?: string;
       stamp?: number;
-      version?: number;
     }
   | { type: "pass"; pass: string }
   | {
@@ -114,14 +122,23 @@ export type EdgeMessage =
       reason: RefusalReason;
       retry_ms: number;
       short_of?: string;
+      cause?: Cause;
       /** The whole cluster is full, so no other edge is worth asking. */
       everywhere?: boolean;
       /** For a victim: an edge that may have room if the route's have none. */
       also_try?: string;
     }
-  | { type: "saved"; sequence: number; position: number; epoch: number }
-  | ({ type: "unsaved"; sequence: number; reason: "no_quorum" | "superseded" } & Stored)
-  | ({ type: "ticket"; sequence: number; epoch: number } & Stored)
+  | { type: "saved"; sequence: number; position: number; epoch: number; places?: KeptPlace[] }
+  | {
+      type: "unsaved";
+      sequence: number;
+      reason: "no_quorum" | "superseded";
+      /** It is stored below another viewing's place. If not, `superseded` means erased. */
+      kept?: boolean;
+      epoch?: number;
+      places?: KeptPlace[];
+    }
+  | { type: "ticket"; sequence: number; epoch: number }
   | { type: "interrupted"; frame: number }
   | { type: "rewound"; frame: number }
   | { type: "detached"; reason: string; retry_ms: number; short_of?: string }
