@@ -126,6 +126,12 @@ def read_position(cluster: Cluster, student: str, lecture: int = LECTURE) -> int
         return int(viewer.play(feed=False)["frame"])
 
 
+def read_places(cluster: Cluster, student: str, edge: str) -> list[int]:
+    """The frames that a page would be offered, the latest first."""
+    url = f"http://127.0.0.1:{port_of(edge)}/v1/lectures/{LECTURE}/start"
+    return [place["frame"] for place in cluster.get(url, cluster.token(student))["places"]]
+
+
 def require_saved(viewer: Viewer, sequence: int, position: int) -> Message:
     answer = viewer.save(sequence, position)
     require(answer["type"] == "saved", f"the save of {position} got {answer}")

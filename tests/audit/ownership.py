@@ -4,7 +4,7 @@ import random
 import time
 from contextlib import ExitStack, closing
 
-from bare import Message, Viewer, require, require_position
+from bare import Message, Viewer, read_places, require, require_position
 from cluster import Cluster
 from faults import OUTAGE, fail
 from stage import Stage
@@ -16,15 +16,19 @@ MOST_TICKETS = 6  # For one press of play, against rivals that have stopped.
 class Device(Viewer):
     """Saves as docs/protocol.md tells a player to."""
 
-    def __init__(self, cluster: Cluster, student: str, edge: str, **fields: object) -> None:
+    def __init__(
+        self, cluster: Cluster, student: str, edge: str, client: int = 0, **fields: object
+    ) -> None:
         super().__init__(cluster, student, edge)
+        self.client = client
         self.viewing = self.play(frame=0, feed=False, **fields)["viewing"]
         self.sequence = self.epoch = self.position = 0
         self.offered: int | None = None  # The other device's position.
 
     def post(self, position: int, claim: bool = False) -> None:
         self.sequence, self.position = self.sequence + 1, position
-        self.send("save", sequence=self.sequence, position=position, epoch=self.epoch, claim=claim)
+        ticket = {"epoch": self.epoch, "claim": claim}
+        self.send("save", sequence=self.sequence, position=position, client=self.client, **ticket)
 
     def answer(self) -> Message:
         while (answer := self.expect("saved", "unsaved", "ticket"))["sequence"] != self.sequence:
@@ -56,6 +60,7 @@ class Device(Viewer):
         answer = self.go_on(by + 1)
         told = answer.get("reason"), answer.get("position")
         require(told == ("superseded", by), f"a device that has lost to {by} got {answer}")
+        require(answer.get("kept", False), f"a superseded device's place was not kept: {answer}")
 
 
 def taking_it_back(stage: Stage, edges: list[str]) -> str:
@@ -98,6 +103,19 @@ def tabs_that_leave(stage: Stage, edges: list[str]) -> str:
     return "the owner saved on"
 
 
+def reloads(stage: Stage, edges: list[str]) -> str:
+    """A phone opens ten links, while the laptop's place lies last."""
+    cluster = stage.cluster
+    with closing(Device(cluster, "reloads", edges[0], client=1)) as laptop:
+        laptop.press(30000)
+    for number in range(10):
+        with closing(Device(cluster, "reloads", edges[number % len(edges)], client=2)) as phone:
+            phone.press(100 + number)
+    found = read_places(cluster, "reloads", edges[0])
+    require(found == [109, 108, 107, 30000], f"after ten reloads, the places are {found}")
+    return "the laptop's place stayed"
+
+
 def claims_behind_a_freeze(stage: Stage, edges: list[str], frozen: float) -> str:
     """A first save and a later press wait in a frozen edge, while the student plays elsewhere."""
     cluster, students = stage.cluster, ("late-first", "late-press")
@@ -115,7 +133,7 @@ def claims_behind_a_freeze(stage: Stage, edges: list[str], frozen: float) -> str
         stage.at(frozen + OUTAGE + 2)
     for student in students:
         require_position(cluster, student, 500)
-    return f"the late claims got {answers}, and changed nothing"
+    return f"the late claims got {answers}, and overtook nothing"
 
 
 def race(stage: Stage, edges: list[str], number: int, until: float) -> str:
@@ -132,12 +150,14 @@ def race(stage: Stage, edges: list[str], number: int, until: float) -> str:
             playing.press(position := chance.randrange(1, 40000))
             for other in others:
                 other.answer()
-            found = cluster.exported_frames(student)
-            require(found == [position], f"turn {turns}: {position} was displaced by {found}")
+            found = read_places(cluster, student, chance.choice(edges))
+            require(found[:1] == [position], f"turn {turns}: {position} was displaced by {found}")
+            last = sorted(device.position for device in devices)
+            require(sorted(found) == last, f"turn {turns}: {found} are kept in place of {last}")
             chance.choice(others).require_superseded(position)
             turns += 1
             time.sleep(0.4)
-    return f"{turns} turns, and the last to press play owned the position after each"
+    return f"{turns} turns, and the last to press play was first after each, and all three were kept"
 
 
 def tickets(stage: Stage) -> None:
@@ -147,6 +167,7 @@ def tickets(stage: Stage) -> None:
     edges = [edge for edge in cluster.roles["edge"] if edge != carrier]
     stage.begin(taking_it_back, edges)
     stage.begin(tabs_that_leave, edges)
+    stage.begin(reloads, edges)
     for number in range(RACES):
         stage.begin(race, edges, number, stage.history.end - 3, remark=f" {number}")
     stage.at(15)
