@@ -1,5 +1,7 @@
 # Giving a position to the device that is playing
 
+This is the design up to 0.4.0. [Kept places](kept-places.md) replaced it.
+
 [The earlier rule](late-claims.md) ordered viewings by their admission. To know that order with no clock
 it needed a tick, three proofs and a hold of 105 ms, and it still lost saves. With 10,000 seeds its own
 model failed twice with no fault, because merging two records of one viewing was not associative. Two

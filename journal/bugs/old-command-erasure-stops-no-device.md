@@ -1,6 +1,6 @@
 # After a shard went back, an erasure by 3915fcf's command does not stop a device from saving
 
-**State:** open
+**State:** fixed in 0.5.0, whose store refuses earlier commands
 **Cost:** none
 
 Found by reading, and shown by a test. An upgraded shard goes back in time while a student watches, and the operator then erases her with the command of 3915fcf. Her places are deleted, and none returns. But her device saves its present place without a press of Play.

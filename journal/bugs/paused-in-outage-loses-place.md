@@ -1,6 +1,6 @@
 # A pause before a viewing's first acknowledgement was not saved
 
-**State:** fixed, where the player had heard of the stored place
+**State:** fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone
 
 **Cost:** the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before
 

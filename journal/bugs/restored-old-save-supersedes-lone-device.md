@@ -1,6 +1,6 @@
 # After a restore, the only playing device was told `superseded`
 
-**State:** partly fixed
+**State:** fixed by [kept places](../kept-places.md)
 **Cost:** an old disk again outranks every restored save of an earlier release
 
 An independent tester (a model) found it, in trying an earlier fix. With retention, a second tab was opened after the restore, and every later save of the playing one was refused.

@@ -1,6 +1,6 @@
 # Two tabs that start together on a fast path are told `no_quorum` by a healthy store
 
-**State:** open
+**State:** fixed by [kept places](../kept-places.md)
 **Cost:** One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost
 
 An independent tester (a model) found it, in trying [the fix for outbid tickets](ticket-duel.md). Two tabs of each of 200 students started within 20 ms, over a stored place. Two runs had 3 and 5 such answers, and a run with tabs 2 s apart had none.

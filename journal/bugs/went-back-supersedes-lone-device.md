@@ -1,6 +1,6 @@
 # After two disks were lost, the only device that played was told `superseded`
 
-**State:** fixed, except for a save that 3915fcf made on the same day
+**State:** fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day
 **Cost:** see [K2](K2.md#the-third-fix)
 
 An independent tester (a model) found it, in trying the latest fixes. It then saved no more until Play was pressed.
