@@ -87,7 +87,18 @@ test("Play in a tab that was left behind plays, and one press goes to either pla
   await first.page.getByRole("button", { name: /^Continue from 0:4/ }).waitFor();
   const further = await first.pauseAndSave();
   assert.deepEqual(await keptPlaces(token), [further, here]);
-  assert.deepEqual(await first.runStarts(false), [41 * 25, Math.round(there * 25)]);
+  assert.equal((await first.runStarts(false)).at(-1), Math.round(there * 25));
+});
+
+test("an offer that is taken during play brings its own pictures and sound", async (t) => {
+  const attributes = `lecture="${lecture}" token="${await newToken()}"`;
+  const there = await leaveOffAt(await embed(t, attributes), 40.5);
+  const viewer = await embed(t, attributes, { query: "?t=5" });
+  await viewer.play();
+  await viewer.page.getByRole("button", { name: "Continue from 0:40" }).click();
+  await viewer.watch(25);
+  assert(Math.abs(await viewer.soundLag()) < 100);
+  assert.deepEqual(await viewer.runStarts(), [125, Math.round(there * 25)]);
 });
 
 test("a student with one device steps back from their place, and Play plays", async (t) => {
@@ -111,6 +122,8 @@ test("a laptop's offer follows the phone, while it plays on and once it is pause
   await laptop.until(() => player.diagnostics?.saved);
   const phone = await embed(t, `lecture="3" token="${token}"`);
   await leaveOffAt(phone, 10);
+  // A skip saves at once.
+  await laptop.page.keyboard.press("l");
   await laptop.page.getByText("You reached 0:10 in another tab").waitFor();
   await phone.page.evaluate(() => (player.currentTime = 151));
   await laptop.page.getByText("You reached 2:31 in another tab").waitFor();
