@@ -5,6 +5,7 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/event_loop.h"
 #include "base/config/config.h"
+#include "protocol/positions/clock_epoch.h"
 #include "roles/store/session.h"
 
 namespace convoy::store {
@@ -17,6 +18,7 @@ class Console final : public Actor {
                    auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
                .encrypt_node_links = config.cluster.encrypt}),
         session_(loop_, first_layout(config.store.shards).addresses(), net::EventLoop::now()) {
+    session_.set_clock(net::EventLoop::now(), epoch_now());
     loop_.add(session_);
     loop_.add(*this);
     loop_.on_signal([this] { session_.end(false, "interrupted; it is safe to run it again"); });

@@ -102,6 +102,7 @@ struct Config {
   struct Store {
     std::vector<std::vector<Address>> shards;     // The first layout: three replicas a shard.
     std::optional<std::uint32_t> retention_days;  // Absent to keep positions for ever.
+    std::filesystem::path ledger;                 // Of erasures. Empty for one beside keys.folder.
   } store;
   std::map<std::string, NodeConfig> nodes;
 };

@@ -10,6 +10,10 @@
 
 namespace convoy::store {
 
+// In every request and reply. Nodes and commands of different versions refuse each other.
+inline constexpr std::uint32_t kStoreVersion = 1;
+std::string name_of_version(std::uint32_t version);
+
 namespace pb {
 class Request;
 class Reply;
@@ -95,6 +99,7 @@ class Caller final : public LinkHandler, public Actor {
     std::optional<Duration> clock_offset;
     bool probing = false;
     std::optional<std::uint64_t> store;
+    std::uint32_t version = kStoreVersion;  // As it last answered.
     bool tried = false;
     std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.
     Time next_scout{};

@@ -82,8 +82,7 @@ Time Replica::poll(Time now) {
   if (now >= next_contact_) keep_in_touch(now);
   if (seat_ && now >= next_search_) look_for_members(now);
   const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
-  const Time next_copy = phase() == Phase::kServing ? copier_->advance(now) : kNever;
-  return std::min({caller_.poll(now), next_contact_, next, next_copy});
+  return std::min({caller_.poll(now), next_contact_, next});
 }
 
 void Replica::on_saved(Time now, bool saved) {
@@ -104,7 +103,6 @@ void Replica::leave_seat() {
   seat_.reset();
   peers_.clear();
   scrub_.reset();
-  copier_.reset();
   layout_seen_ = 0;
 }
 
@@ -128,6 +126,7 @@ void Replica::take_seat(Time now) {
   if (!seat_) {
     if (layout().at(*seat) != member_) retention_.forget_agreement();
     seat_ = seat;
+    may_hold_positions_ = true;
     incarnation_ = random_();
     caught_up_ = files_checked_ = false;
     seated_at_ = now;
@@ -138,8 +137,6 @@ void Replica::take_seat(Time now) {
     check_files(all_keys());
   }
   member_ = layout().at(*seat);
-  copier_ =
-      std::make_shared<ErasureCopier>(surroundings_, layout(), seat->shard, settings_.scrub_period);
   const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
   peers_.resize(layout().shard_of(*seat).size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
@@ -292,7 +289,6 @@ void Replica::tidy_disk() {
   }
   ++chores_;
   disk_.forget_changes(needed, done);
-  if (!retention_.in_force()) return;
   // A slot a second, so each is swept about once an hour.
   ++chores_;
   disk_.sweep(next_sweep_++ % kSlots, done);
@@ -321,6 +317,7 @@ void Replica::keep_in_touch(Time now) {
   if (rounds_of_chores_ == kRoundsOfAHungDisk) spdlog::error("store: the disk does not answer");
   if (first_hello_ == kNever) check_address(now);
   finish_vote(now);
+  if (phase() == Phase::kSpare && may_hold_positions_) empty_once_succeeded(now);
   if (phase() == Phase::kServing && !keeper_.saving()) save_cursors();
   if (layout_seen_ == layout().number) tidy_disk();
   for (const Address& address : layout().addresses()) {

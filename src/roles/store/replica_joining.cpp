@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "roles/store/layout_plans.h"
 #include "roles/store/replica.h"
 
 namespace convoy::store {
@@ -67,6 +68,28 @@ void Replica::seek_layout(Time now) {
     next_complaint_ = then + kComplaintPeriod;
     spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
                  fmt::join(missing, ", "));
+  });
+}
+
+// No erasure reaches a node that was replaced, so it keeps no student. If its successor has gone
+// too, it waits until every member serves.
+void Replica::empty_once_succeeded(Time now) {
+  std::vector<Address> heirs = layout().addresses();
+  for (const Address& address : layout().addresses()) {
+    if (layout().at(layout().seat_of(address).value()).replaced == settings_.self)
+      heirs = {address};
+  }
+  caller_.call_all(now, heirs, caller_.encode({}), [this, heirs](Time, const auto& replies) {
+    const auto serves = [&](const Address& address) {
+      const pb::Status* status = status_under(layout(), replies, address);
+      return status != nullptr && status->phase() == pb::SERVING;
+    };
+    if (phase() != Phase::kSpare || keeper_.saving() || !std::ranges::all_of(heirs, serves)) return;
+    may_hold_positions_ = false;
+    keeper_.discard_positions([this](Time then, bool saved) {
+      may_hold_positions_ = may_hold_positions_ || !saved;
+      if (!saved) on_disk_error(then);
+    });
   });
 }
 

@@ -1,8 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include "base/core/invariant.h"
 #include "roles/store/digests.h"
 #include "roles/store/planted_bugs.h"
 #include "roles/store/replica.h"
-#include "roles/store/save_time.h"
 
 namespace convoy::store {
 namespace {
@@ -18,6 +19,7 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
   retention_.note_time(now);
   pb::Request request;
   if (!request.ParseFromArray(message.data(), message.size())) return network_.close(link);
+  if (request.version() != kStoreVersion) return refuse_version(now, link, request.version());
   if (planted(Bug::kAcceptOldLayout) && request.has_merge()) {
     request.set_layout_number(std::max(request.layout_number(), layout().number));
   }
@@ -50,6 +52,20 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
   }
 }
 
+// 0.4.0 can read no refusal, and would dial again at once if its link were closed.
+void Replica::refuse_version(Time now, LinkId link, std::uint32_t version) {
+  const std::string host = network_.peer_host(link);
+  if (Time& next = next_refusal_logged_[host]; now >= next) {
+    next = now + kComplaintPeriod;
+    spdlog::error("store: an edge, replica or command at {} is refused, as it runs {}", host,
+                  name_of_version(version));
+  }
+  if (version == 0) return;
+  pb::Reply reply;
+  reply.set_version(kStoreVersion);
+  network_.send(link, Encoding::kBinary, make_bytes(reply.SerializeAsString()));
+}
+
 // Asked again when the disk has answered: a restart or a new layout in between voids the answer.
 bool Replica::can_honour(const Ticket& ticket) const {
   return seat_ && ticket.incarnation == incarnation_ &&
@@ -71,7 +87,6 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     return keeper_.holds(slot_of(entry.key)) || planted(Bug::kAcceptOldLayout);
   };
   if (!unpacked || !std::ranges::all_of(*unpacked, belongs)) return network_.close(ticket.link);
-  for (Entry& entry : *unpacked) entry.value = without_false_time(entry);
   std::vector<Value> sent(unpacked->size());
   std::ranges::transform(*unpacked, sent.begin(), &Entry::value);
   merging_bytes_ += entries.size();
@@ -196,6 +211,7 @@ pb::Reply Replica::reply_with_crash_vector() const {
 }
 
 void Replica::answer(const Ticket& ticket, pb::Reply reply) {
+  reply.set_version(kStoreVersion);
   reply.set_id(ticket.id);
   reply.set_incarnation(incarnation_);
   reply.set_never_served(can_honour(ticket) && !keeper_.has_served_as(member_));
