@@ -14,9 +14,7 @@ namespace {
 // As on a replica's disk, each answer shows the whole batch.
 class BatchingStore : public PositionStore {
  public:
-  void read(Time now, const PositionKey& key, Time, Callback done) override {
-    write(now, key, PositionRecord(), std::move(done));
-  }
+  void read(Time, const PositionKey&, Time, Callback) override { FAIL() << "writers never read"; }
   void write(Time, const PositionKey&, const store::Written& written, Callback done) override {
     batch_.emplace_back(written, std::move(done));
   }
