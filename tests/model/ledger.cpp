@@ -13,6 +13,7 @@ void raise(std::uint64_t& number, std::uint64_t to) { number = std::max(number, 
 
 void Ledger::on_continued(std::uint64_t viewing, Frame frame) {
   on_playing(viewing);
+  continued_[frame].insert(viewing);
   if (!saves_of_.contains(frame)) return complain(fmt::format("nobody saved frame {}", frame));
   for (const auto& [other, sequence] : saves_of_[frame]) {
     if (other != viewing) raise(excused_[other], sequence);
@@ -22,6 +23,8 @@ void Ledger::on_continued(std::uint64_t viewing, Frame frame) {
 void Ledger::on_sent(std::uint64_t viewing, const wire::Save& save) {
   saves_of_[save.position].emplace(viewing, save.sequence);
   first_sent_.try_emplace({viewing, save.sequence}, ++clock_);
+  // A resend has a new sequence, and is still the place from which they continued.
+  for (const std::uint64_t other : continued_[save.position]) on_continued(other, save.position);
 }
 
 void Ledger::on_stored(std::uint64_t viewing, std::uint64_t sequence, bool first) {

@@ -47,6 +47,7 @@ class Ledger {
   // Each viewing's highest sequence that may be gone: somebody continued from it, or a full list
   // left it out.
   std::map<std::uint64_t, std::uint64_t> excused_;
+  std::map<Frame, std::set<std::uint64_t>> continued_;
   std::uint64_t last_first_ = 0;
   std::size_t acknowledgements_ = 0;
   std::size_t kept_ = 0;

@@ -149,7 +149,7 @@ void PositionWriter::answer(Time now) {
   const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
   const bool kept = own != stored.end();
   if (kept) began_at_.reset();
-  overtakes_.reset();
+  if (in_hand_.epoch == offer_) overtakes_.reset();
   std::vector<wire::KeptPlace> others = places_for_players(record, viewing_);
   const auto epoch = [&](WallTime least) {
     return std::min(std::max({in_hand_.epoch, record.erased, least}), wire::kLargestInteger);
@@ -166,7 +166,7 @@ void PositionWriter::answer(Time now) {
   }
   // The claim may have been delayed, and only the player knows whether it is still playing.
   offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
-  if (!stored.empty()) overtakes_ = stored.front();
+  overtakes_ = stored.empty() ? std::nullopt : std::optional(stored.front());
   finish(now, wire::Ticket{in_hand_.sequence, offer_, record.place(), std::move(others)});
 }
 

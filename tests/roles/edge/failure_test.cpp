@@ -116,14 +116,16 @@ TEST_F(Failure, ARecoveredStreamGoesOnBatching) {
 
 TEST_F(Failure, FramesWaitForTheAcknowledgement) {
   merge_viewers(1);
+  Client& client = clients.front();
+  client.save(1);
+  world.run_for(100ms);
   store.latency = 800ms;
-  const Client& client = clients.front();
   server_of(client).kill();
   world.run_for(700ms);
-  EXPECT_TRUE(client.told<wire::Saved>().empty());
+  EXPECT_EQ(client.told<wire::Saved>().size(), 1U);
   EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
   world.run_for(300ms);
-  EXPECT_GT(client.next(), client.told<wire::Saved>().at(0).position);
+  EXPECT_GT(client.next(), client.told<wire::Saved>().at(1).position);
 }
 
 TEST_F(Failure, WithNoSlotAnywhereVictimsAreToldAndGivenOneTimeToRetry) {

@@ -92,9 +92,11 @@ class Saving : public EdgeBench {
     world.run_for(100ms);
     wire::Save save{.position = page.frames.at(0).frame + 25, .claim = true, .client = browser};
     send(page, save);
-    if (!page.told<wire::Saved>().empty()) return;
-    save.epoch = page.told<wire::Ticket>().at(0).epoch;
-    send(page, save);
+    if (page.told<wire::Saved>().empty()) {
+      save.epoch = page.told<wire::Ticket>().at(0).epoch;
+      send(page, save);
+    }
+    page.close();
   }
 
  private:
@@ -550,7 +552,7 @@ TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {
   store.quorum = false;
   Client& client = watch(100);
   client.save(100);
-  world.run_for(PositionStore::kWriteDeadline);
+  world.run_for(PositionStore::kWriteDeadline + 5ms);
   EXPECT_EQ(client.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kNoQuorum);
 }
 
