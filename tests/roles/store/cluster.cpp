@@ -31,9 +31,12 @@ StoreCluster::StoreCluster(std::vector<std::vector<Address>> layout, std::uint32
   invariant(run_until_ready(seeds()), "a new store starts");
 }
 
-std::vector<Address> StoreCluster::shard(std::size_t number) {
-  const std::string suffix = std::to_string(number);
-  return {"a" + suffix, "b" + suffix, "c" + suffix};
+std::vector<Address> StoreCluster::shard(std::size_t number, std::size_t replicas) {
+  std::vector<Address> names;
+  for (char letter = 'a'; names.size() < replicas; ++letter) {
+    names.push_back(letter + std::to_string(number));
+  }
+  return names;
 }
 
 SimulatedStoreNode& StoreCluster::node(const Address& address) {

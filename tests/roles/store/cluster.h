@@ -12,6 +12,7 @@ namespace convoy::testing {
 inline constexpr Duration kReadTime = 300ms;
 
 // A simulated store with one client. Shard 0 is a0, b0 and c0, shard 1 is a1, b1 and c1, and so on.
+// A shard of five goes on with d and e.
 class StoreCluster {
  public:
   using Result = PositionStore::Result;
@@ -19,7 +20,7 @@ class StoreCluster {
   explicit StoreCluster(std::size_t shard_count = 1, std::uint32_t seed = 1);
   explicit StoreCluster(std::vector<std::vector<Address>> layout, std::uint32_t seed = 1);
 
-  static std::vector<Address> shard(std::size_t number);
+  static std::vector<Address> shard(std::size_t number, std::size_t replicas = 3);
   // Starts the node on first use.
   SimulatedStoreNode& node(const Address& address);
   std::vector<Address> seeds() const;

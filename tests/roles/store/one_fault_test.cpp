@@ -203,18 +203,5 @@ TEST(KnownBug, ADistantShardIsReportedOutOfReachWhileItSaves) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out_of_reach, 0), "out_of_reach");
 }
 
-// The replica that restarts cannot know that its disk still has what only it and the dead one held.
-TEST(KnownBug, AShardWithADeadReplicaStopsWhenASecondRestarts) {
-  StoreCluster cluster;
-  ASSERT_TRUE(cluster.write(key(1), record(1)).quorum);
-  cluster.node("c0").stop();
-  cluster.world.run_for(60s);
-  ASSERT_TRUE(cluster.write(key(1), record(2)).quorum);
-  cluster.node("b0").start();
-  cluster.world.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.write(key(1), record(3)).quorum) << "no quorum",
-                          "no quorum");
-}
-
 }  // namespace
 }  // namespace convoy::testing

@@ -16,19 +16,33 @@ constexpr Duration kStormLength = 8s;
 constexpr std::size_t kKeys = 60;
 constexpr std::size_t kClients = 3;
 
+// Of three seeds, one has shards of five, one has three, and one has three and grows the first.
+std::vector<std::vector<Address>> first_shards(std::uint32_t seed) {
+  std::vector<std::vector<Address>> shards;
+  while (shards.size() < 1 + seed % 2) {
+    shards.push_back(StoreCluster::shard(shards.size(), seed % 3 == 0 ? 5 : 3));
+  }
+  return shards;
+}
+
 class Storm {
  public:
   explicit Storm(std::uint32_t seed)
-      : cluster_(1 + seed % 2, seed), groups_(cluster_.shards), lost_(groups_.size() + 1) {
-    groups_.push_back(StoreCluster::shard(groups_.size()));
-    for (const Address& address : groups_.back()) cluster_.node(address);
+      : cluster_(first_shards(seed), seed), groups_(cluster_.shards), lost_(groups_.size() + 1) {
+    groups_.push_back(StoreCluster::shard(groups_.size(), chance(2) ? 5 : 3));
+    growing_ = seed % 3 == 2;
+    if (growing_) groups_[0] = StoreCluster::shard(0, 5);
+    for (const auto& group : groups_) {
+      for (const Address& address : group) cluster_.node(address);
+    }
     while (clients_.size() < kClients) {
       clients_.emplace_back(world().host(fmt::format("client{}", clients_.size())),
                             cluster_.seeds());
     }
     if (chance(2)) changes_.push_back({.name = "add-shard", .start = some_time()});
-    if (chance(2)) changes_.push_back({.name = "replace", .start = some_time(), .replaces = true});
-    if (changes_.size() == 2 && chance(2)) changes_[1].start = changes_[0].start + some_while();
+    if (chance(2)) changes_.push_back({.name = "replace", .start = some_time()});
+    if (growing_) changes_.push_back({.name = "grow", .start = some_time()});
+    if (changes_.size() >= 2 && chance(2)) changes_.back().start = changes_[0].start + some_while();
   }
 
   StormResult run() {
@@ -56,10 +70,10 @@ class Storm {
     Host& host;
     store::StoreClient store;
   };
+  enum class Loss : std::uint8_t { kKnown, kOldCopy };
   struct Change {
     Address name;
     Time start;
-    bool replaces = false;
     std::optional<store::Replacement> replacement;
     std::unique_ptr<Operator<store::LayoutChange>> run;
     bool done = false;
@@ -130,7 +144,7 @@ class Storm {
     const Address& address = some_node();
     SimulatedStoreNode& node = cluster_.node(address);
     const Address& client = some_client().host.address();
-    switch (below(12)) {
+    switch (below(13)) {
       case 0:
         return crash(node);
       case 1:
@@ -166,22 +180,51 @@ class Storm {
           if (chance(2)) change.run.reset();
         }
         return;
+      case 10:
+        return ambush(below(groups_.size()));
       default:
-        return lose_disk(below(groups_.size()));
+        const std::size_t group = below(groups_.size());
+        return lose_disk(group, groups_[group][below(groups_[group].size())]);
     }
   }
 
-  bool may_lose_disk(std::size_t group) const { return lost_[group].empty(); }
+  // For a moment writes reach a bare quorum. Then that fails, and the others return.
+  void ambush(std::size_t group) {
+    std::vector<Address> members = groups_[group];
+    if (group == 0 && growing_) members.resize(store::kFewestReplicas);
+    for (std::size_t left = members.size(); left > 1; --left) {
+      std::swap(members[left - 1], members[below(left)]);
+    }
+    const std::size_t absent = members.size() / 2;
+    for (std::size_t index = 0; index < absent; ++index) cluster_.node(members[index]).stop();
+    world().at(world().now() + random_between(random(), 20ms, 150ms), [=, this] {
+      for (std::size_t index = 0; index < members.size(); ++index) {
+        SimulatedStoreNode& node = cluster_.node(members[index]);
+        if (index < absent && !node.running()) node.start();
+        if (index == absent) crash(node);
+        if (index > absent) lose_disk(group, members[index]);
+      }
+    });
+  }
 
-  void lose_disk(std::size_t group) {
-    if (!may_lose_disk(group)) return;
-    lost_[group] = groups_[group][below(groups_[group].size())];
-    SimulatedStoreNode& node = cluster_.node(lost_[group]);
+  bool may_lose_disk(std::size_t group, const Address& address) const {
+    const std::size_t most = group == 0 && growing_ ? 1 : groups_[group].size() / 2;
+    return lost_[group].size() < most && !lost_[group].contains(address);
+  }
+
+  void lose_disk(std::size_t group, const Address& address) {
+    if (!may_lose_disk(group, address)) return;
+    const bool second = !lost_[group].empty();
+    const bool may_be_old = !second || lost_[group].begin()->second != Loss::kOldCopy;
+    result_.second_disks += second ? 1 : 0;
+    Loss& loss = lost_[group][address] = Loss::kKnown;
+    SimulatedStoreNode& node = cluster_.node(address);
     if (chance(3)) return damage(node, group);
-    const auto& old = snapshots_[lost_[group]];
+    const auto& old = snapshots_[address];
+    if (may_be_old && !old.empty() && chance(2)) loss = Loss::kOldCopy;
     node.stop();
     node.disk().contents =
-        old.empty() || chance(2) ? SimulatedDisk::Contents{} : old[below(old.size())];
+        loss == Loss::kKnown ? SimulatedDisk::Contents{} : old[below(old.size())];
     ++result_.disks_lost;
     if (chance(2)) return node.start();
     crash(node);
@@ -196,16 +239,17 @@ class Storm {
     if (chance(2)) crash(cluster_.node(groups_[group][below(groups_[group].size())]));
   }
 
-  // The replica that leaves counts as the shard's lost disk. It may run on, cut off from the news.
+  // The replica that leaves counts as a lost disk. It may run on, cut off from the news.
   void choose_replacement(Change& change) {
     const std::size_t group = below(cluster_.shards.size());
-    if (!may_lose_disk(group)) return;
-    Address& seat = groups_[group][below(groups_[group].size())];
+    Address& seat = groups_[group][below(cluster_.shards[group].size())];
+    if (!may_lose_disk(group, seat)) return;
     change.replacement = {.leaving = seat, .joining = "new"};
     if (chance(2)) {
       for (const auto& [address, node] : cluster_.nodes) cut(address, seat);
     }
-    lost_[group] = seat = "new";
+    seat = "new";
+    lost_[group][seat] = Loss::kKnown;
     cluster_.node(seat);
   }
 
@@ -213,17 +257,24 @@ class Storm {
     if (change.done || world().now() < change.start) return;
     if (change.run && change.run->session().outcome()) {
       change.done = change.run->session().outcome().value_or(store::Session::Outcome()).success;
+      if (change.done && change.name == "grow") {
+        growing_ = false;
+        ++result_.growths;
+      }
       change.run.reset();
       change.start = world().now() + 100ms;
       return;
     }
-    if (change.replaces && !change.replacement) choose_replacement(change);
-    if (change.run || (change.replaces && !change.replacement)) return;
+    const bool replaces = change.name == "replace";
+    if (replaces && !change.replacement) choose_replacement(change);
+    if (change.run || (replaces && !change.replacement)) return;
     const auto launch = [&](const auto& what) {
       change.run = std::make_unique<Operator<store::LayoutChange>>(
           world().host(change.name), cluster_.seeds(), what, below(1ULL << 32));
     };
-    change.replaces ? launch(*change.replacement) : launch(groups_.back());
+    if (change.replacement) return launch(*change.replacement);
+    change.name == "grow" ? launch(store::Growth{groups_[0][0], {"d0", "e0"}})
+                          : launch(groups_.back());
   }
 
   void step() {
@@ -232,8 +283,8 @@ class Storm {
         std::ranges::any_of(changes_, [](const Change& change) { return change.run != nullptr; });
     world().run_for(changing ? 1ms : 10ms);
     for (Change& change : changes_) drive(change);
-    for (Address& lost : lost_) {
-      if (!lost.empty() && is_whole(cluster_.node(lost))) lost.clear();
+    for (auto& lost : lost_) {
+      std::erase_if(lost, [this](const auto& each) { return is_whole(cluster_.node(each.first)); });
     }
     for (auto& [address, node] : cluster_.nodes) examine_state(node.disk().contents.state);
   }
@@ -243,7 +294,7 @@ class Storm {
     store::KeyRange& damage = node.disk().contents.damage;
     // Where there are no positions, there is no file to be damaged.
     if (entries.lower_bound(damage.from) == entries.lower_bound(damage.to)) damage = {};
-    return node.ready() && damage.empty();
+    return node.ready() && damage.empty() && !node.disk().awaits_salvage();
   }
 
   void examine_state(const std::string& stored) {
@@ -256,7 +307,9 @@ class Storm {
       later([&host] { host.wake(); });
     }
     const store::Layout layout = store::from_message(state.layout());
-    if (layouts_.try_emplace(layout.number, layout).first->second != layout) {
+    layouts_.try_emplace(layout.number, layout);
+    const std::string meaning = state.layout().SerializeAsString();
+    if (meanings_.try_emplace(layout.number, meaning).first->second != meaning) {
       result_.violations.push_back(fmt::format("layout {} has two meanings", layout.number));
     }
   }
@@ -279,15 +332,17 @@ class Storm {
   }
 
   StoreCluster cluster_;
-  // Each shard's nodes, the one that may be added included, and which has lost its disk.
+  // Each shard's nodes, the one that may be added included, and which have lost their disks.
   std::vector<std::vector<Address>> groups_;
-  std::vector<Address> lost_;
+  std::vector<std::map<Address, Loss>> lost_;
+  bool growing_ = false;  // The first shard has yet to get its last two nodes.
   Time end_ = cluster_.world.now() + kStormLength;
   std::list<Client> clients_;
   std::vector<Change> changes_;
   std::map<Address, std::vector<SimulatedDisk::Contents>> snapshots_;
   std::set<std::string> states_seen_;
   std::map<std::uint64_t, store::Layout> layouts_;
+  std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
   StormResult result_;

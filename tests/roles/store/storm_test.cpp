@@ -25,6 +25,8 @@ TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
   std::size_t answered = 0;
   std::size_t disks_lost = 0;
   std::size_t disks_damaged = 0;
+  std::size_t second_disks = 0;
+  std::size_t growths = 0;
   std::size_t layout_changes = 0;
   for (std::uint32_t seed = first; seed < first + seeds; ++seed) {
     const StormResult result = run_storm(seed);
@@ -33,10 +35,13 @@ TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
     answered += result.answered;
     disks_lost += result.disks_lost;
     disks_damaged += result.disks_damaged;
+    second_disks += result.second_disks;
+    growths += result.growths;
     layout_changes += result.layout_number - 1;
   }
   std::cout << answered << " answers, " << disks_lost << " lost disks, " << disks_damaged
-            << " damaged ones, " << layout_changes << " layout changes\n";
+            << " damaged ones, " << second_disks << " of them a shard's second, " << layout_changes
+            << " layout changes, " << growths << " growths\n";
   EXPECT_GT(answered, 100 * seeds);
 }
 
@@ -45,31 +50,51 @@ TEST(Storm, ASeedReplaysExactly) {
   EXPECT_NE(run_storm(7).fingerprint, run_storm(9).fingerprint);
 }
 
-class PlantedBug : public ::testing::TestWithParam<Bug> {
+struct Catch {
+  const char* name;
+  Bug bug;
+  std::uint32_t seed;
+};
+
+void PrintTo(const Catch& known, std::ostream* out) { *out << known.name; }
+
+class PlantedBug : public ::testing::TestWithParam<Catch> {
  protected:
-  void SetUp() override { store::planted_bug = GetParam(); }
+  void SetUp() override { store::planted_bug = GetParam().bug; }
   void TearDown() override { store::planted_bug = Bug::kNone; }
 };
 
+// Any change to the store gives a seed another course, so the search goes on from the recorded one,
+// among the seeds that have shards of the same size.
 TEST_P(PlantedBug, IsCaught) {
+  const auto [name, bug, recorded] = GetParam();
   // A store that merely stalls would not count.
   const auto symptom = ::testing::Contains(
-      ::testing::HasSubstr(GetParam() == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
-  for (std::uint32_t seed = 1; seed <= 1000; ++seed) {
-    if (::testing::Value(run_storm(seed).violations, symptom)) {
-      std::cout << "caught by seed " << seed << '\n';
-      return;
-    }
+      ::testing::HasSubstr(bug == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
+  for (std::uint32_t seed = recorded; seed < recorded + 3000; seed += 3) {
+    if (!::testing::Value(run_storm(seed).violations, symptom)) continue;
+    if (seed != recorded) std::cout << "record seed " << seed << " for " << name << '\n';
+    return;
   }
   FAIL() << "no seed caught it";
 }
 
-INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug,
-                         ::testing::Values(Bug::kAcknowledgeAfterOne, Bug::kSkipCatchUp,
-                                           Bug::kIgnoreCrashVectors, Bug::kSkipWriteBack,
-                                           Bug::kAcceptOldLayout, Bug::kWriteOnlyToOldShard,
-                                           Bug::kIgnoreRivalProposals, Bug::kIgnoreGaps),
-                         [](const auto& info) { return std::to_string(info.index); });
+const Catch kCatches[] = {
+    {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
+    {"SkipCatchUp", Bug::kSkipCatchUp, 5},
+    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 6},
+    {"SkipWriteBack", Bug::kSkipWriteBack, 22},
+    {"AcceptOldLayout", Bug::kAcceptOldLayout, 1},
+    {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 1},
+    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 83},
+    {"IgnoreGaps", Bug::kIgnoreGaps, 331},
+    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 198},
+    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 69},
+    {"TrustNewcomers", Bug::kTrustNewcomers, 68},
+};
+
+INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
+                         ::testing::PrintToStringParamName());
 
 TEST(History, ObjectsToLostStaleAndInventedRecords) {
   for (const std::optional<PositionRecord>& answer :

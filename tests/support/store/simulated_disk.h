@@ -34,6 +34,8 @@ class SimulatedDisk final : public store::Disk {
 
   // Keeps a random first part of the unsynced writes, and calls nobody back.
   void lose_power();
+  // A call has met the damage, and the disk has yet to be reopened.
+  bool awaits_salvage() const { return damage_noticed_; }
 
   std::string state_at_start() const override { return contents.state; }
   void reopen(Saved done) override;
