@@ -64,17 +64,19 @@ std::runtime_error doubt(const std::string& reason, LectureId id) {
       reason, id));
 }
 
-// Samples miss most edits that keep a file's size, but its time tells of them.
-void refuse_later_file(const Storage& storage, const fs::path& path, const Fingerprint& file,
-                       const Lecture& lecture) {
-  if (std::ranges::any_of(lecture.sources, [&](auto& source) { return file.is(source); })) return;
-  const auto made = storage.written(lecture.id, lecture.recording.standard().index_file());
-  if (std::chrono::file_clock::to_sys(fs::last_write_time(path)) <= made) return;
-  throw std::runtime_error(fmt::format(
-      "the file is newer than lecture {0}, of whose source only samples are known, so it may have "
-      "been edited; `convoy lectures replace {0} FILE` gives the lecture this file, and if it was "
-      "only copied, `touch -d {1} FILE` says so",
-      lecture.id, time_text(std::chrono::system_clock::to_time_t(made))));
+bool surely_made_from(const Lecture& lecture, const Fingerprint& file) {
+  return std::ranges::any_of(lecture.sources, [&](auto& source) { return file.is(source); });
+}
+
+// Among several, the samples stay, as their place does not tell that the lecture holds the file
+// now.
+Lecture vouch(const Storage& storage, LectureId id, const Fingerprint& file) {
+  return storage.change(id, Storage::Draft(storage), [&](Lecture& latest) {
+    const auto samples = std::ranges::find(latest.sources, file.samples);
+    if (samples == latest.sources.end()) throw std::runtime_error("its lecture changed; try again");
+    latest.sources.insert(samples, file.digest);
+    if (latest.sources.size() == 2) latest.sources.pop_back();
+  });
 }
 
 bool has_captions(const Storage& storage, const Lecture& lecture, const CaptionFile& captions) {
@@ -219,18 +221,15 @@ class ListRun {
   }
 
   // A row whose recording is or was a lecture.
-  RowOutcome settle(const IngestRequest& request, const Fingerprint& file, const Traces& traces) {
+  RowOutcome settle(const IngestRequest& request, const Fingerprint& file, Traces traces) {
     if (traces.lectures.empty()) {
       if (!traces.removed) throw std::runtime_error("the library does not show its lecture yet");
       return {Kind::kRemoved, {{.id = *traces.removed, .title = title_of(request)}}};
     }
-    if (!new_courses(request, traces.lectures).empty()) {
-      const Lecture lecture = share(storage_, request, file, traces);
-      return {Kind::kShared, {lecture, differences(storage_, request, lecture)}};
-    }
-    const Lecture lecture = std::ranges::min(traces.lectures, {}, [&](const Lecture& one) {
+    Lecture& lecture = *std::ranges::min_element(traces.lectures, {}, [&](const Lecture& one) {
       return std::tuple(new_courses(request, {one}).size(), !surely_holds(one, file),
-                        other_courses(request, one).size(), one.title != title_of(request));
+                        !surely_made_from(one, file), other_courses(request, one).size(),
+                        one.title != title_of(request));
     });
     if (!surely_holds(lecture, file) && is_another_rows(lecture, request, file)) {
       throw std::runtime_error(fmt::format(
@@ -238,8 +237,20 @@ class ListRun {
           "watching, and add the other file by itself",
           lecture.id));
     }
-    refuse_later_file(storage_, request.file, file, lecture);
-    return {Kind::kPresent, {lecture, differences(storage_, request, lecture)}};
+    if (!surely_made_from(lecture, file)) {
+      if (!options_.vouch) {
+        throw std::runtime_error(fmt::format(
+            "an older release kept only samples of lecture {0}'s source, and they match; if the "
+            "list's files have not been edited since, run it once with --vouch, and otherwise "
+            "`convoy lectures replace {0} FILE` gives the lecture this one",
+            lecture.id));
+      }
+      lecture = vouch(storage_, lecture.id, file);
+    }
+    const bool joins = !new_courses(request, traces.lectures).empty();
+    if (joins) lecture = share(storage_, request, file, traces);
+    return {joins ? Kind::kShared : Kind::kPresent,
+            {lecture, differences(storage_, request, lecture)}};
   }
 
   bool is_another_rows(const Lecture& lecture, const IngestRequest& request,

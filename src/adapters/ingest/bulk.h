@@ -17,6 +17,9 @@ struct ListOptions {
   // Adds a new recording whose title, course and release are another lecture's. That is off because
   // such a row is usually a second take, which should replace the first.
   bool same_titles = false;
+  // The operator's word that a file which matches an older lecture's samples is its source. The
+  // lecture then keeps the file's whole digest.
+  bool vouch = false;
 };
 
 // Ingests the rows, with ids in the list's order. A recording that the storage has or had is not

@@ -6,14 +6,16 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
+#include <span>
 
 #include "adapters/ingest/character_reference.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/timed_text.h"
+#include "adapters/ingest/ttml.h"
 #include "base/core/file.h"
 
-// FFmpeg reads these two formats too, but stops without a word at the first cue that it does not
-// like, and takes ".5" for 5 ms. So they are read here, where a fault can be given its line.
+// FFmpeg reads WebVTT, SubRip and SubViewer too, but stops without a word at the first cue that it
+// does not like, takes ".5" for 5 ms, and drops lines. So they are read here.
 
 namespace convoy::media {
 namespace {
@@ -21,16 +23,22 @@ namespace {
 namespace fs = std::filesystem;
 using boost::regex;
 
-constexpr const char* kOtherFormats = "ass,sami,subviewer,scc,lrc,stl,mpl2,realtext";
+constexpr const char* kOtherFormats = "ass,sami,scc,lrc,stl,mpl2,realtext";
 
 const std::string kTime = R"((?:(\d{1,3}):)?(\d{1,3}):(\d{1,2})(?:[.,](\d{1,9}))?)";
 // Word processors turn the arrow's hyphens into dashes.
 const regex kTiming(
     kTime + R"(\s*(?:(?:-|–|—)+ ?>|→)\s*)" + kTime +
     R"((?:\s+(?:vertical|line|position|size|align|region|[XY][12]|[DLTSA]):\S+)*(?:\s+(.*))?)");
+// SubViewer's, which YouTube calls SBV.
+const std::string kFullTime = R"((\d{1,3}):(\d{1,2}):(\d{1,2})\.(\d{1,9}))";
+const regex kCommaTiming(kFullTime + R"(\s*,\s*)" + kFullTime);
+// More exact than a time of day or a ratio in somebody's words.
+const regex kExactTime(R"(\d:\d\d[.,:]\d|\d\.\d\d\.\d\d[.,]\d)");
 const regex kMeantAsTiming(
     R"(-?\d+[:.]\d+.*-->.*|.*-->\s*\d+:\d+.*|\d+:\d+:\d+[.,]\d+.*\d:\d+:\d+.*|[\d:]+:\d+[.,]\d{3}\D{1,5}[\d:]+:\d+[.,]\d{3})");
 const regex kNumber(R"(\d+)");
+const regex kLineBreaks(R"(( *\[br\] *)+)");
 const regex kRemark(R"((NOTE|STYLE|REGION)(\s.*)?)");
 // SubRip's styling that WebVTT lacks: font tags, and groups of orders. Other braces are the
 // author's, as in \frac{\pi}{2} or Garc\'{\i}a.
@@ -106,11 +114,17 @@ std::string as_cue_text(const std::string& line, bool styled_file) {
                               escaped_unless_markup);
 }
 
+// Takes the parts of a line that gives a cue's times.
+bool is_timing(const std::string& line, boost::smatch& parts) {
+  return boost::regex_match(line, parts, kTiming) || boost::regex_match(line, parts, kCommaTiming);
+}
+
 // A file's habits settle what a line alone does not.
 struct Habits {
   bool numbered = false;       // Most cues have a number above their times.
   bool double_spaced = false;  // No text is directly below its times.
   bool subrip = false;         // It has no remarks.
+  bool subviewer = false;      // Its times have no arrow.
   bool styled = false;         // It has an order that can only be styling.
 };
 
@@ -123,7 +137,8 @@ Habits habits_of(const std::vector<std::string>& lines) {
     if (lines[at].empty()) continue;
     habits.styled = habits.styled || has_sure_order(lines[at]);
     webvtt |= lines[at].starts_with("WEBVTT");
-    if (boost::regex_match(lines[at], kTiming)) {
+    if (boost::smatch parts; is_timing(lines[at], parts)) {
+      habits.subviewer |= boost::regex_match(lines[at], kCommaTiming);
       more_with_numbers += after_number ? 1 : -1;
       habits.double_spaced &= at + 1 == lines.size() || lines[at + 1].empty();
       habits.subrip |= lines[at].find(',') < lines[at].find('>');
@@ -146,9 +161,9 @@ bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cu
                  const Habits& habits) {
   std::size_t next = at + 1;
   while (next < lines.size() && lines[next].empty()) ++next;
-  if (next == lines.size() || !boost::regex_match(lines[next], kTiming)) return false;
+  if (boost::smatch parts; next == lines.size() || !is_timing(lines[next], parts)) return false;
   const bool alone = at == 0 || lines[at - 1].empty();
-  if (alone && next == at + 1) return true;
+  if (alone && next == at + 1 && !habits.subviewer) return true;
   return habits.numbered && boost::regex_match(lines[at], kNumber) &&
          (cues.empty() || (!cues.back().text.empty() && (alone || next == at + 1)));
 }
@@ -160,32 +175,28 @@ Cues with_text_in_order(Cues cues) {
   return cues;
 }
 
-// FFmpeg's decoders give ASS, which has no way to tell these signs from its orders. So they pass
-// through as code points that no text has.
-constexpr std::array<std::pair<const char*, const char*>, 3> kStandIns{
-    {{"\\", "\uFDD0"}, {"{", "\uFDD1"}, {"}", "\uFDD2"}}};
-// ASS and MPL2, in which some of those signs are orders.
-const regex kHasOrders(R"(\[Script Info\]|^\[\d+\]\[\d*\])");
+// FFmpeg's readers take these signs for markup, and its decoders give ASS, which has no way to tell
+// them from its orders. So they pass through as code points that no text has.
+constexpr std::array<std::pair<const char*, const char*>, 5> kStandIns{
+    {{"\\", "\uFDD0"}, {"{", "\uFDD1"}, {"}", "\uFDD2"}, {"[", "\uFDD3"}, {"<", "\uFDD4"}}};
 
-// Decoding would also take "<int>" for markup, so what is read here anyway is copied.
-Cues converted(Arguments arguments, const fs::path& scratch, const std::string& codec = "") {
-  // If a cue began before the recording, FFmpeg would make every cue later by that much.
-  constexpr std::int64_t kDayMs = 86'400'000;
-  append(arguments, {"-output_ts_offset", fmt::format("{}ms", kDayMs)});
-  const fs::path output = scratch / "converted.txt";
-  const bool subrip = codec == "subrip" || codec == "text";
-  append(arguments, {"-c:s", subrip || codec == "webvtt" ? "copy" : "webvtt"});
-  append(arguments, {"-f", subrip ? "srt" : "webvtt", output_name(output)});
-  ffmpeg(arguments);
-  std::string text = read_text(output, kMaxCaptionBytes);
-  for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, stand_in, sign);
-  // A last cue that has no end, as in SAMI, gets one after over a thousand hours.
-  Cues cues = parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 48:"));
-  for (Cue& cue : cues) {
-    cue.begin_ms = std::max(cue.begin_ms, kDayMs) - kDayMs;
-    cue.end_ms = std::max(cue.end_ms, kDayMs) - kDayMs;
+std::string with_stand_ins(std::string text) {
+  const auto has = [&](const char* pattern) { return boost::regex_search(text, regex(pattern)); };
+  const auto replace = [&](const char* pattern, const char* by) {
+    text = boost::regex_replace(text, regex(pattern), by);
+  };
+  // ASS and MPL2, in which some of those signs are orders.
+  if (has(R"(\[Script Info\]|^\[\d+\]\[\d*\])")) return text;
+  for (const auto& [sign, stand_in] : std::span(kStandIns).first(3)) {
+    boost::replace_all(text, sign, stand_in);
   }
-  return cues;
+  replace("<(?![A-Za-z/!?])", "\uFDD4");
+  // In SAMI, this clears the screen whatever follows it.
+  replace(R"(>\s*(?:&nbsp;\s*)++(?=[^<]|<(?i:[biu]>|font)))", ">");
+  if (!has(R"(^\[\d+:\d+[.\d]*\])")) return text;
+  // LRC, in which a line lasts until the next.
+  replace(R"((?<=\])\[(?!\d+:\d+[.\d]*\]))", "\uFDD3");
+  return text + "\n[1440:00.00]\n";
 }
 
 // For cues whose text has not come through parse_captions.
@@ -217,14 +228,19 @@ Cues parse_captions(const std::string& text) {
   const Habits habits = habits_of(lines);
   Cues cues;
   bool in_remark = false;
+  bool in_exact_cue = false;
   for (std::size_t at = 0; at < lines.size(); ++at) {
     const std::string& line = lines[at];
     const bool opens_block = at == 0 || lines[at - 1].empty();
+    // Such as "10:30 -> 11:00 is the break", below times that have fractions.
+    const bool words = in_exact_cue && !opens_block && !boost::regex_search(line, kExactTime) &&
+                       !(habits.numbered && boost::regex_match(lines[at - 1], kNumber));
     boost::smatch parts;
     if (line.empty()) {
       in_remark = false;
-    } else if (boost::regex_match(line, parts, kTiming)) {
+    } else if (!words && is_timing(line, parts)) {
       in_remark = false;
+      in_exact_cue = parts[4].matched;
       cues.push_back({milliseconds(parts, 1, at), milliseconds(parts, 5, at),
                       as_cue_text(parts[9], habits.styled)});
       if (cues.back().end_ms < cues.back().begin_ms) fail(at, "the cue ends before it begins");
@@ -233,41 +249,75 @@ Cues parse_captions(const std::string& text) {
       if (boost::regex_match(line, kMeantAsTiming) && cues.empty() && !opens_block) {
         fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
       }
-    } else if (boost::regex_match(line, kMeantAsTiming)) {
+    } else if (!words && boost::regex_match(line, kMeantAsTiming)) {
       fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
     } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
-      const std::string words = as_cue_text(line, habits.styled);
-      if (!words.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + words;
+      std::string shown = as_cue_text(line, habits.styled);
+      if (habits.subviewer) shown = boost::regex_replace(shown, kLineBreaks, "\n");
+      boost::trim_if(shown, boost::is_any_of("\n"));
+      if (!shown.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + shown;
     }
   }
   return with_text_in_order(std::move(cues));
 }
 
+// Decoding would also take "<int>" for markup, so what is read here anyway is copied.
+Cues convert_captions(Arguments arguments, const fs::path& scratch, const std::string& codec) {
+  // If a cue began before the recording, FFmpeg would make every cue later by that much.
+  constexpr std::int64_t kDayMs = 86'400'000;
+  append(arguments, {"-output_ts_offset", fmt::format("{}ms", kDayMs)});
+  const fs::path output = scratch / "converted.txt";
+  const bool subrip = codec == "subrip" || codec == "text";
+  const bool copied = subrip || codec == "webvtt";
+  append(arguments, {"-c:s", copied ? "copy" : "webvtt"});
+  append(arguments, {"-f", subrip ? "srt" : "webvtt", output_name(output)});
+  ffmpeg(arguments);
+  std::string text = read_text(output, kMaxCaptionBytes);
+  // ASS's hard space, which FFmpeg leaves as it is.
+  if (!copied) boost::replace_all(text, "\\h", " ");
+  for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, stand_in, sign);
+  // A last cue that has no end, as in SAMI, gets one after over a thousand hours.
+  Cues cues = parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 48:"));
+  for (Cue& cue : cues) {
+    cue.begin_ms = std::max(cue.begin_ms, kDayMs) - kDayMs;
+    cue.end_ms = std::max(cue.end_ms, kDayMs) - kDayMs;
+  }
+  return cues;
+}
+
 Cues read_captions(const fs::path& file, const fs::path& scratch) {
-  std::string text = read_text(file, kMaxCaptionBytes);
-  if (boost::regex_search(text, regex(R"(\d\s*((-|–|—)+ ?>|→)\s*\d|^WEBVTT)"))) {
+  const std::string text = read_text(file, kMaxCaptionBytes);
+  if (is_ttml(text)) return made_strict(parse_ttml(text));
+  // The others have no line that begins with a time and goes on with an arrow or a comma alone.
+  static const regex read_here(
+      R"(^\h*(?:WEBVTT|[\d:.,]+[:.,]\d+\h*(?:(?:-|–|—)+ ?>|→)\h*\d|[\d:]+\.\d+\h*,\h*\d+:))");
+  static const regex markup(R"(\A\s*<(?i:sami|window))");
+  if (boost::regex_search(text, read_here) && !boost::regex_search(text, markup)) {
     return parse_captions(text);
   }
-  if (!boost::regex_search(text, kHasOrders)) {
-    for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, sign, stand_in);
-  }
-  write_file(scratch / "captions.txt", text);
+  write_file(scratch / "captions.txt", with_stand_ins(text));
   try {
-    return converted(input_arguments(scratch / "captions.txt", kOtherFormats), scratch);
+    return convert_captions(input_arguments(scratch / "captions.txt", kOtherFormats), scratch);
   } catch (const std::runtime_error&) {
     throw std::runtime_error(
-        "it is not WebVTT, SubRip or another caption format that FFmpeg reads");
+        "it is not WebVTT, SubRip, SBV, TTML or another caption format that FFmpeg reads");
   }
 }
 
 Cues extract_captions(const Source& source, const Track& track, const fs::path& scratch,
                       Warnings& warnings) {
+  if (track.codec == "stpp" || track.codec == "dfxp") {
+    return made_strict(read_ttml_track(source, track, scratch, warnings));
+  }
+  if (track.codec == "wvtt" || track.codec == "c708") {
+    throw std::runtime_error(fmt::format("FFmpeg cannot read its format, {}", track.codec));
+  }
   if (track.codec == "mov_text") {
     return made_strict(read_timed_text(source, track, scratch, warnings));
   }
   Arguments arguments = source.input();
   append(arguments, {"-map", fmt::format("0:{}", track.stream)});
-  return converted(std::move(arguments), scratch, track.codec);
+  return convert_captions(std::move(arguments), scratch, track.codec);
 }
 
 void check_captions(const Cues& cues, Frame frames, const std::string& language,

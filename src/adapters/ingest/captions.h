@@ -14,12 +14,16 @@ struct Cue {
 
 using Cues = std::vector<Cue>;
 
-// Reads WebVTT or SubRip as people write them. Every line is either used or known to be no cue's
-// text: otherwise it throws, naming the line.
+// Reads WebVTT, SubRip or SubViewer as people write them. Every line is either used or known to be
+// no cue's text: otherwise it throws, naming the line.
 Cues parse_captions(const std::string& text);
 
-// Reads those two, and through FFmpeg the other usual formats. `scratch` is a folder to work in.
+// Reads those and TTML, and through FFmpeg the other usual formats. `scratch` is a folder to work
+// in.
 Cues read_captions(const std::filesystem::path& file, const std::filesystem::path& scratch);
+// Of the one stream that these arguments of FFmpeg's open and choose.
+Cues convert_captions(Arguments arguments, const std::filesystem::path& scratch,
+                      const std::string& codec = "");
 Cues extract_captions(const Source& source, const Track& track,
                       const std::filesystem::path& scratch, Warnings& warnings);
 

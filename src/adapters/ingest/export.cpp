@@ -7,6 +7,7 @@
 #include <boost/crc.hpp>
 #include <random>
 
+#include "adapters/ingest/chapters.h"
 #include "adapters/ingest/sound.h"
 #include "adapters/ingest/subtitle_script.h"
 #include "adapters/media/frame_file.h"
@@ -140,6 +141,8 @@ void write_mp4(const Storage& storage, const Lecture& lecture, const fs::path& o
     append(outputs, {of_track, "language=" + (language.empty() ? track.language : language),
                      of_track, "handler_name=" + track.language});
   }
+  write_file(folder / "chapters.txt", to_chapter_file(lecture));
+  append(arguments, {"-f", "ffmetadata", "-i", output_name(folder / "chapters.txt")});
   append(arguments, outputs);
   // Many players and editors do not take Opus in MP4.
   append(arguments, {"-c:v", "copy", "-c:a", "aac", "-b:a", "128k", "-c:s", "mov_text"});

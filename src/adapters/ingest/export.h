@@ -4,9 +4,9 @@
 
 namespace convoy::media {
 
-// Writes the lecture's largest picture as it is stored, its sound as AAC, and a subtitle track for
-// each language. The file is on the disk when it returns. Throws if the file exists or a frame is
-// damaged, and then leaves nothing.
+// Writes the lecture's largest picture as it is stored, its sound as AAC, its chapters, and a
+// subtitle track for each language. The file is on the disk when it returns. Throws if the file
+// exists or a frame is damaged, and then leaves nothing.
 void export_mp4(const Storage& storage, LectureId id, const std::filesystem::path& file);
 
 // Throws unless the MP4 file has every picture of the lecture, and all its sound.

@@ -3,65 +3,241 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
-#include <string>
+#include <boost/algorithm/string.hpp>
+#include <map>
+#include <optional>
+#include <utility>
 
+#include "adapters/ingest/matroska.h"
 #include "base/core/file.h"
 
 namespace convoy::media {
 namespace {
 
-constexpr std::uint64_t kHeadBytes = 8;
+namespace fs = std::filesystem;
+using namespace std::string_view_literals;
 
-const unsigned char* bytes_of(const std::string& text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
+constexpr std::uint64_t kHeadBytes = 27 + 255;  // The longest is an Ogg page's.
+constexpr std::size_t kZeroHeadBytes = 16;
+constexpr std::uint64_t kReadBytes = 1 << 20;
+constexpr std::string_view kOggPage = "OggS\0"sv;
+constexpr unsigned kFirstOggPage = 2;
+constexpr unsigned kLastOggPage = 4;
+
+// The bytes that a part should take, or those of its head if it holds others. 0 if it is no part.
+using Length = std::uint64_t;
+
+// Sizes that programs write to a pipe: the most that they allow, less some room.
+bool is_made_up(std::uint64_t size) {
+  constexpr std::uint64_t kRoom = 1 << 17;
+  const auto near = [&](std::uint64_t most) { return size + kRoom - most < 2 * kRoom; };
+  return size == 0 || near(0x7F00'0000) || near(1ULL << 31U) || near(1ULL << 32U) ||
+         size >= 1ULL << 62U;
 }
 
-bool is_zeros(const std::string& text) { return text.find_first_not_of('\0') == std::string::npos; }
+class Walk {
+ public:
+  using Step = Length (Walk::*)();
 
-}  // namespace
+  explicit Walk(const fs::path& file) : file_(file, O_RDONLY), size_(fs::file_size(file)) {}
 
-bool avi_lacks_packets(const std::filesystem::path& file) {
-  constexpr std::uint64_t kListHeadBytes = 12;
-  constexpr std::uint64_t kUnknownSize = 0xFFFFFFFF;  // It was written to a pipe.
-  constexpr std::uint64_t kBeyondPaddingBytes = 4096;
-  const File bytes(file, O_RDONLY);
-  const std::uint64_t size = std::filesystem::file_size(file);
-  std::uint64_t packets_end = 0;
-  for (std::uint64_t at = 0; at + kListHeadBytes <= size;) {
-    const std::string head = bytes.read(at, kListHeadBytes);
-    if (head[0] == '\0') {
-      return at + kBeyondPaddingBytes <= packets_end &&
-             is_zeros(bytes.read(at, std::min(kBeyondPaddingBytes, size - at)));
+  Framing run(Step step) {
+    // The last part may lack the byte that makes its length even.
+    while (at_ + 1 < size_) {
+      head_ = file_.read(at_, std::min(kHeadBytes, size_ - at_));
+      if (head_.find_first_not_of('\0') >= kZeroHeadBytes) {
+        found_.zeros = more_is_due_ || at_ < found_.stated_bytes;
+        if (found_.zeros) found_.end = at_;
+        return found_;
+      }
+      head_.resize(kHeadBytes);
+      const Length length = (this->*step)();
+      if (length == 0) break;
+      found_.torn = length > size_ - at_ + 1;
+      at_ += std::min(length, size_ - at_);
     }
-    const std::uint64_t length = boost::endian::load_little_u32(bytes_of(head) + 4);
-    if (head.starts_with("LIST") && head.ends_with("movi") && length != kUnknownSize) {
-      packets_end = at + kHeadBytes + length;
-      // The last chunk may lack the byte that makes its length even.
-      if (packets_end > size + 1) return true;
+    found_.end = may_have_trailer_ ? 0 : at_;
+    return found_;
+  }
+
+  Length avi() {
+    may_have_trailer_ = true;
+    if (!is_name(0)) return 0;
+    if (!is(0, "RIFF") && !is(0, "LIST")) return 8 + even(little(4, 4));
+    if (is(8, "movi")) {
+      recording(8, little(4, 4));
+      more_is_due_ = found_.open_ended;
     }
-    const bool is_list = head.starts_with("RIFF") || head.starts_with("LIST");
-    at += is_list ? kListHeadBytes : kHeadBytes + length + length % 2;
+    return 12;
+  }
+
+  Length wav() {
+    if (at_ == 0) return is(0, "RIFX") ? 0 : 12;
+    if (is(0, "ds64")) long_size_ = little(16, 8);
+    if (is(0, "data")) return even(recording(8, long_size_.value_or(little(4, 4))));
+    return is_name(0) && !is(8, "WAVE") ? whole(8 + even(little(4, 4))) : 0;
+  }
+
+  Length aiff() {
+    if (at_ == 0) return 12;
+    if (is(0, "SSND")) return even(recording(8, big(4, 4)));
+    return is_name(0) && !is(0, "FORM") ? whole(8 + even(big(4, 4))) : 0;
+  }
+
+  Length w64() {
+    if (at_ == 0) return 40;
+    const Length length = is(0, "data") ? recording(24, little(16, 8) - 24) : whole(little(16, 8));
+    return is(0, "riff") ? 0 : std::min((length + 7) / 8 * 8, size_ - at_);
+  }
+
+  Length caf() {
+    if (at_ == 0) return 8;
+    if (is(0, "data")) return recording(12, big(4, 8));
+    return is_name(0) && !is(0, "caff") ? whole(12 + big(4, 8)) : 0;
+  }
+
+  Length mp4() {
+    may_have_trailer_ = true;
+    const Length length = big(0, 4) == 1 ? big(8, 8) : big(0, 4);
+    if (!is_name(4) || length < 8) return 0;
+    if (is(4, "moof")) more_is_due_ = true;
+    if (is(4, "mfra")) more_is_due_ = false;  // The index, which closes a file of fragments.
+    if (!is(4, "mdat") && !is(4, "moof")) return whole(length);
+    if (!more_is_due_) recording(0, length);
+    return length;
+  }
+
+  Length asf() {
+    constexpr unsigned kLiveStream = 1;  // Its sizes mean nothing.
+    if (is(0, "\x30\x26\xB2\x75")) return at_ == 0 ? 30 : 0;
+    if (at_ < found_.stated_bytes || more_is_due_) return std::min(packet_bytes_, size_ - at_);
+    if (is(0, "\xA1\xDC\xAB\x8C")) {
+      found_.open_ended = (little(88, 4) & kLiveStream) != 0;
+      packet_bytes_ = std::max(little(92, 4), kZeroHeadBytes);
+    }
+    if (!is(0, "\x36\x26\xB2\x75")) return whole(little(16, 8));
+    if (!found_.open_ended) recording(0, little(16, 8));
+    more_is_due_ = found_.open_ended;
+    return 50;
+  }
+
+  Length flv() {
+    if (at_ == 0) return big(5, 4) + 4;
+    more_is_due_ = true;
+    const bool is_tag = (is(0, "\x08") || is(0, "\x09") || is(0, "\x12")) && big(8, 3) == 0;
+    // The last may lack the size that follows it.
+    const Length length = 11 + big(1, 3);
+    return !is_tag ? 0 : length == size_ - at_ ? length : length + 4;
+  }
+
+  Length mxf() {
+    if (!is(0, "\x06\x0E\x2B\x34")) return 0;
+    more_is_due_ = !is(4, "\x02\x05\x01\x01\x0D\x01\x02\x01\x01\x11");  // Its closing index.
+    const std::uint64_t first = big(16, 1);
+    const std::size_t digits = first < 0x80 ? 0 : first - 0x80;
+    return digits > 8 ? 0 : 17 + digits + (digits == 0 ? first : big(17, digits));
+  }
+
+  Length real_media() {
+    const bool known = is_name(0) && (at_ == 0 || !is(0, ".RMF"));
+    return known ? std::min(big(4, 4), size_ - at_) : 0;
+  }
+
+  Length ogg() {
+    if (!is(0, kOggPage)) return 0;
+    more_is_due_ = (big(5, 1) & kLastOggPage) == 0;
+    Length length = 27 + big(26, 1);
+    for (std::size_t segment = 0; segment < big(26, 1); ++segment) length += big(27 + segment, 1);
+    return length;
+  }
+
+ private:
+  static Length even(Length length) { return length + length % 2; }
+
+  static std::uint64_t number(const auto& digits) {
+    std::uint64_t sum = 0;
+    for (const unsigned char digit : digits) sum = sum << 8U | digit;
+    return sum;
+  }
+  std::uint64_t big(std::size_t at, std::size_t size) const {
+    return number(head_.substr(at, size));
+  }
+  std::uint64_t little(std::size_t at, std::size_t size) const {
+    std::string digits = head_.substr(at, size);
+    std::ranges::reverse(digits);
+    return number(digits);
+  }
+  bool is(std::size_t at, std::string_view mark) const {
+    return head_.compare(at, mark.size(), mark) == 0;
+  }
+  bool is_name(std::size_t at) const {
+    return boost::all(head_.substr(at, 4), boost::is_from_range(' ', '~'));
+  }
+
+  // Bytes that only look like a part's head seldom give a length that fits.
+  Length whole(Length length) const { return length <= size_ - at_ + 1 ? length : 0; }
+
+  // For the part that holds the recording.
+  Length recording(std::uint64_t head, std::uint64_t content) {
+    found_.open_ended = is_made_up(content) && (content == 0 || whole(content) == 0);
+    if (found_.open_ended) return size_ - at_;
+    found_.stated_bytes = at_ + head + content;
+    return head + content;
+  }
+
+  File file_;
+  std::uint64_t size_;
+  std::uint64_t at_ = 0;
+  std::string head_;
+  Framing found_;
+  bool more_is_due_ = false;       // Otherwise zeros after the recording are padding.
+  bool may_have_trailer_ = false;  // Cameras add their own data.
+  std::optional<std::uint64_t> long_size_;
+  std::uint64_t packet_bytes_ = 0;
+};
+
+// A copy leaves whole blocks of a disk unfilled. Compressed frames and their padding are smaller.
+bool has_block_of_zeros(const fs::path& path, std::uint64_t from) {
+  constexpr std::size_t kBlockBytes = 4096;
+  const File file(path, O_RDONLY);
+  const std::uint64_t size = fs::file_size(path);
+  for (std::size_t run = 0; from < size; from += kReadBytes) {
+    for (const char byte : file.read(from, std::min(kReadBytes, size - from))) {
+      run = byte == 0 ? run + 1 : 0;
+      if (run == kBlockBytes) return true;
+    }
   }
   return false;
 }
 
-std::optional<std::uint64_t> zeros_after_fragments(const std::filesystem::path& file) {
-  const File bytes(file, O_RDONLY);
-  const std::uint64_t size = std::filesystem::file_size(file);
-  bool more_may_follow = false;
-  for (std::uint64_t at = 0; at + 2 * kHeadBytes <= size;) {
-    const std::string head = bytes.read(at, 2 * kHeadBytes);
-    if (is_zeros(head)) return more_may_follow ? std::optional(at) : std::nullopt;
-    const std::string type = head.substr(4, 4);
-    if (type == "moof") more_may_follow = true;
-    if (type == "mfra") more_may_follow = false;  // The index, which closes the file.
-    std::uint64_t length = boost::endian::load_big_u32(bytes_of(head));
-    if (length == 1) length = boost::endian::load_big_u64(bytes_of(head) + kHeadBytes);
-    if (length < kHeadBytes || length > size - at) break;
-    at += length;
+}  // namespace
+
+Framing read_framing(const fs::path& file, const std::string& format, std::uint64_t first_packet) {
+  static const std::map<std::string, Walk::Step> steps{
+      {"avi", &Walk::avi}, {"wav", &Walk::wav},       {"aiff", &Walk::aiff}, {"w64", &Walk::w64},
+      {"caf", &Walk::caf}, {"mov", &Walk::mp4},       {"asf", &Walk::asf},   {"flv", &Walk::flv},
+      {"mxf", &Walk::mxf}, {"rm", &Walk::real_media}, {"ogg", &Walk::ogg}};
+  const std::string name = format.substr(0, format.find(','));
+  if (steps.contains(name)) return Walk(file).run(steps.at(name));
+  // FFmpeg itself complains of zeros there.
+  if (name == "matroska") return {.stated_bytes = stated_matroska_bytes(file)};
+  return {.zeros = has_block_of_zeros(file, first_packet)};
+}
+
+// By a search, as a take may break off within a page.
+std::vector<std::uint64_t> later_ogg_takes(const fs::path& path) {
+  const File file(path, O_RDONLY);
+  const std::uint64_t size = fs::file_size(path);
+  std::vector<std::uint64_t> takes;
+  bool opening = true;
+  for (std::uint64_t from = 0; from < size; from += kReadBytes) {
+    const std::string bytes = file.read(from, std::min(kReadBytes + kOggPage.size(), size - from));
+    for (std::size_t at = 0; (at = bytes.find(kOggPage, at)) < kReadBytes; ++at) {
+      const bool first = bytes[at + kOggPage.size()] == kFirstOggPage;
+      if (!std::exchange(opening, first) && first) takes.push_back(from + at);
+    }
   }
-  return std::nullopt;
+  return takes;
 }
 
 }  // namespace convoy::media

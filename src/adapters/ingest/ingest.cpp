@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "adapters/ingest/captions.h"
+#include "adapters/ingest/chapters.h"
+#include "adapters/ingest/closed_captions.h"
 #include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
@@ -44,9 +46,18 @@ class Changes {
     Source source = survey(request_.file, request_.tracks, draft_.path(), warnings_);
     source.threads = request_.threads;
     check_captions_against(source.frames);
-    for (const Track& track : source.subtitles) extract(source, track);
+    for (const Track& track : source.subtitles) {
+      extract(fmt::format("subtitle track {}", track.number), track.language, source.frames,
+              [&] { return extract_captions(source, track, draft_.path(), warnings_); });
+    }
+    chapters_ = chapters_of(source, warnings_);
     recording_ = make_recording(source, request_.key_interval.value_or(usual_key_interval),
                                 draft_.path(), part_of(progress, 0, kConvertingShare), warnings_);
+    if (source.picture) {
+      for (const auto& service : find_closed_captions(draft_.path() / kClosedCaptionsFile)) {
+        extract(service.name, "und", source.frames, service.read);
+      }
+    }
     // Each pass of FFmpeg's opens the file afresh.
     if (Fingerprint::of(request_.file).digest != digest_) {
       throw std::runtime_error("the file changed while it was converted; try again");
@@ -64,6 +75,7 @@ class Changes {
     if (request_.release) lecture.release = *request_.release;
     if (recording_) {
       lecture.recording = *recording_;
+      lecture.chapters = chapters_;
       std::erase(lecture.sources, digest_);
       lecture.sources.push_back(digest_);
     }
@@ -126,19 +138,19 @@ class Changes {
     }
   }
 
-  void extract(const Source& source, const Track& track) {
+  void extract(const std::string& name, const std::string& tag, Frame frames,
+               const std::function<Cues()>& read_cues) {
     try {
-      const std::string language = checked_language(track.language);
+      const std::string language = checked_language(tag);
       if (has_language(language)) {
         throw std::runtime_error(fmt::format("there are other captions in language {}", language));
       }
-      Cues cues = extract_captions(source, track, draft_.path(), warnings_);
-      check_captions(cues, source.frames, language, warnings_);
+      Cues cues = read_cues();
+      check_captions(cues, frames, language, warnings_);
       cues_.emplace_back(language, std::move(cues));
       extracted_.insert(language);
     } catch (const std::runtime_error& error) {
-      warnings_.push_back(
-          fmt::format("subtitle track {} is left out: {}", track.number, error.what()));
+      warnings_.push_back(fmt::format("{} is left out: {}", name, error.what()));
     }
   }
 
@@ -148,6 +160,7 @@ class Changes {
   std::set<std::string> extracted_;                 // The languages that no option named.
   std::set<std::string> outranked_;
   std::optional<Recording> recording_;
+  std::vector<Chapter> chapters_;
   std::string digest_;
   Warnings warnings_;
 };
@@ -186,6 +199,9 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   Lecture lecture =
       storage.change(id, changes.draft(), [&](Lecture& latest) { changes.apply(latest); });
   if (progress && !request.file.empty()) progress(1);
+  if (!old.chapters.empty() && lecture.chapters.empty()) {
+    changes.warnings().push_back("its chapters went with the old recording, and the file has none");
+  }
   for (const CaptionTrack& track : lecture.captions) {
     const bool outranked = changes.outranked(track.language);
     if (outranked) {

@@ -84,6 +84,26 @@ void check_headings(const std::string& text, char delimiter, const fs::path& fol
   }
 }
 
+// Either may be meant, as a code such as 6.00 or a lecture for no course, so neither stops the
+// list.
+void warn_of_courses(std::vector<ListRow>& rows) {
+  static const boost::regex reformatted(R"(\d+[.,]0+|\d[.,]\d+[Ee]\+\d+)");
+  const auto has_course = [](const ListRow& row) { return row.request.courses.has_value(); };
+  const bool some_have = std::ranges::any_of(rows, has_course);
+  for (ListRow& row : rows) {
+    if (some_have && !has_course(row)) {
+      row.warnings.emplace_back("it has no course, though other rows do, so no course shows it");
+    }
+    for (const std::string& course : row.request.courses.value_or(std::vector<std::string>())) {
+      if (!boost::regex_match(course, reformatted)) continue;
+      row.warnings.push_back(fmt::format(
+          "its course {:?} looks like a number that a spreadsheet rewrote, and only a course of "
+          "exactly that code shows it; format the column as text",
+          course));
+    }
+  }
+}
+
 class ListBuilder {
  public:
   ListBuilder(fs::path folder, const IngestRequest& defaults, const ListForm& form)
@@ -203,6 +223,7 @@ std::vector<ListRow> read_lecture_list(const fs::path& file, const IngestRequest
              return true;
            });
   if (builder.rows.empty()) throw std::runtime_error("it has no row below its header");
+  warn_of_courses(builder.rows);
   return std::move(builder.rows);
 }
 

@@ -10,6 +10,7 @@ namespace convoy::media {
 struct ListRow {
   std::size_t line = 0;
   IngestRequest request;
+  Warnings warnings;  // Of cells that may not be what was meant.
 };
 
 // What a list cannot say of itself, and Convoy does not guess.

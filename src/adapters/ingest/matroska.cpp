@@ -65,6 +65,12 @@ class Elements {
     return std::nullopt;
   }
 
+  std::uint64_t end_of_first_segment() const {
+    const auto header = element_at(0);
+    const auto segment = header && header->end ? element_at(*header->end) : std::nullopt;
+    return segment && segment->id == kSegment ? segment->end.value_or(0) : 0;
+  }
+
   // Steps through a segment's content, and on beyond its stated size.
   Walk walk_from(std::uint64_t at) const {
     Walk walk{.sound_until = at};
@@ -116,6 +122,10 @@ class Elements {
 };
 
 }  // namespace
+
+std::uint64_t stated_matroska_bytes(const std::filesystem::path& file) {
+  return Elements(file).end_of_first_segment();
+}
 
 // A take that breaks off claims the next one's header as part of its last element, which may even
 // end where one of the next take's does. So a later segment is a take if the file makes sense at

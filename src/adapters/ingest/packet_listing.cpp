@@ -6,7 +6,7 @@
 
 namespace convoy::media {
 
-// "#tb 0: 1/90000" gives a stream's tick, and "#codec_id 0: vp8" its codec. A packet is
+// "#tb 0: 1/90000" gives a stream's tick. A packet is
 // "stream, dts, pts, length, size, CRC[, F=0x..]".
 std::optional<ListedPacket> PacketListing::read_line(std::string_view line) {
   constexpr int kKey = 1;
@@ -14,15 +14,12 @@ std::optional<ListedPacket> PacketListing::read_line(std::string_view line) {
   std::vector<std::string> fields;
   boost::split(fields, line, boost::is_any_of(", "), boost::token_compress_on);
   if (const auto stream = number_after(line, "#tb ")) {
-    streams_[static_cast<int>(*stream)].seconds_per_tick =
+    seconds_per_tick_[static_cast<int>(*stream)] =
         number_after(line, ": ").value_or(0) / number_after(line, "/").value_or(1);
-  }
-  if (const auto stream = number_after(line, "#codec_id ")) {
-    streams_[static_cast<int>(*stream)].codec = fields.back();
   }
   if (line.starts_with('#') || fields.size() < 6) return std::nullopt;
   const int stream = std::stoi(fields[0]);
-  const double tick = streams_[stream].seconds_per_tick;
+  const double tick = seconds_per_tick_[stream];
   const auto flags = static_cast<int>(number_after(line, "F=0x").value_or(kKey));
   return ListedPacket{.stream = stream,
                       .decoded_at = std::stod(fields[1]) * tick,

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <string>
 #include <string_view>
 
 namespace convoy::media {
@@ -24,15 +23,8 @@ class PacketListing {
   // Nothing if the line is no packet's.
   std::optional<ListedPacket> read_line(std::string_view line);
 
-  const std::string& codec(int stream) { return streams_[stream].codec; }
-
  private:
-  struct Stream {
-    double seconds_per_tick = 0;
-    std::string codec;
-  };
-
-  std::map<int, Stream> streams_;
+  std::map<int, double> seconds_per_tick_;  // By stream.
 };
 
 }  // namespace convoy::media

@@ -44,10 +44,10 @@ std::vector<Second> listen(const fs::path& decoded, double length, const Progres
   Arguments arguments = input(decoded);
   // An open input may sit at a constant level, which nobody hears.
   const std::string filters = fmt::format(
-      "{},aresample=16000,highpass=f=60,pan=4c|c0=c0|c1=c1|c2=0.5*c0+0.5*c1|c3=0.5*c0-0.5*c1,"
+      "{},{},aresample=16000,highpass=f=60,pan=4c|c0=c0|c1=c1|c2=0.5*c0+0.5*c1|c3=0.5*c0-0.5*c1,"
       "asetnsamples=16000,astats=metadata=1:reset=1:measure_overall=none:"
       "measure_perchannel=RMS_level+Peak_level,ametadata=print:file=-",
-      kInStep);
+      restored_level(), kInStep);
   append(arguments, {"-af", filters, "-f", "null", "-"});
   std::vector<Second> seconds;
   ffmpeg(arguments, [&](std::string_view line) {
@@ -116,6 +116,21 @@ std::string during(std::span<const Span> spans) {
                      during(spans.subspan(half)));
 }
 
+// A filter that brings sound above full scale down, as a whole. A bang, in under a tenth of the
+// seconds, is left to the limiter, or it would make the voice faint.
+std::string within_full_scale(const std::vector<Second>& seconds, Warnings& warnings) {
+  std::vector<double> peaks{0};
+  for (const Second& second : seconds) {
+    peaks.push_back(std::max({second[kLeft].peak, second[kRight].peak, 0.0}));
+  }
+  std::ranges::sort(peaks);
+  if (peaks.back() > kHeadroomDecibels - 1) {
+    warnings.push_back(fmt::format("its sound goes {} dB above full scale, and is clipped there",
+                                   kHeadroomDecibels));
+  }
+  return fmt::format("volume={:.2f}dB", -peaks[peaks.size() * 9 / 10]);
+}
+
 // Filters that end in a comma.
 std::string repairs(const std::vector<Second>& seconds, Warnings& warnings) {
   const Loudness sum = overall(seconds, kSum);
@@ -143,8 +158,10 @@ void encode_sound(const fs::path& decoded, Frame frames, const fs::path& output,
       listen(decoded, static_cast<double>(frames) / kFramesPerSecond,
              part_of(progress, 0, kListeningShare));
   const std::string filters = fmt::format(
-      "{},{}apad,asetpts=N/SR/TB,atrim=start_sample={}:end_sample={},asetpts=N/SR/TB", kInStep,
-      repairs(seconds, warnings), kOpusDelaySamples, frames * kSamplesPerFrame);
+      "{},{},{},{}apad,alimiter=level=0:latency=1,asetpts=N/SR/TB,"
+      "atrim=start_sample={}:end_sample={},asetpts=N/SR/TB",
+      restored_level(), kInStep, within_full_scale(seconds, warnings), repairs(seconds, warnings),
+      kOpusDelaySamples, frames * kSamplesPerFrame);
   // They may be longer than an argument can be.
   const fs::path script = output.parent_path() / "sound.filters";
   write_file(script, filters);

@@ -8,8 +8,9 @@ namespace convoy::media {
 inline constexpr std::uint64_t kSampleRate = 48'000;
 inline constexpr std::uint64_t kSamplesPerFrame = kSampleRate / kFramesPerSecond;
 
-// Turns stereo sound into one Opus packet for each frame, in an MP4 file. It mends channels that
-// are wired wrongly, so that a phone's one speaker and either earphone all play the voice.
+// Turns the output of decoded_sound_options into one Opus packet for each frame, in an MP4 file. It
+// mends channels that are wired wrongly, so that a phone's one speaker and either earphone all play
+// the voice.
 void encode_sound(const std::filesystem::path& decoded, Frame frames,
                   const std::filesystem::path& output, const Progress& progress,
                   Warnings& warnings);

@@ -1,20 +1,16 @@
 #include "adapters/ingest/survey.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <boost/endian/conversion.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
-#include <set>
 #include <utility>
 
 #include "adapters/ingest/canvas.h"
 #include "adapters/ingest/framing.h"
 #include "adapters/ingest/matroska.h"
 #include "adapters/ingest/takes.h"
-#include "base/core/file.h"
 
 namespace convoy::media {
 namespace {
@@ -23,6 +19,7 @@ namespace fs = std::filesystem;
 
 // Containers round their lengths, and count encoders' padding.
 constexpr double kLengthSlackSeconds = 1;
+constexpr double kPaddingSeconds = 0.2;
 // With neither picture nor sound, a shorter gap is a lost signal, and is kept so that captions
 // stay in step. A longer one is a clock that jumped.
 constexpr double kLongestDropoutSeconds = 60;
@@ -49,7 +46,7 @@ Spans gaps_in(const Spans& spans, double shortest) {
 
 struct Scan {
   ProgramResult result;
-  double overlap = 0;
+  double overlap = 0;  // The most sound that has one time, in seconds.
 };
 
 // Asks FFmpeg itself, so that the times are those that it will use when it converts.
@@ -67,7 +64,13 @@ Scan scan_packets(Source& source) {
   }
   if (source.sound) source.sound_spans = timeline.spans(source.picture ? 1 : 0);
   source.first_key_seconds = source.picture ? timeline.first_key(0) : 0;
-  return {std::move(result), std::max(timeline.overlap(0), timeline.overlap(1))};
+  double overlap = 0;
+  if (source.sound) {
+    for (const Pile& pile : timeline.piles(source.picture ? 1 : 0)) {
+      overlap = std::max(overlap, pile.seconds);
+    }
+  }
+  return {std::move(result), overlap};
 }
 
 // As the file has them, before FFmpeg mends their times.
@@ -171,65 +174,51 @@ std::optional<Source> survey_evened_sound(const Source& source, const Headers& h
   std::vector<std::string> errors;
   boost::find_all(errors, messages, "Error while decoding");
   Source evened = survey(even, {}, scratch, warnings);
+  evened.chapters = source.chapters;
+  if (evened.sound) evened.sound->mix = restored_level();
   // The tags between two takes are no sound.
   evened.damaged = source.damaged || std::ssize(errors) > changes;
   return evened;
 }
 
-// FFmpeg passes over the length that a WMV or WMA file states, if its size is far from the stated
-// one.
-void check_asf_size(const fs::path& file) {
-  constexpr std::string_view kPropertiesId = "\xA1\xDC\xAB\x8C\x47\xA9\xCF\x11\x8E\xE4";
-  constexpr std::size_t kSizeAt = 40;
-  constexpr std::size_t kFlagsAt = 88;
-  constexpr unsigned kLiveStream = 1;  // Its size and length mean nothing.
+void check_size(const fs::path& file, const Headers& headers, const Framing& framing) {
   const std::uint64_t size = fs::file_size(file);
-  const std::string head = File(file, O_RDONLY).read(0, std::min<std::uint64_t>(size, 16 << 20));
-  const std::size_t at = head.find(kPropertiesId);
-  if (at == std::string::npos || at + kFlagsAt >= head.size()) return;
-  const auto* properties = reinterpret_cast<const unsigned char*>(head.data()) + at;
-  const std::uint64_t stated = boost::endian::load_little_u64(properties + kSizeAt);
-  if ((properties[kFlagsAt] & kLiveStream) != 0 || size >= stated) return;
-  throw std::runtime_error(
-      fmt::format("it is cut short: it should have {} bytes, and has {}", stated, size));
+  if (framing.stated_bytes > size + 1) {
+    throw std::runtime_error(fmt::format("it is cut short: it should have {} bytes, and has {}",
+                                         framing.stated_bytes, size));
+  }
+  // Only a file that was closed states its length.
+  if (framing.torn && headers.seconds) {
+    throw std::runtime_error("it is cut short: it ends within a packet");
+  }
 }
 
 // Chapters and subtitles may end later than the recording, so a track's own length counts first.
 void check_length(const Source& source, const Headers& headers, bool damaged, Warnings& warnings) {
-  if (!headers.seconds) {
-    if (headers.format == "asf") check_asf_size(source.file);
-    return;
-  }
+  if (!headers.seconds) return;
   double declared = 0;
   for (const auto& track : {source.picture, source.sound}) {
     if (!track) continue;
     declared = std::max(declared, std::min(track->seconds.value_or(kMaxSeconds), *headers.seconds));
   }
   const double found = end_of(anything_in(source));
-  if (found >= declared - kLengthSlackSeconds) return;
+  const bool counts_samples = headers.format == "flac" || headers.format == "mp3";
+  if (found >= declared - (counts_samples ? kPaddingSeconds : kLengthSlackSeconds)) return;
   const std::string lengths =
-      fmt::format("it should last {:.0f} s, and ends at {:.0f} s", declared, found);
+      fmt::format("it should last {:.1f} s, and ends at {:.1f} s", declared, found);
   const bool other_tracks =
       headers.pictures.size() > 1 || headers.sounds.size() > 1 || !headers.subtitles.empty();
   if (damaged || !other_tracks) throw std::runtime_error("it is cut short: " + lengths);
   warnings.push_back(lengths + "; a track that is not used may be the longer one");
 }
 
-// A copy may get its whole size first. FFmpeg passes over zeros in an AVI file without a word, and
-// the length that one states may be made up, so neither tells alone.
-bool is_unfilled_avi(const Source& source, const Headers& headers) {
-  if (headers.format != "avi" || !source.picture) return false;
-  const double declared = source.picture->seconds.value_or(0);
-  if (end_of(source.picture_spans) >= declared - kLengthSlackSeconds) return false;
-  const std::uint64_t size = fs::file_size(source.file);
-  const std::uint64_t tail = std::min<std::uint64_t>(size, 512);
-  return File(source.file, O_RDONLY).read(size - tail, tail) == std::string(tail, '\0');
-}
-
 // What the container's reader says. Decoders also complain of much that does no harm.
 bool reports_damage(const std::string& messages, const Headers& headers, const RawPackets& raw) {
-  // FFmpeg takes the last, short packet of a WAV file that was written to a pipe for damage.
-  if (boost::contains(messages, "Ignoring maximum wav data size")) return false;
+  // These are samples alone, whose loss the framing tells. FFmpeg takes a short last packet for
+  // one.
+  for (const char* format : {"wav", "w64", "caf", "aiff"}) {
+    if (headers.format == format) return false;
+  }
   // The reader of MP4 also calls flaws in its tables errors.
   const char* sign = headers.format.starts_with("mov,") ? "partial file" : "[error]";
   std::vector<std::string> lines;
@@ -247,35 +236,13 @@ bool reports_damage(const std::string& messages, const Headers& headers, const R
                      });
 }
 
-// WAV and AIFF begin with the length of all that belongs to them, tags too.
-std::optional<double> stated_bytes(const fs::path& file) {
-  const std::string head = File(file, O_RDONLY).read(0, 8);
-  const auto* length = reinterpret_cast<const unsigned char*>(head.data()) + 4;
-  if (head.starts_with("RIFF")) return 8.0 + boost::endian::load_little_u32(length);
-  if (head.starts_with("FORM")) return 8.0 + boost::endian::load_big_u32(length);
-  return std::nullopt;
-}
-
-// Whether the file's first bytes come again, as they open another take.
-bool begins_again(const fs::path& file, const Headers& headers, std::uint64_t from) {
-  // In others they open every packet or part.
-  static const std::set<std::string> opened_once{"wav", "aiff", "w64", "caf", "flv", "asf", "rm"};
-  if (!opened_once.contains(headers.format)) return false;
-  const File bytes(file, O_RDONLY);
-  const std::uint64_t tail = std::min<std::uint64_t>(fs::file_size(file) - from, 16 << 20);
-  return boost::contains(bytes.read(from, tail), bytes.read(0, 4));
-}
-
 // FFmpeg stops without a word where a header says that the recording ends.
-void warn_of_unread_bytes(const Source& source, const Headers& headers, double end,
+void warn_of_unread_bytes(const Source& source, const RawPackets& raw, const Framing& framing,
                           Warnings& warnings) {
   const auto size = static_cast<double>(fs::file_size(source.file));
-  if (end == 0 || size - end < kNoticedTailBytes) return;
-  const bool beyond_header = size - stated_bytes(source.file).value_or(size) >= kNoticedTailBytes;
-  if (size - end < kNoticedTailShare * size && !beyond_header &&
-      !begins_again(source.file, headers, static_cast<std::uint64_t>(end))) {
-    return;
-  }
+  const double end = std::max(raw.end_byte, static_cast<double>(framing.end));
+  const double tags = std::max(kNoticedTailBytes, framing.end == 0 ? kNoticedTailShare * size : 0);
+  if (end == 0 || size - end < tags) return;
   warnings.push_back(fmt::format(
       "the last {:.0f}% of the file is not read, and may be more of the recording than its {}",
       std::max(100 * (size - end) / size, 1.0), clock_text(end_of(anything_in(source)))));
@@ -310,23 +277,28 @@ Arguments Source::input() const {
 
 Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
               Warnings& warnings) {
-  const Headers headers = read_headers(file);
-  if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
+  Headers headers = read_headers(file);
   // Their tables come last, and for still slides may be as large as the rest.
   const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
   const RawPackets raw = has_tables ? RawPackets() : read_raw_packets(file);
-  if (headers.format == "mpegts") {
-    if (const auto takes = renumber_takes(file, raw.places, scratch)) {
-      return survey(*takes, choice, scratch, warnings);
-    }
+  const Framing framing =
+      read_framing(file, headers.format, raw.places.empty() ? 0 : raw.places.front().byte);
+  if (framing.open_ended) headers.seconds.reset();
+  if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
+  if (const auto takes = join_takes(file, headers, raw.places, scratch)) {
+    Source whole = survey(takes->file, choice, scratch, warnings);
+    whole.damaged |= takes->damaged || framing.zeros;
+    return whole;
   }
   if (headers.format == "matroska,webm" && holds_second_matroska(file)) {
     throw several_takes("its own header");
   }
+  check_size(file, headers, framing);
   Source source{.file = file,
                 .picture = choose_picture(headers, choice.picture, warnings),
                 .sound = choose_sound(file, headers, choice.sound, warnings),
                 .subtitles = headers.subtitles,
+                .chapters = headers.chapters,
                 .start_seconds = headers.start_seconds,
                 .longest_gap_seconds = kAnyGapSeconds};
   if (source.picture && source.picture->shown.width == 0) {
@@ -342,9 +314,8 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
     throw several_takes("its own clock");
   }
   source.damaged =
-      reports_damage(scan.result.messages, headers, raw) || is_unfilled_avi(source, headers);
+      reports_damage(scan.result.messages, headers, raw) || framing.torn || framing.zeros;
   check_length(source, headers, source.damaged, warnings);
-  source.damaged |= headers.format == "avi" && avi_lacks_packets(file);
   if (auto evened = survey_evened_sound(source, headers, scratch, warnings)) return *evened;
   if (headers.clock_may_jump) close_clock_jumps(source, raw, warnings);
   if (source.picture && source.picture_spans.empty()) {
@@ -362,10 +333,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (source.frames == 0) throw std::runtime_error("it is empty");
   warn_of_gaps(source, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
-  const auto zeros =
-      headers.format.starts_with("mov,") ? zeros_after_fragments(file) : std::nullopt;
-  warn_of_unread_bytes(source, headers, zeros ? static_cast<double>(*zeros) : raw.end_byte,
-                       warnings);
+  warn_of_unread_bytes(source, raw, framing, warnings);
   if (source.picture) source.picture->shown = choose_canvas(source);
   return source;
 }

@@ -16,6 +16,7 @@ struct Source {
   std::optional<Track> picture;
   std::optional<Track> sound;
   std::vector<Track> subtitles;
+  std::vector<Mark> chapters;
   double start_seconds = 0;  // Where the lecture begins, on the file's own clock.
   // FFmpeg closes any gap in the file's clock that is longer than this.
   double longest_gap_seconds = 0;

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "adapters/ingest/framing.h"
 #include "base/core/file.h"
 
 namespace convoy::media {
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kReadBytes = 1 << 20;
 // How a packet with the table of programmes begins. A take opens with one.
 constexpr std::string_view kTableStart("\x47\x40\0", 3);
+
+// An encoder begins a little early, and FFmpeg would shift a take that began before 0.
+constexpr double kClockStartSeconds = 1;
 
 // Tracks that play together take turns more often.
 constexpr std::size_t kFewestPacketsOfATake = 10;
@@ -85,6 +89,14 @@ std::uint64_t table_before(const File& bytes, std::uint64_t packet) {
   return table == std::string::npos ? packet : from + table;
 }
 
+double read_length(const fs::path& take) {
+  double seconds = 0;
+  ffprobe(
+      take, {"-of", "compact=p=0", "-show_entries", "format=duration"},
+      [&](std::string_view line) { seconds = number_after(line, "duration=").value_or(seconds); });
+  return seconds;
+}
+
 void copy_bytes(const File& from, std::uint64_t begin, std::uint64_t end, File& to) {
   for (; begin < end; begin += kReadBytes) {
     to.append(from.read(begin, std::min(kReadBytes, end - begin)));
@@ -93,16 +105,32 @@ void copy_bytes(const File& from, std::uint64_t begin, std::uint64_t end, File& 
 
 }  // namespace
 
-std::optional<fs::path> renumber_takes(const fs::path& file, std::vector<PacketPlace> packets,
-                                       const fs::path& scratch) {
+std::optional<JoinedTakes> join_takes(const fs::path& file, const Headers& headers,
+                                      const std::vector<PacketPlace>& packets,
+                                      const fs::path& scratch) {
   const File bytes(file, O_RDONLY);
   std::set<std::uint64_t> ends{fs::file_size(file)};
-  for (const std::uint64_t packet : first_packets(extents_of(std::move(packets)))) {
-    ends.insert(table_before(bytes, packet));
+  if (headers.format == "mpegts") {
+    for (const std::uint64_t packet : first_packets(extents_of(packets))) {
+      ends.insert(table_before(bytes, packet));
+    }
+  }
+  const bool ogg = headers.format == "ogg" && !headers.pictures.empty();
+  if (ogg) {
+    for (const std::uint64_t begin : later_ogg_takes(file)) ends.insert(begin);
   }
   ends.erase(0);
   if (ends.size() == 1) return std::nullopt;
-  const fs::path take = scratch / "take.ts";
+  // Each take of Ogg has its own tables for decoding, so its packets cannot be copied.
+  const Arguments coding =
+      ogg ? Arguments{"-c:v",  "libx264",  "-preset", "ultrafast",     "-crf",
+                      "10",    "-pix_fmt", "yuv444p", "-fps_mode",     "cfr",
+                      "-c:a",  "aac",      "-b:a",    "256k",          "-ar",
+                      "48000", "-ac",      "2",       "-mpegts_flags", "initial_discontinuity"}
+          : Arguments{"-c", "copy", "-copyinkf"};
+  bool damaged = false;
+  double seconds = 0;
+  const fs::path take = scratch / "take";
   const fs::path renumbered = scratch / "renumbered.ts";
   const fs::path all = scratch / "takes.ts";
   if (file == all) throw several_takes("other tracks");
@@ -111,25 +139,33 @@ std::optional<fs::path> renumber_takes(const fs::path& file, std::vector<PacketP
   for (std::uint64_t begin = 0; const std::uint64_t end : ends) {
     File part(take, O_WRONLY | O_CREAT | O_TRUNC);
     copy_bytes(bytes, begin, end, part);
-    const Headers headers = read_headers(take);
+    const Headers own = read_headers(take);
     Arguments arguments = Source{.file = take, .longest_gap_seconds = kAnyGapSeconds}.input();
     std::vector<std::string> codecs;
-    for (const auto* tracks : {&headers.pictures, &headers.sounds}) {
+    for (const auto* tracks : {&own.pictures, &own.sounds}) {
       for (const Track& track : *tracks) {
-        codecs.push_back(track.codec);
+        codecs.push_back(!ogg ? track.codec : tracks == &own.pictures ? "h264" : "aac");
         append(arguments, {"-map", fmt::format("0:{}", track.stream)});
       }
     }
     if (begin == 0) first_codecs = codecs;
     if (codecs != first_codecs) throw several_takes("other tracks");
-    append(arguments, {"-c", "copy", "-copyinkf", "-f", "mpegts", output_name(renumbered)});
-    ffmpeg(arguments);
+    append(arguments, coding);
+    if (ogg)
+      append(arguments, {"-output_ts_offset", fmt::format("{}", kClockStartSeconds + seconds)});
+    append(arguments, {"-f", "mpegts", output_name(renumbered)});
+    const std::string messages = ffmpeg(arguments).messages;
+    if (ogg) {
+      damaged |=
+          messages.find("[error]") != std::string::npos || read_framing(take, own.format, 0).torn;
+      seconds += read_length(renumbered);
+    }
     copy_bytes(File(renumbered, O_RDONLY), 0, fs::file_size(renumbered), joined);
     begin = end;
   }
   fs::remove(take);
   fs::remove(renumbered);
-  return all;
+  return JoinedTakes{all, damaged};
 }
 
 std::runtime_error several_takes(std::string_view difference) {

@@ -2,7 +2,8 @@
 
 #include "adapters/ingest/survey.h"
 
-// MPEG-TS takes, end to end, whose streams have different numbers. FFmpeg sees them as tracks.
+// Takes, end to end, that FFmpeg does not follow: of Ogg video, and of MPEG-TS with different
+// stream numbers.
 
 namespace convoy::media {
 
@@ -13,11 +14,16 @@ struct PacketPlace {
   bool picture = false;
 };
 
-// A copy in `scratch`, in which every take has the same numbers. Nothing if that is so already.
-// Throws if the takes have different kinds of tracks.
-std::optional<std::filesystem::path> renumber_takes(const std::filesystem::path& file,
-                                                    std::vector<PacketPlace> packets,
-                                                    const std::filesystem::path& scratch);
+struct JoinedTakes {
+  std::filesystem::path file;
+  bool damaged = false;
+};
+
+// A copy in `scratch` that FFmpeg reads as one. Nothing if the file needs none. Throws if the takes
+// have different kinds of tracks.
+std::optional<JoinedTakes> join_takes(const std::filesystem::path& file, const Headers& headers,
+                                      const std::vector<PacketPlace>& packets,
+                                      const std::filesystem::path& scratch);
 
 // The refusal of takes that cannot be joined, which differ in this way.
 std::runtime_error several_takes(std::string_view difference);

@@ -15,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxTitleBytes = 300;
 constexpr std::size_t kMaxCourseBytes = 128;
 constexpr std::size_t kMaxLanguageBytes = 35;
 
@@ -88,10 +87,14 @@ std::string checked_language(const std::string& tag) {
       fmt::format("a language is a tag such as en or pt-BR, not {:?}", valid_part(tag)));
 }
 
-std::string title_for(const fs::path& file) {
-  std::string title = valid_part(file.stem().string());
+std::string as_title(std::string_view text) {
+  std::string title = valid_part(text.substr(0, kMaxTitleBytes));
   std::ranges::replace_if(title, boost::is_cntrl(), ' ');
-  boost::trim(title);
+  return boost::trim_copy(title);
+}
+
+std::string title_for(const fs::path& file) {
+  const std::string title = as_title(file.stem().string());
   return title.empty() ? "Untitled" : title;
 }
 

@@ -7,6 +7,8 @@
 
 namespace convoy::media {
 
+inline constexpr std::size_t kMaxTitleBytes = 300;
+
 bool is_utf8(std::string_view text);
 
 class NotUtf8 : public std::runtime_error {
@@ -23,6 +25,8 @@ std::string checked_title(std::string title);
 std::string checked_course(std::string course);
 std::string checked_language(const std::string& tag);
 
+// As much of any bytes as a title can hold.
+std::string as_title(std::string_view text);
 // From a file's name, which may hold anything.
 std::string title_for(const std::filesystem::path& file);
 

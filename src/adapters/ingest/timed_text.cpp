@@ -4,8 +4,10 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/ttml.h"
 #include "base/core/file.h"
 
 // A sample is a length, that much UTF-8, and then boxes. Numbers are big-endian.
@@ -103,6 +105,7 @@ std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
     warnings.push_back(fmt::format(
         "it was cut in several places, so subtitle track {} may be out of step", track.number));
   }
+  if (fs::file_size(samples) > kMaxCaptionBytes) throw std::runtime_error("it is too long");
   for (ListedPacket& packet : packets) packet.shown_at -= source.start_seconds;
   // Samples follow each other with no gap. In a file of fragments FFmpeg gives them no length.
   for (std::size_t next = 1; next < packets.size(); ++next) {
@@ -114,19 +117,42 @@ std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
 
 }  // namespace
 
+// Each sample is a document, with times from the start of the track. A cue that lasts into the
+// next sample is repeated there.
+Cues read_ttml_track(const Source& source, const Track& track, const fs::path& scratch,
+                     Warnings& warnings) {
+  const fs::path samples = scratch / "samples";
+  const std::vector<ListedPacket> packets = copy_samples(source, track, samples, warnings);
+  const std::string bytes = read_file(samples);
+  std::string_view rest = bytes;
+  const std::int64_t shift_ms = packets.empty() ? 0 : std::llround(packets[0].shown_at * 1000);
+  std::set<std::tuple<std::int64_t, std::int64_t, std::string>> seen;
+  Cues cues;
+  for (const ListedPacket& packet : packets) {
+    for (Cue& cue : parse_ttml(std::string(take(rest, packet.bytes)))) {
+      if (!seen.emplace(cue.begin_ms, cue.end_ms, cue.text).second) continue;
+      cues.push_back({std::max<std::int64_t>(cue.begin_ms + shift_ms, 0),
+                      std::max<std::int64_t>(cue.end_ms + shift_ms, 0), std::move(cue.text)});
+    }
+  }
+  return cues;
+}
+
 Cues read_timed_text(const Source& source, const Track& track, const fs::path& scratch,
                      Warnings& warnings) {
   const fs::path samples = scratch / "samples";
   const std::vector<ListedPacket> packets = copy_samples(source, track, samples, warnings);
-  if (fs::file_size(samples) > kMaxCaptionBytes) throw std::runtime_error("it is too long");
   const std::string bytes = read_file(samples);
   std::string_view rest = bytes;
   Cues cues;
   Spans unreadable;
   std::string reason;
   // A track's stated length leaves out what its edit cuts off, and may leave out a late start.
-  const double cut_at = std::max(track.seconds.value_or(HUGE_VAL),
-                                 static_cast<double>(source.frames) / kFramesPerSecond);
+  // In a file of fragments it is only that of the first.
+  const double cut_at = is_mp4_in_fragments(source.file)
+                            ? HUGE_VAL
+                            : std::max(track.seconds.value_or(HUGE_VAL),
+                                       static_cast<double>(source.frames) / kFramesPerSecond);
   for (const ListedPacket& packet : packets) {
     const std::string_view sample = take(rest, packet.bytes);
     // An edit may have cut out the beginning, or the end.

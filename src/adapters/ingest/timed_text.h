@@ -10,4 +10,8 @@ namespace convoy::media {
 Cues read_timed_text(const Source& source, const Track& track, const std::filesystem::path& scratch,
                      Warnings& warnings);
 
+// The same for a track of TTML, but it throws at any fault.
+Cues read_ttml_track(const Source& source, const Track& track, const std::filesystem::path& scratch,
+                     Warnings& warnings);
+
 }  // namespace convoy::media

@@ -5,14 +5,13 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace convoy::media {
 namespace {
 
 // Packets this near count as one span: their times are rounded, and their lengths often guessed.
 constexpr double kSeam = 0.1;
-// Pictures that a recorder got at once share a time too.
-constexpr double kLongestBurst = 0.3;
 
 void extend(Spans& spans, const Span& span) {
   if (!spans.empty() && std::abs(span.begin - spans.back().end) < kSeam) {
@@ -78,20 +77,15 @@ void Timeline::read_line(std::string_view line) {
   const Span span{std::max(begin, 0.0), begin + packet->length};
   if (packet->key && !stream.first_key) stream.first_key = span.begin;
   if (span.end <= 0 || packet->discarded) return;
-  // VP8 gives a hidden frame a packet of its own, with the time of a shown one.
-  const int packets_for_a_time = listing_.codec(packet->stream) == "vp8" ? 2 : 1;
   if (packet->decoded_at > stream.latest) {
-    stream.packets_at_latest = 0;
-    stream.repeating = 0;
-    ++stream.times;
+    if (stream.piling) stream.piles.back().next = span.begin;
+    stream.piling = false;
+  } else {
+    if (!std::exchange(stream.piling, true)) stream.piles.push_back({.time = span.begin});
+    ++stream.piles.back().hidden;
+    stream.piles.back().seconds += packet->length;
   }
-  if (++stream.packets_at_latest > packets_for_a_time) stream.repeating += packet->length;
-  if (stream.repeating > kLongestBurst) {
-    // A capture that stores only changes shows a picture for longer than its packet says.
-    const double since = stream.spans.empty() ? stream.latest : stream.spans.front().begin;
-    stream.overlap +=
-        std::max(packet->length, (stream.latest - since) / std::max(stream.times, 1.0));
-  }
+  ++stream.packets;
   stream.latest = packet->decoded_at;
   stream.content += packet->length;
   extend(stream.spans, span);
@@ -114,8 +108,12 @@ double Timeline::content(int stream) const {
   return streams_.contains(stream) ? streams_.at(stream).content : 0;
 }
 
-double Timeline::overlap(int stream) const {
-  return streams_.contains(stream) ? streams_.at(stream).overlap : 0;
+std::size_t Timeline::packets(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).packets : 0;
+}
+
+std::vector<Pile> Timeline::piles(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).piles : std::vector<Pile>{};
 }
 
 }  // namespace convoy::media

@@ -31,6 +31,14 @@ std::string describe_spans(const Spans& spans);
 // Such as "4:05" or "1:04:05".
 std::string clock_text(double seconds);
 
+// Packets that have the time of the one before them.
+struct Pile {
+  double time = 0;
+  double next = std::numeric_limits<double>::infinity();  // The time of the packet after them.
+  std::size_t hidden = 0;                                 // How many they are.
+  double seconds = 0;                                     // The sum of their lengths.
+};
+
 // When each stream of a file has something, read from the lines of FFmpeg's `framecrc` format.
 class Timeline {
  public:
@@ -42,8 +50,8 @@ class Timeline {
   Spans spans(int stream) const;
   // The same, with no more of each packet than its beginning.
   Spans beginnings(int stream) const;
-  // How much of the stream came with a time that an earlier packet had used, but for short bursts.
-  double overlap(int stream) const;
+  std::vector<Pile> piles(int stream) const;
+  std::size_t packets(int stream) const;
   // The sum of its packets' lengths.
   double content(int stream) const;
   // The time of its first packet that decodes alone, or 0.
@@ -54,10 +62,9 @@ class Timeline {
     Spans spans;
     Spans beginnings;
     double latest = std::numeric_limits<double>::lowest();
-    std::int64_t packets_at_latest = 0;
-    double overlap = 0;
-    double times = 0;      // How many packets had a time of their own.
-    double repeating = 0;  // The length of those since the last that did.
+    std::vector<Pile> piles;
+    bool piling = false;
+    std::size_t packets = 0;
     double content = 0;
     std::optional<double> first_key;
   };

@@ -110,15 +110,16 @@ Loudness loudness_of(const fs::path& file, const Track& track) {
 
 Headers read_headers(const fs::path& file) {
   std::string text;
-  const ProgramResult result = ffprobe(
-      file,
-      {"-of", "json", "-show_entries",
-       "format=format_name,start_time,duration:stream=index,codec_type,codec_name,duration,width,"
-       "height,sample_aspect_ratio,channels,channel_layout,color_space,color_transfer,"
-       "color_primaries,field_order:"
-       "stream_tags=language:stream_side_data=rotation:"
-       "stream_disposition=attached_pic,default"},
-      [&](std::string_view line) { text += line; });
+  const ProgramResult result =
+      ffprobe(file,
+              {"-of", "json", "-show_entries",
+               "format=format_name,start_time,duration:stream=index,codec_type,codec_name,codec_"
+               "tag_string,duration,width,"
+               "height,sample_aspect_ratio,channels,channel_layout,color_space,color_transfer,"
+               "color_primaries,field_order:"
+               "stream_tags=language:stream_side_data=rotation:"
+               "stream_disposition=attached_pic,default:chapter=start_time:chapter_tags"},
+              [&](std::string_view line) { text += line; });
   const json fields = json::parse(text);
   const json& format = fields.at("format");
   Headers headers{.format = format.at("format_name")};
@@ -143,6 +144,19 @@ Headers read_headers(const fs::path& file) {
     if (type == "audio" && stream.value("channels", 0) == 0) headers.unheard_track = true;
     if (type == "audio" && stream.value("channels", 0) > 0) add(headers.sounds);
     if (type == "subtitle") add(headers.subtitles);
+    // FFmpeg takes an MP4 file's tracks of TTML and WebVTT for data.
+    const std::string tag = stream.value("codec_tag_string", "");
+    if (type == "data" && (tag == "stpp" || tag == "dfxp" || tag == "wvtt" || tag == "c708")) {
+      add(headers.subtitles);
+      headers.subtitles.back().codec = tag;
+    }
+  }
+  // In MP3 they count from the first sample.
+  const double origin = headers.format == "mp3" ? headers.start_seconds : 0;
+  for (const json& chapter : fields.value("chapters", json::array())) {
+    headers.chapters.push_back(
+        {origin + number_after(chapter.value("start_time", ""), "").value_or(0),
+         chapter.value("tags", json::object()).value("title", "")});
   }
   return headers;
 }
@@ -187,12 +201,18 @@ Arguments sound_options(const Track& sound) {
 }
 
 Arguments decoded_sound_options(const Track& sound) {
-  Arguments arguments = sound_options(sound);
+  const std::string lower = fmt::format("volume=-{}dB:precision=float", kHeadroomDecibels);
+  Arguments arguments{"-map", fmt::format("0:{}", sound.stream), "-af",
+                      sound.mix.empty() ? lower : sound.mix + "," + lower};
   append(arguments, {"-ar", "48000", "-ac", "2"});
   // A recorder's fourth input of six passes for the bass channel, which a mix would leave out.
-  append(arguments, {"-lfe_mix_level", "0.7", "-sample_fmt", "s16"});
+  append(arguments, {"-lfe_mix_level", "0.7", "-sample_fmt", "s32"});
   append(arguments, {"-c:a", "flac", "-compression_level", "0", "-frame_size", "480"});
   return arguments;
+}
+
+std::string restored_level() {
+  return fmt::format("volume={}dB:precision=float", kHeadroomDecibels);
 }
 
 }  // namespace convoy::media

@@ -35,6 +35,12 @@ struct Track {
   std::string primaries;
 };
 
+// Where a chapter begins, on the file's own clock.
+struct Mark {
+  double seconds = 0;
+  std::string title;
+};
+
 struct Headers {
   std::string format;
   // Only a length that the file records, not one that FFmpeg estimates.
@@ -45,6 +51,7 @@ struct Headers {
   std::vector<Track> pictures;  // Cover art is none.
   std::vector<Track> sounds;
   std::vector<Track> subtitles;
+  std::vector<Mark> chapters;
 };
 
 // All throw with a reason for the operator.
@@ -72,7 +79,11 @@ int changes_of_format(const std::filesystem::path& file, const Track& sound);
 
 // For an output of FFmpeg's: the track, in channels that it can mix.
 std::vector<std::string> sound_options(const Track& sound);
-// For an output of FFmpeg's: the track as FLAC, in stereo at 48 kHz.
+// Sound in floating point may go above full scale. This is 8 of FLAC's 24 bits.
+inline constexpr int kHeadroomDecibels = 48;
+// For an output of FFmpeg's: the track as FLAC, in stereo at 48 kHz, quieter by that much.
 std::vector<std::string> decoded_sound_options(const Track& sound);
+// The filter that gives such sound its own level again.
+std::string restored_level();
 
 }  // namespace convoy::media

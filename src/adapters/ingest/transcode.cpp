@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "adapters/ingest/sound.h"
+#include "adapters/ingest/takes.h"
 
 namespace convoy::media {
 namespace {
@@ -54,8 +55,9 @@ Colours colours_of(const Track& track) {
   return {from + to_709};
 }
 
-// Its outputs are [seen], every decoded picture, and [rung0], [rung1]... FFmpeg has applied any
-// rotation. A picture whose shape changes is fitted between black bars.
+// Its outputs are [seen], every decoded picture, [captioned], those with closed captions, and
+// [rung0], [rung1]... FFmpeg has applied any rotation. A picture whose shape changes is fitted
+// between black bars.
 std::string picture_graph(const Source& source, const std::vector<Rung>& ladder) {
   const Track& track = *source.picture;
   const Size canvas =
@@ -68,7 +70,8 @@ std::string picture_graph(const Source& source, const std::vector<Rung>& ladder)
           : fmt::format("[late];color=black:s={}x{}:r={}[black];[black][late]overlay", canvas.width,
                         canvas.height, kFramesPerSecond);
   std::string graph = fmt::format(
-      "[0:{0}]split[all][count];[count]crop=2:2:0:0:exact=1[seen];"
+      "[0:{0}]split[all][count];[count]crop=2:2:0:0:exact=1,split[seen][marked];"
+      "[marked]sidedata=select:A53_CC,scale=16:16,format=yuv420p[captioned];"
       "[all]{2}fps={1}:eof_action=pass,"
       "scale=w='max(2,2*round(min({3},{4}*dar+1)/2-0.01))':"
       "h='max(2,2*round(min({4},{3}/dar+1)/2-0.01))':eval=frame:flags=bicubic{5},"
@@ -96,7 +99,8 @@ Arguments picture_outputs(const Source& source, const std::vector<Rung>& ladder,
         key_interval, ladder[rung].ceiling_kbit_s, colours_of(*source.picture).result);
     append(arguments, {"-map", fmt::format("[rung{}]", rung), "-fps_mode", "cfr", "-r",
                        std::to_string(kFramesPerSecond)});
-    append(arguments, {"-c:v", "libx264", "-preset", "veryfast", "-x264-params", x264});
+    append(arguments,
+           {"-c:v", "libx264", "-preset", "veryfast", "-x264-params", x264, "-a53cc", "0"});
     append(arguments, {"-threads", std::to_string(source.threads)});
     append(arguments, {"-f", "h264", output_name(files.pictures[rung])});
   }
@@ -119,6 +123,26 @@ void warn_of_crowded_sound(const Timeline& decoded, Warnings& warnings) {
       fmt::format("it has more sound than its clock has time for, so {:.0f} s are dropped; check "
                   "it by listening",
                   excess));
+}
+
+// Of the pictures that share a time, one is shown. A few are a recorder's burst if the next soon
+// follows. Otherwise they may be a second take, which a copying program had no other times for.
+void report_hidden_pictures(const Timeline& decoded, Warnings& warnings) {
+  constexpr std::size_t kLongestBurst = 8;
+  Spans places;
+  std::size_t hidden = 0;
+  for (const Pile& pile : decoded.piles(0)) {
+    if (pile.hidden <= kLongestBurst && pile.next - pile.time < kNoticedLossSeconds) continue;
+    if (pile.hidden > 1 && 3 * pile.hidden >= decoded.packets(0)) {
+      throw several_takes("its own clock");
+    }
+    places.push_back({pile.time, pile.time});
+    hidden += pile.hidden;
+  }
+  if (hidden == 0) return;
+  warnings.push_back(
+      fmt::format("its pictures share a time {}, which hides {} of them; they may be another take",
+                  describe_spans(places), hidden));
 }
 
 // Of the time that transcode() takes, as measured: encoding sound takes about as long as pictures
@@ -182,6 +206,10 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     append(arguments, picture_outputs(source, ladder, key_interval, files));
     append(arguments, {"-map", "[seen]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
     append(arguments, {"-c:v", "wrapped_avframe", "-f", "framecrc", output_name(picture_times)});
+    append(arguments,
+           {"-map", "[captioned]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
+    append(arguments, {"-c:v", "libx264", "-preset", "ultrafast", "-threads", "1"});
+    append(arguments, {"-f", "matroska", output_name(folder / kClosedCaptionsFile)});
   }
   if (source.sound) {
     // Every packet keeps its time. FFmpeg starts its filters afresh when the sound changes format,
@@ -200,10 +228,11 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     const int stream = source.picture->stream;
     damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
                boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
-    explained |=
-        report_loss("picture", source.picture_beginnings,
-                    held_like(timeline_in(picture_times).spans(0), source.picture_beginnings),
-                    warnings, source.picture_spans.empty() ? 0 : source.picture_spans.back().end);
+    const Timeline decoded = timeline_in(picture_times);
+    report_hidden_pictures(decoded, warnings);
+    explained |= report_loss("picture", source.picture_beginnings,
+                             held_like(decoded.spans(0), source.picture_beginnings), warnings,
+                             source.picture_spans.empty() ? 0 : source.picture_spans.back().end);
   }
   if (source.sound) {
     const Timeline decoded = timeline_in(sound_times);

@@ -7,6 +7,10 @@
 
 namespace convoy::media {
 
+// In the folder, if there is a picture: tiny copies of those that carry closed captions, at their
+// times. The renditions drop and repeat pictures, so they cannot carry them.
+inline constexpr const char* kClosedCaptionsFile = "closed-captions.mkv";
+
 // Each file has exactly one packet for each of the lecture's frames.
 struct Transcoded {
   std::vector<std::filesystem::path> pictures;  // H.264, Annex B. One for each rung.

@@ -37,6 +37,10 @@ json describe(const Lecture& lecture) {
   json tracks = json::array();
   for (const CaptionTrack& track : lecture.captions)
     tracks.push_back({{"language", track.language}});
+  json chapters = json::array();
+  for (const Chapter& chapter : lecture.chapters) {
+    chapters.push_back({{"frame", chapter.frame}, {"title", chapter.title}});
+  }
   return {{"id", lecture.id},
           {"title", lecture.title},
           {"course", lecture.courses.empty() ? json() : json(lecture.courses.front())},
@@ -50,7 +54,8 @@ json describe(const Lecture& lecture) {
           {"renditions", has_picture ? renditions_of(recording) : json::array()},
           {"sound", recording.sound ? sound : json()},
           {"captions", tracks.empty() ? json() : tracks.front()},
-          {"caption_tracks", tracks}};
+          {"caption_tracks", tracks},
+          {"chapters", chapters}};
 }
 
 std::string time_text(std::int64_t unix_seconds) {

@@ -15,8 +15,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredRendition, prefix, salt, b
                                                 largest_frame_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, frames, key_interval, sound, renditions, poster_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionTrack, language, file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, frame, title)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
-                                                captions, sources, former_courses, edits)
+                                                captions, chapters, sources, former_courses, edits)
 
 namespace {
 

@@ -51,6 +51,13 @@ struct CaptionTrack {
   std::string file;
 };
 
+struct Chapter {
+  Frame frame = 0;    // Its first. It lasts until the next.
+  std::string title;  // It may be empty.
+
+  bool operator==(const Chapter&) const = default;
+};
+
 // A lecture's description (docs/library.md). The files that it names never change.
 struct Lecture {
   LectureId id = 0;  // 0 until it is published.
@@ -59,6 +66,7 @@ struct Lecture {
   std::int64_t release = 0;  // In seconds since 1970. Before then students cannot watch it.
   Recording recording;
   std::vector<CaptionTrack> captions;
+  std::vector<Chapter> chapters;  // In order.
   // So that no list undoes a change: the digest of each file that it has been made from, the
   // present one last, and the courses that it was taken out of.
   std::vector<std::string> sources;

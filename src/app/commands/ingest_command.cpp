@@ -21,12 +21,17 @@ struct Options {
   bool json = false;
 };
 
+void print_warnings(const ListRow& row, const Warnings& warnings) {
+  for (const std::string& warning : warnings) {
+    std::cerr << fmt::format("warning: line {}, {:?}: {}\n", row.line, row.request.file.string(),
+                             warning);
+  }
+}
+
 void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
   const char* status = kStatus.at(static_cast<std::size_t>(outcome.kind));
   const std::string file = row.request.file;
-  for (const std::string& warning : outcome.result.warnings) {
-    std::cerr << fmt::format("warning: line {}, {:?}: {}\n", row.line, file, warning);
-  }
+  print_warnings(row, outcome.result.warnings);
   const bool failed = outcome.kind == Kind::kFailed;
   if (failed) std::cerr << fmt::format("error: line {}, {:?}: {}\n", row.line, file, outcome.error);
   if (json) {
@@ -35,6 +40,7 @@ void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
                               ? nlohmann::json{{"id", outcome.result.lecture.id}}
                               : to_json(outcome.result);
     line.update({{"line", row.line}, {"file", file}, {"status", status}});
+    for (const std::string& warning : row.warnings) line["warnings"].push_back(warning);
     print_json(line);
   } else if (!failed) {
     const Lecture& lecture = outcome.result.lecture;
@@ -49,6 +55,7 @@ int add_list(const Storage& storage, const IngestRequest& defaults, const Option
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("the list {:?}: {}", options.list, error.what()));
   }
+  for (const ListRow& row : rows) print_warnings(row, row.warnings);
   std::cerr << fmt::format("Ingesting {} rows, up to {} at a time.\n", rows.size(),
                            options.run.jobs);
   // FFmpeg would size each of them, and its memory, for the whole machine.
@@ -90,6 +97,10 @@ Command::Action define_ingest(CLI::App& app) {
       ->needs(list);
   app.add_flag("--same-titles", options->run.same_titles,
                "Add new recordings even if lectures have their title, course and release")
+      ->needs(list);
+  app.add_flag("--vouch", options->run.vouch,
+               "State that the files of older releases' lectures have not been edited since. It is "
+               "needed once")
       ->needs(list);
   app.add_flag("--json", options->json, "Print each description and its warnings, not just the id");
   return [request, options, times, open_storage = add_storage_options(app)] {

@@ -1,5 +1,7 @@
 // Recordings as they come from real rooms: interrupted, joined, or wired wrongly.
 
+#include <numeric>
+
 #include "adapters/ingest/fixture.h"
 
 namespace convoy::media {
@@ -122,6 +124,28 @@ TEST_F(AwkwardRecordingTest, AVoiceOnAnyChannelIsHeardOrSaidToBeFaint) {
   add_warned(talk("faint.mp4", 3, "-af volume=-45dB"), "very quiet");
 }
 
+TEST_F(AwkwardRecordingTest, SoundAboveFullScaleIsBroughtDownAndOtherSoundKeepsItsLevel) {
+  // Of the first second's tone: its height, and its mean square as a share of a sine's.
+  const auto heard = [&](const std::string& name, const std::string& height) {
+    convert(make(name, "-f lavfi -i aevalsrc='" + height + "*sin(2*PI*300*t)':s=48000:d=24 -c:a " +
+                           (name.ends_with("wav") ? "pcm_f32le" : "libvorbis")));
+    const std::string bytes = read_file(
+        make("a.raw", "-ss 0.3 -t 0.5 -af pan=mono|c0=c0 -f f32le", scratch / "sound.mp4"));
+    std::vector<float> samples(bytes.size() / sizeof(float));
+    std::memcpy(samples.data(), bytes.data(), bytes.size());
+    const double peak = std::ranges::max(samples);
+    const double power = std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0);
+    EXPECT_NEAR(2 * power / samples.size() / peak / peak, 1, 0.1) << "it is clipped: " << height;
+    EXPECT_THAT(warnings, IsEmpty()) << height;
+    return peak;
+  };
+  EXPECT_NEAR(heard("a.wav", "4"), 1, 0.1);
+  EXPECT_NEAR(heard("a.ogg", "100"), 1, 0.1);
+  EXPECT_NEAR(heard("a.wav", "if(between(t,5.2,5.4),30,0.5)"), 0.5 * std::sqrt(0.5), 0.03);
+  convert(make("a.wav", "-f lavfi -i aevalsrc=30000*sin(2*PI*300*t):d=1 -c:a pcm_f32le"));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("clipped")));
+}
+
 TEST_F(AwkwardRecordingTest, ALostSignalKeepsItsTime) {
   convert(talk("a.ts", 24,
                "-c:v libx264 -af aselect='not(between(t,4,19))' -vf select='not(between(t,4,19))' "
@@ -164,8 +188,9 @@ TEST_F(AwkwardRecordingTest, AClockThatJumpsAheadLeavesNoFrozenStretch) {
 }
 
 TEST_F(AwkwardRecordingTest, TakesThatCannotBeJoinedAreRefusedAndNotHalved) {
-  for (const std::string kind : {"mkv", "mp4"}) {
-    const std::string take = read_file(talk("take." + kind, 6, "-c:a aac"));
+  for (const std::string kind : {"mkv", "mp4", "flac"}) {
+    const std::string take =
+        read_file(talk("take." + kind, 6, kind == "flac" ? "-vn" : "-c:a aac"));
     expect_refusal({.file = join("two." + kind, take, take)}, "end to end");
   }
 }
@@ -293,33 +318,33 @@ TEST_F(AwkwardRecordingTest, AChannelMayDieOverAHundredTimes) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("in 104 more places")));
 }
 
-TEST(Timeline, ScatteredRepeatsOfATimeAreNoSecondTake) {
-  Timeline timeline;
-  timeline.read_line("#tb 0: 1/1000");
-  const auto packet = [&](int ms) {
-    timeline.read_line(fmt::format("0, {0}, {0}, 40, 9, 0x0", ms));
+TEST_F(AwkwardRecordingTest, PicturesThatShareATimeAreABurstOrAreReported) {
+  const auto timed = [&](const std::string& frame) {
+    return make("a.mkv", "-f lavfi -i testsrc2=s=32x32:r=25:d=12 -c:v mjpeg -bsf:v setts=ts='40*" +
+                             frame + "'");
   };
-  for (int frame = 0; frame < 3000; ++frame) {
-    for (int copy = 0; copy < (frame % 10 == 0 ? 3 : 1); ++copy) packet(40 * frame);
-  }
-  EXPECT_EQ(timeline.overlap(0), 0);
-  for (int frame = 0; frame < 100; ++frame) packet(40 * 2999);
-  EXPECT_NEAR(timeline.overlap(0), 4, 0.4);
+  convert(timed("if(between(mod(N,10),1,2),N-mod(N,10),N)"));
+  EXPECT_THAT(warnings, IsEmpty());
+  convert(timed("min(N,297)"));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("from 0:11 to 0:12, which hides 2")));
+  convert(timed("if(lt(N,100),N,max(100,N-20))"));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("from 0:04 to 0:05, which hides 20")));
+  expect_refusal({.file = timed("min(N,199)")}, "end to end");
 }
 
-TEST(Timeline, HiddenFramesAmongLongPicturesAreNoSecondTake) {
-  Timeline timeline;
-  timeline.read_line("#tb 0: 1/1000");
-  timeline.read_line("#codec_id 0: vp8");
-  const auto packet = [&](int frame) {
-    timeline.read_line(fmt::format("0, {0}, {0}, 500, 9, 0x0, F=0x0", 500 * frame));
-  };
-  for (int frame = 0; frame < 300; ++frame) {
-    for (int copy = 0; copy < (frame % 10 == 5 ? 2 : 1); ++copy) packet(frame);
-  }
-  EXPECT_EQ(timeline.overlap(0), 0);
-  for (int frame = 0; frame < 10; ++frame) packet(299);
-  EXPECT_NEAR(timeline.overlap(0), 4.5, 0.1);
+TEST_F(AwkwardRecordingTest, TakesOfOggVideoFollowEachOther) {
+  const std::string first = read_file(talk("a.ogv", 3, "-bitexact"));
+  const std::string other = read_file(talk("b.ogv", 3, "-s 128x72 -ar 16000 -q:v 9"));
+  convert(join("three.ogv", first + other, first));
+  EXPECT_NEAR(seconds, 9, 0.2);
+  expect_in_step({2, 5, 8}, 0.2);
+  EXPECT_THAT(warnings, IsEmpty());
+  const std::string mute = read_file(talk("c.ogv", 3, "-an"));
+  convert(join("mute.ogv", mute, mute));
+  EXPECT_THAT(flashes, Pointwise(DoubleNear(0.1), Times{2, 5}));
+  convert(join("cut.ogv", first.substr(0, first.size() - 10), other));
+  EXPECT_THAT(warnings, Contains(HasSubstr("breaks off")));
+  expect_refusal({.file = join("unlike.ogv", first, mute)}, "end to end");
 }
 
 TEST_F(AwkwardRecordingTest, SlowPicturesWithHiddenFramesAreOneTake) {
@@ -329,9 +354,7 @@ TEST_F(AwkwardRecordingTest, SlowPicturesWithHiddenFramesAreOneTake) {
       (scratch / "passes").string();
   make("a.webm", encoder + " -pass 1");
   const fs::path file = make("a.webm", encoder + " -pass 2");
-  Warnings none;
-  EXPECT_NEAR(survey(file, {}, scratch, none).frames, 250 * kFramesPerSecond, kFramesPerSecond);
-  EXPECT_THAT(none, IsEmpty());
+  EXPECT_NEAR(add(file).recording.frames, 250 * kFramesPerSecond, kFramesPerSecond);
 }
 
 TEST_F(AwkwardRecordingTest, JoinedCapturesOfFewPicturesAndNoSoundAreRefused) {

@@ -144,6 +144,72 @@ TEST_F(CaptionsTest, FormatsThatFfmpegReadsKeepBackslashesAndBraces) {
   }
 }
 
+TEST_F(CaptionsTest, EveryFormatKeepsBracketsAndArrows) {
+  const std::string ass =
+      "[Script Info]\nScriptType: v4.00+\n\n[Events]\nFormat: Layer, Start, End, Style, Name, "
+      "MarginL, MarginR, MarginV, Effect, Text\nDialogue: 0,0:00:01.00,0:00:03.00,,,0,0,0,,@\n";
+  const std::vector<std::string> lines{"[Applause]", "[Ana] Is x < 3?", "[1] says 1 -> 2",
+                                       "1.5 --> 2.5", "10:30 -> 11:00 is the break"};
+  for (const std::string& form :
+       {"0:00:01.000,0:00:03.000\n@\n"s, "1\n00:00:01,000 --> 00:00:03,000\n@\n"s, ass,
+        "[ar:Ana]\n[00:01.00]@\n"s, "<SAMI><BODY><SYNC Start=1000><P>&nbsp;@\n</BODY></SAMI>"s}) {
+    for (const std::string& line : lines) {
+      write_file(scratch / "given", boost::replace_first_copy(form, "@", line));
+      const Cues cues = read_captions(scratch / "given", scratch);
+      ASSERT_EQ(cues.size(), 1) << form << line;
+      EXPECT_EQ(cues[0].text,
+                boost::replace_all_copy(boost::replace_all_copy(line, "<", "&lt;"), ">", "&gt;"))
+          << form;
+      EXPECT_GE(cues[0].end_ms, 3000) << form;
+    }
+  }
+}
+
+TEST_F(CaptionsTest, TtmlKeepsItsWordsLinesAndFaces) {
+  EXPECT_EQ(stored(R"(<?xml version="1.0" encoding="UTF-16"?>
+<t:tt xmlns:t="http://www.w3.org/ns/ttml" xmlns:s="http://www.w3.org/ns/ttml#styling"><t:head>
+<t:metadata>No cue</t:metadata><t:style xml:id="a" s:fontStyle="italic"/></t:head><t:body><t:div>
+  <t:p begin="1s" end="2s">
+    x &lt;b&gt; &amp;amp;
+    <t:span style="a">caf&#233;</t:span> <t:br/><t:br/>
+    <t:metadata>Unsaid</t:metadata><t:span begin="0.5s" s:fontWeight="bold">{\an8}</t:span>
+  </t:p>
+  <t:p begin="3s" end="4s" xml:space="preserve">One
+two</t:p></t:div></t:body></t:tt>)"),
+            "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nx &lt;b&gt; &amp;amp; <i>café</i>\n"
+            "<b>&#123;\\an8}</b>\n\n00:00:03.000 --> 00:00:04.000\nOne\ntwo\n");
+}
+
+std::string ttml(const std::string& root, const std::string& body) {
+  return fmt::format("<tt xmlns='http://www.w3.org/ns/ttml' {}><body>\n{}</body></tt>", root, body);
+}
+
+TEST_F(CaptionsTest, TtmlTellsTimeInManyWays) {
+  for (const std::string& text : {
+           ttml("",
+                "<p begin='00:00:01' dur='2000ms'>Café</p>"
+                "<p begin='4.59s' end='0.1m'>Second line</p>"),
+           ttml("ttp:frameRate='100'",
+                "<p begin='100f' end='00:00:03:00'>Café</p>"
+                "<p begin='00:00:04:59' end='6s'>Second line</p>"),
+           ttml("ttp:tickRate='1000'",
+                "<div begin='1000t'><p end='2000t'>Café</p></div><div><p>"
+                "<span begin='4590t' end='6s'>Second line</span></p></div>"),
+           ttml("",
+                "<div timeContainer='seq'><p begin='1s' dur='2s'>Café</p>"
+                "<p begin='1.59s' end='3s'>Second line</p></div>"),
+       }) {
+    EXPECT_EQ(stored(text), kClean) << text;
+  }
+}
+
+TEST_F(CaptionsTest, AnMp4FilesTrackOfTtmlBecomesCaptions) {
+  write_file(scratch / "a.vtt", kClean);
+  const Lecture lecture = add(make(
+      "a.mp4", "-f lavfi -i color=s=32x32:d=7 -c:s ttml -time_base:s 1:1000", scratch / "a.vtt"));
+  EXPECT_EQ(folder.read(lecture.id, lecture.captions.at(0).file), kClean);
+}
+
 TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"WEBVTT\n\n00:01.000 --> 00:02.000\nCaf\xE9\n", "line 4 is not UTF-8"},
@@ -152,6 +218,10 @@ TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
            {kClean + "\n00:07.000 - 00:09.000\nDash\n"s, "line 9: write a cue's times"},
            {kClean + "\n00:09.000 --> 00:08.000\nBackwards\n"s, "line 9: the cue ends before"},
            {kClean + "\n00:00:75.000 --> 00:00:80.000\nLate\n"s, "line 9: a time has more than 59"},
+           {ttml("", "<p begin='soon'>A</p>"), "line 2: write a time as"},
+           {ttml("", "<p begin='2s' end='1s'>A</p>"), "line 2: the cue ends before"},
+           {ttml("", "<p begin='2s'>R & D</p>"), "line 2: its XML is faulty"},
+           {ttml("", "<div xml:lang='en'/><div xml:lang='es'/>"), "give each a file"},
            {"WEBVTT\n\nNothing is timed.\n", "no cue"}}) {
     const std::string& given = text;
     EXPECT_THAT([&] { stored(given); }, ThrowsMessage<std::exception>(HasSubstr(message))) << text;

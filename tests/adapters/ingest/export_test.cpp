@@ -1,6 +1,7 @@
 #include "adapters/ingest/export.h"
 
 #include "adapters/ingest/fixture.h"
+#include "adapters/media/description.h"
 #include "adapters/media/syncs.h"
 
 namespace convoy::media {
@@ -39,6 +40,34 @@ TEST_F(ExportTest, HasEveryPictureTheSoundInStepAndTheCaptions) {
   EXPECT_NEAR(samples.size() / 8000.0, 3, 0.04);
   EXPECT_THAT(read_file(make("out.srt", "-map 0:s:1", file)),
               HasSubstr("00:00:01,000 --> 00:00:02,500\nif x < 3 & ñ"));
+}
+
+TEST_F(ExportTest, ChaptersAreKeptDescribedAndExported) {
+  write_file(scratch / "marks.txt",
+             ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/10\nSTART=0\nEND=12\ntitle=Añil \\= 1\\; \\#2\n"
+             "[CHAPTER]\nTIMEBASE=1/10\nSTART=12\nEND=30\ntitle=C:\\\\New <b>\n");
+  const std::vector<Chapter> chapters{{0, "Añil = 1; #2"}, {30, "C:\\New <b>"}};
+  Lecture lecture;
+  for (const char* name : {"a.mkv", "a.mp3", "a.opus", "a.mp4"}) {
+    lecture = folder.describe(add(make(name, "-f lavfi -i sine=d=3", scratch / "marks.txt")).id);
+    EXPECT_EQ(lecture.chapters, chapters) << name;
+  }
+  EXPECT_EQ(describe(lecture).at("chapters").at(1).dump(), R"({"frame":30,"title":"C:\\New <b>"})");
+  export_mp4(folder, lecture.id, file);
+  EXPECT_EQ(add(file).chapters, chapters);
+  EXPECT_THAT(amend(folder, lecture.id, {.title = "Edited"}).lecture.chapters, chapters);
+  EXPECT_THAT(amend(folder, lecture.id, {.file = make("b.wav", "-f lavfi -i sine=d=1")}).warnings,
+              ElementsAre(HasSubstr("chapters")));
+}
+
+TEST_F(ExportTest, AChapterMayBeginLateButNotAfterTheEnd) {
+  write_file(scratch / "marks.txt",
+             ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/1\nSTART=1\nEND=2\ntitle=Late\n"
+             "[CHAPTER]\nTIMEBASE=1/1\nSTART=9\nEND=10\ntitle=Never\n");
+  const Lecture lecture = add_warned(make("a.mka", "-f lavfi -i sine=d=2", scratch / "marks.txt"),
+                                     "1 of its 2 chapters");
+  export_mp4(folder, lecture.id, file);
+  EXPECT_THAT(add(file).chapters, ElementsAre(Chapter{0, ""}, Chapter{25, "Late"}));
 }
 
 TEST_F(ExportTest, KeepsTheTimeOfACaptionAfterALongSilence) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "adapters/ingest/bulk.h"
 #include "adapters/ingest/fixture.h"
 #include "adapters/media/description.h"
@@ -19,12 +17,13 @@ class LectureListTest : public IngestTest {
     return read_lecture_list(scratch / "list.csv", {}, form);
   }
 
-  Kinds run(const std::string& text, bool same_titles = false) {
+  Kinds run(const std::string& text, ListOptions options = {}) {
+    options.jobs = 4;
     Kinds kinds;
     warnings.clear();
     const auto rows = read(text);
     kinds.resize(rows.size());
-    ingest_list(folder, rows, {4, same_titles}, [&](const ListRow& row, const RowOutcome& outcome) {
+    ingest_list(folder, rows, options, [&](const ListRow& row, const RowOutcome& outcome) {
       kinds.at(&row - rows.data()) = outcome.kind;
       if (outcome.kind == Kind::kFailed) error = outcome.error;
       warnings.insert(warnings.end(), outcome.result.warnings.begin(),
@@ -141,7 +140,7 @@ TEST_F(LectureListTest, NoRunBringsBackWhatWasRemovedOrReplaced) {
   EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kRemoved}));
   EXPECT_THAT(folder.list(), ElementsAre(100'000));
   record("one.wav", 600);
-  EXPECT_EQ(run(list, true), (Kinds{Kind::kAdded, Kind::kRemoved}));
+  EXPECT_EQ(run(list, {.same_titles = true}), (Kinds{Kind::kAdded, Kind::kRemoved}));
   folder.remove(100'000);
   for (const int pitch : {300, 500}) {
     record("one.wav", pitch);
@@ -213,57 +212,62 @@ TEST_F(LectureListTest, RecordingsThatDifferInOneByteAreTwo) {
   EXPECT_THAT(error, HasSubstr("convoy lectures replace 100001"));
 }
 
-TEST_F(LectureListTest, ALectureKnownOnlyBySamplesIsPresentButNotShared) {
-  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
-  bytes[100'000] ^= 1;
-  write_file(scratch / "b.wav", bytes);
-  run("file,course\na.wav,STAFF");
-  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
-    std::string& digest = lecture.sources.at(0);
-    digest.resize(digest.find('-') + 17);
-  });
-  EXPECT_EQ(run("file,course\na.wav,STAFF"), Kinds{Kind::kPresent});
-  EXPECT_EQ(run("file,course\nb.wav,STUDENTS"), Kinds{Kind::kFailed});
-  EXPECT_EQ(run("file,course\na.wav,STAFF\nb.wav,STAFF"), (Kinds{Kind::kFailed, Kind::kFailed}));
-  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("STAFF"));
-}
-
-// The lecture has only samples of a.wav, and the file has since been edited where they miss it.
-class EditedOlderLecture : public LectureListTest {
+// The lecture has only samples of a.wav, and b.wav differs from that where they miss it.
+class OlderLecture : public LectureListTest {
  protected:
-  EditedOlderLecture() {
+  OlderLecture() {
     std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=4:r=192000 -ac 4"));
     run(list);
     folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
       std::string& digest = lecture.sources.at(0);
       digest.resize(digest.find('-') + 17);
     });
-    recorded = fs::last_write_time(file);
     bytes[100'000] ^= 1;
-    write_file(file, bytes);
+    write_file(scratch / "b.wav", bytes);
   }
 
-  const std::string list = "file,course\na.wav,STAFF";
-  const fs::path file = scratch / "a.wav";
-  fs::file_time_type recorded;
+  const std::string list = "file,title,course\na.wav,A,STAFF";
 };
 
-TEST_F(EditedOlderLecture, ItsRowFailsUntilTheLectureIsReplaced) {
+TEST_F(OlderLecture, AnEditThatKeepsItsFilesSamplesAndTimeFailsItsRowUntilItIsReplaced) {
+  fs::last_write_time(scratch / "b.wav", fs::last_write_time(scratch / "a.wav"));
+  fs::rename(scratch / "b.wav", scratch / "a.wav");
   EXPECT_EQ(run(list), Kinds{Kind::kFailed});
   EXPECT_THAT(error, HasSubstr("convoy lectures replace 100000"));
-  amend(folder, 100'000, {.file = file});
-  fs::last_write_time(file, fs::file_time_type::clock::now() + std::chrono::hours(1));
+  amend(folder, 100'000, {.file = scratch / "a.wav"});
   EXPECT_EQ(run(list), Kinds{Kind::kPresent});
   EXPECT_THAT(folder.list(), ElementsAre(100'000));
 }
 
-using KnownBug = EditedOlderLecture;
+TEST_F(OlderLecture, IsPresentOrSharedOnlyOnceItsFileIsVouchedFor) {
+  EXPECT_EQ(run(list), Kinds{Kind::kFailed});
+  EXPECT_THAT(error, HasSubstr("--vouch"));
+  EXPECT_EQ(run("file,course\nb.wav,STUDENTS"), Kinds{Kind::kFailed});
+  EXPECT_EQ(run("file,course\na.wav,STAFF\nb.wav,STAFF", {.vouch = true}),
+            (Kinds{Kind::kFailed, Kind::kFailed}));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("STAFF"));
+  EXPECT_EQ(run(list, {.vouch = true}), Kinds{Kind::kPresent});
+  EXPECT_EQ(run(list + "\na.wav,A,TUTORS"), (Kinds{Kind::kPresent, Kind::kShared}));
+  EXPECT_EQ(run("file,title,course\nb.wav,A,STAFF", {.vouch = true}), Kinds{Kind::kFailed});
+}
 
-TEST_F(KnownBug, AnEditThatKeepsTheSamplesAndTimeOfAnOlderLecturesFileGoesUnnoticed) {
-  fs::last_write_time(file, recorded);
-  const Kinds kinds = run(list);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kinds, Kinds{Kind::kPresent}) << "it passes for the old one",
-                          "it passes for the old one");
+TEST_F(OlderLecture, IsNotSharedOnAWordIfItHasHadSeveralRecordings) {
+  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
+    lecture.sources.insert(lecture.sources.begin(), "9-0123456789abcdef");
+  });
+  EXPECT_EQ(run(list + "\na.wav,A,TUTORS", {.vouch = true}),
+            (Kinds{Kind::kPresent, Kind::kFailed}));
+}
+
+TEST_F(LectureListTest, ACourseThatASpreadsheetRewroteOrLeftEmptyIsPointedOut) {
+  write_file(scratch / "a", "");
+  const auto rows = read("file;course\na;17.0\na;17,00\na;1.2E+11\na;\na;17\na;6.001");
+  for (const int row : {0, 1, 2}) {
+    EXPECT_THAT(rows.at(row).warnings, ElementsAre(HasSubstr("spreadsheet"))) << row;
+  }
+  EXPECT_THAT(rows.at(3).warnings, ElementsAre(HasSubstr("no course")));
+  for (const int row : {4, 5}) EXPECT_THAT(rows.at(row).warnings, ElementsAre()) << row;
+  EXPECT_THAT(read("file,course\na,").at(0).warnings, ElementsAre());
 }
 
 TEST_F(LectureListTest, AListThatAnOlderReleaseRanAddsNothing) {

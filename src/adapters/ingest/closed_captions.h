@@ -1,0 +1,17 @@
+#pragma once
+
+#include "adapters/ingest/captions.h"
+
+// The captions that television carries within its pictures: CEA-608 and CEA-708.
+
+namespace convoy::media {
+
+struct CaptionService {
+  std::string name;
+  std::function<Cues()> read;  // Throws with a reason for the operator.
+};
+
+// Those that have words, in the pictures of a file that transcode() made. It works beside the file.
+std::vector<CaptionService> find_closed_captions(const std::filesystem::path& pictures);
+
+}  // namespace convoy::media

@@ -1,0 +1,59 @@
+#include <bit>
+
+#include "adapters/ingest/captions.h"
+#include "adapters/ingest/fixture.h"
+
+namespace convoy::media {
+namespace {
+
+using namespace std::string_literals;
+
+class ClosedCaptionsTest : public IngestTest {
+ protected:
+  // Four seconds, in which these pairs of bytes go out from 2 s, one to a picture.
+  fs::path captioned(char kind, const std::string& pairs) {
+    const std::string plain =
+        read_file(make("plain.h264", "-f lavfi -i testsrc2=s=32x32:r=30:d=4 -bf 0 -threads 1"));
+    std::string units;
+    std::size_t picture = 0;
+    for (std::size_t at = 0; at < plain.size(); ++at) {
+      if (plain.compare(at, 3, "\0\0\1"s) == 0 && (plain[at + 3] & 0x1B) == 1) {
+        const std::size_t pair = 2 * (picture++ - 60);
+        std::string data = pair < pairs.size() ? pairs.substr(pair, 2) : "\0\0"s;
+        for (char& byte : data) {
+          if (std::popcount(static_cast<unsigned char>(byte)) % 2 == 0) byte |= '\x80';
+        }
+        units += "\0\0\1\6\4\x0E\xB5\0\x31GA94\3\xC1\xFF"s + kind + data + "\xFF\x80";
+      }
+      units += plain[at];
+    }
+    write_file(scratch / "a.h264", units);
+    return make("a.mp4", "-c copy", scratch / "a.h264");
+  }
+
+  // Loads a caption, shows it at the ninth pair, and clears it at the fortieth.
+  const std::string words =
+      "\x14\x20\x14\x2E\x14\x72Good day\0\0\x14\x2F"s + std::string(60, '\0') + "\x14\x2C";
+};
+
+TEST_F(ClosedCaptionsTest, BecomeCaptionsInStep) {
+  const MediaFolder odd(scratch / "a b: 'c', [d];\\");
+  for (const char field : {'\xFC', '\xFD'}) {
+    const Ingested result = ingest(odd, {.file = captioned(field, words)});
+    EXPECT_THAT(result.warnings, ::testing::IsEmpty());
+    const Cues cues =
+        parse_captions(odd.read(result.lecture.id, result.lecture.captions.at(0).file));
+    ASSERT_EQ(cues.size(), 1);
+    EXPECT_EQ(cues[0].text, "Good day");
+    EXPECT_NEAR(cues[0].begin_ms, 2267, 70);
+    EXPECT_NEAR(cues[0].end_ms, 3300, 70);
+  }
+}
+
+TEST_F(ClosedCaptionsTest, PaddingIsNoneAndWhatCannotBeReadIsNamed) {
+  EXPECT_TRUE(add(captioned('\xFC', "")).captions.empty());
+  add_warned(captioned('\xFE', words), "CEA-708");
+}
+
+}  // namespace
+}  // namespace convoy::media
