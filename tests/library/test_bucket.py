@@ -4,7 +4,6 @@ import calendar
 import concurrent.futures
 import copy
 import json
-import os
 import re
 import shutil
 import signal
@@ -339,7 +338,7 @@ class BucketTest(unittest.TestCase):
                 self.assertEqual(self.cluster.run("lectures", "measure").stdout, "")
                 self.cluster.run("lectures", "edit", 100000, "--title", "Edited")
 
-    def test_a_file_that_is_newer_than_a_lecture_known_by_samples_fails_its_row(self):
+    def test_a_lecture_known_by_samples_is_present_once_its_file_is_vouched_for(self):
         source, old, rows = self.recording("talk", 140), self.folder / "old", self.folder / "list.csv"
         self.cluster.run("ingest", source, "--media", old)
         description = old / "lectures/100000/lecture.json"
@@ -347,10 +346,9 @@ class BucketTest(unittest.TestCase):
         rewrite(description, origin=samples, sources=[samples])
         self.cluster.run("lectures", "copy", old)
         rows.write_text(f"file\n{source.name}\n")
-        self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
-        os.utime(source, (time.time() + 5,) * 2)
         refusal = json.loads(self.cluster.run("ingest", "--list", rows, "--json", check=False).stdout)["error"]
-        subprocess.run([*re.search("`(touch .*) FILE`", refusal)[1].split(), source], check=True)
+        self.assertIn("--vouch", refusal)
+        self.assertEqual(self.cluster.json("ingest", "--list", rows, "--vouch")["status"], "present")
         self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
 
     def test_a_removal_that_fails_says_so_truly_and_leaves_the_lecture_to_share(self):

@@ -124,7 +124,7 @@ std::optional<JoinedTakes> join_takes(const fs::path& file, const Headers& heade
   // Each take of Ogg has its own tables for decoding, so its packets cannot be copied.
   const Arguments coding =
       ogg ? Arguments{"-c:v",  "libx264",  "-preset", "ultrafast",     "-crf",
-                      "10",    "-pix_fmt", "yuv444p", "-fps_mode",     "cfr",
+                      "10",    "-pix_fmt", "yuv444p", "-fps_mode",     "vfr",
                       "-c:a",  "aac",      "-b:a",    "256k",          "-ar",
                       "48000", "-ac",      "2",       "-mpegts_flags", "initial_discontinuity"}
           : Arguments{"-c", "copy", "-copyinkf"};

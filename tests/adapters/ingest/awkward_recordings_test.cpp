@@ -339,7 +339,7 @@ TEST_F(AwkwardRecordingTest, TakesOfOggVideoFollowEachOther) {
   EXPECT_NEAR(seconds, 9, 0.2);
   expect_in_step({2, 5, 8}, 0.2);
   EXPECT_THAT(warnings, IsEmpty());
-  const std::string mute = read_file(talk("c.ogv", 3, "-an"));
+  const std::string mute = read_file(talk("c.ogv", 3, "-an -vf noise=alls=9:allf=t"));
   convert(join("mute.ogv", mute, mute));
   EXPECT_THAT(flashes, Pointwise(DoubleNear(0.1), Times{2, 5}));
   convert(join("cut.ogv", first.substr(0, first.size() - 10), other));

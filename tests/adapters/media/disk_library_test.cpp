@@ -196,6 +196,7 @@ TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
   ASSERT_TRUE(eventually([&] { return library.catalogue()->lectures.size() == 2; }));
   auto expected = nlohmann::json::parse(read_file(scratch / "media" / "100000.json"));
   expected["courses"] = {"PHY-2"};
+  expected["chapters"] = nlohmann::json::array();
   for (const bool edited : {false, true}) {
     if (edited) folder.change(100'000, Storage::Draft(folder), [](Lecture&) {});
     EXPECT_EQ(describe(folder.describe(100'000)), expected);
@@ -228,6 +229,8 @@ TEST_F(DiskLibraryTest, OpensLecturesOfSeveralCoursesAndSourcesWhole) {
   for (const LectureId id : old.list()) {
     const Lecture lecture = old.describe(id);
     listed.push_back(describe(lecture));
+    EXPECT_TRUE(lecture.chapters.empty());
+    listed.back().erase("chapters");
     for (const std::string& file : lecture.files()) EXPECT_FALSE(old.read(id, file).empty());
     for (Frame first = 0; first < lecture.recording.frames; first += kBlockFrames) {
       const auto read = [&](const auto&... range) { return old.read(id, range...); };

@@ -90,7 +90,7 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
     "renditions": [
       {"id": 1, "codec": "avc1.64001f", "width": 32, "height": 36, "mean_kbit_s": 256, "peak_kbit_s": 288},
       {"id": 0, "codec": "avc1.64001f", "width": 64, "height": 36, "mean_kbit_s": 512, "peak_kbit_s": 576}],
-    "sound": null, "captions": {"language": "pt"},
+    "sound": null, "captions": {"language": "pt"}, "chapters": [],
     "caption_tracks": [{"language": "pt"}, {"language": "en-GB"}]})"_json);
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "en-GB"}}).content(), "WEBVTT en");
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "fr"}}).status, 404);
