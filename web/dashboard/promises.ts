@@ -28,14 +28,12 @@ function blindness(history: Moment[], status: Status): string | undefined {
   return seconds < WINDOW_SECONDS ? `this director knows only the last ${seconds} s` : undefined;
 }
 
-/** The kind of node without which nobody gets frames, if none of them serves. */
-function lacking({ nodes }: Status): string | undefined {
+/** Whether no edge or no stream server serves. The director's troubles say which. */
+function isOut({ nodes }: Status): boolean {
   const serves = (wanted: string): boolean =>
     nodes.some(({ role, state }) => role === wanted && ["up", "full", "draining"].includes(state));
   // A director that has only just begun has heard of nobody.
-  if (nodes.length === 0) return undefined;
-  if (!serves("stream")) return "no stream server is ready";
-  return serves("edge") ? undefined : "no edge is ready";
+  return nodes.length > 0 && !(serves("stream") && serves("edge"));
 }
 
 /** Sets the last minute against each promise. `status` is absent if the director does not answer. */
@@ -49,7 +47,7 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     return { promise, verdict: blind ? "unknown" : "fine", evidence: blind ?? evidence };
   };
   // Viewers who get nothing cause no late frame, and were interrupted only once.
-  const outage = status && lacking(status);
+  const outage = status && isOut(status) && "nobody can get frames";
   const starved =
     gain("unfed") > 0 ? `viewers were left without frames ${said("unfed")} times` : outage;
   const breaks = [

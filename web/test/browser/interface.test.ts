@@ -377,9 +377,9 @@ test("the catalogue keeps trying under an open lecture", async (t) => {
   await page.locator("#lectures").getByText("Networks").waitFor();
   await page.evaluate(`window.realFetch = fetch; fetch = () => Promise.reject(new TypeError()); 0`);
   await page.locator("#search").fill("net");
-  await page.getByText("Trying again soon").waitFor();
+  await page.locator("#message").getByText("Can’t reach").waitFor();
   await page.evaluate(`fetch = realFetch; 0`);
-  await page.getByText("Trying again soon").waitFor({ state: "detached" });
+  await page.locator("#message").getByText("Can’t reach").waitFor({ state: "detached" });
 });
 
 // Last, as the cluster does not get its edge back.
