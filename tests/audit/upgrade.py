@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a running cluster node by node, as CHANGELOG.md says, under the old release's players.
+"""Upgrades a running cluster as CHANGELOG.md says, under the old release's players.
 
 It fails if an acknowledged position is lost or playback suffers, and says how long saving stopped.
 It needs root, for a network namespace of its own.
@@ -159,6 +159,27 @@ def watch(cluster: Cluster, players: Path) -> "subprocess.Popen[bytes]":
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
 
+def upgrade_stores(cluster: Cluster) -> None:
+    """All at once, and killed at one moment after another of their first start."""
+    stores = cluster.roles["store"]
+    cluster.kill(*stores)
+    for moment in range(1, 12):
+        cluster.reap(*stores)
+        cluster.start(*stores)
+        time.sleep(moment / 100)
+        cluster.kill(*stores)
+    cluster.reap(*stores)
+    cluster.start(*stores)
+    cluster.await_ready(*stores)
+
+
+def require_refusal(cluster: Cluster, old: Path) -> None:
+    command: list[str | Path] = [old, "positions", "--config", cluster.config, "status"]
+    require(subprocess.run(command, check=False).returncode == 2, "an old command was served")
+    log = (cluster.folder / "store-1.log").read_text()
+    require("refused, as it runs Convoy 0.4.0" in log, "the log does not name the old release")
+
+
 def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
     stop, load, began = Event(), watch(cluster, players), time.monotonic()
     with ThreadPoolExecutor(8) as threads:
@@ -167,7 +188,8 @@ def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
         try:
             time.sleep(10)
             cluster.program = new
-            for role in ("store", "director", "edge", "stream"):
+            upgrade_stores(cluster)
+            for role in ("director", "edge", "stream"):
                 for node in cluster.roles[role]:
                     restart(cluster, node)
                     print(f"{time.monotonic() - began:5.1f} s: {node} is upgraded")
@@ -199,8 +221,11 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     require_all(cluster, positions)
     positions |= {key: 3 for key in before}
     save(cluster, positions)
-    operate(cluster, "restore", folder / "positions.backup")
-    require_all(cluster, positions | {(ERASED, 7): 0})
+    require_refusal(cluster, options.old)
+    operate(cluster, "backup", folder / "upgraded.backup")
+    for name in ("earlier.backup", "positions.backup"):
+        operate(cluster, "restore", folder / name)
+    require_all(cluster, positions | {(ERASED, 7): 0, (ERASED, 0): 0})
     if issuers:
         serve(cluster, OTHER_ISSUER)
         require_all(cluster, UNDER_OTHER_ISSUER)

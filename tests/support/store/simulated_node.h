@@ -31,9 +31,9 @@ class SimulatedStoreNode {
   Host& host() { return host_; }
   SimulatedDisk& disk() { return disk_; }
 
-  store::Day today = 0;
+  Day today = 0;
   std::uint64_t clock = 0;        // As an epoch. It stands still.
-  store::Day retention_days = 0;  // From the next start.
+  Day retention_days = 0;  // From the next start.
 
  private:
   World& world_;
