@@ -53,7 +53,7 @@ class OneFault : public ::testing::Test {
     store::Replica replica(host, disk,
                            {.self = "c0",
                             .first_layout = store::first_layout(cluster.shards),
-                            .retention = {0, [] { return store::Day{}; }}},
+                            .retention = {0, [] { return Day{}; }}},
                            7);
     host.add_actor(replica);
     cluster.world.run_for(3s);
