@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
 constexpr std::string_view kVersion = "3\n";  // 1 and 2 differ only in their values.
+constexpr std::uint64_t kFirstSeed = 3;  // It was 0 in those.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {
@@ -42,7 +43,7 @@ void require(bool done, std::string_view action) {
 
 }  // namespace
 
-BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)) {
+BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)), checksum_(kFirstSeed) {
   if (path_ != kStandardStream) {
     partial_path_ =
         fmt::format("{}.{:08x}.partial", require_unused(path_).string(), std::random_device()());
@@ -104,13 +105,13 @@ BackupFileReader::BackupFileReader(const fs::path& path)
 }
 
 void BackupFileReader::read_header() {
-  checksum_ = 0;
   for (const char expected : kMagic) {
     if (take(1)[0] != expected) refuse("is not a backup of positions");
   }
   const std::string version = take(kVersion.size());
   if (version != kVersion && version != "1\n" && version != "2\n")
     refuse("has a format that this version cannot read");
+  checksum_ = version == kVersion ? kFirstSeed : 0;
 }
 
 std::optional<std::string> BackupFileReader::next() {

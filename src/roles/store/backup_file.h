@@ -33,7 +33,7 @@ class BackupFileWriter {
   std::filesystem::path path_;
   std::filesystem::path partial_path_;
   std::optional<File> file_;  // Nothing for standard output.
-  std::uint64_t checksum_ = 0;
+  std::uint64_t checksum_;
 };
 
 class BackupFileReader {

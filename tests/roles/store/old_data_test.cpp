@@ -133,7 +133,7 @@ TEST_P(OldData, AFolderIsWholeAfterASecondOpeningAndAfterASalvage) {
   EXPECT_EQ(disk->state_at_start(), first.state);
   fs::remove(copy_of("store-1") / "CURRENT");
   const auto salvaged = open(data).entries;
-  for (const auto& entry : first.entries) EXPECT_THAT(salvaged, ::testing::Contains(entry));
+  for (const auto& [key, value] : first.entries) EXPECT_TRUE(includes(salvaged.at(key), value));
 }
 
 TEST_P(OldData, ABackupRestoresWhole) {

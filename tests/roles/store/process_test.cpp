@@ -109,6 +109,31 @@ TEST_F(StoreProcesses, AnErasureOutlastsAnOldDiskAndARestore) {
   EXPECT_THAT(positions({"erase", ""}), HasSubstr("1 to 256 bytes"));
 }
 
+TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
+  std::uint32_t prefix = 0;
+  std::ifstream(folder.path() / "ledger").read(reinterpret_cast<char*>(&prefix), sizeof prefix);
+  const std::string file = folder.path() / "backup";
+  const fs::path ledger = folder.path() / "erasures.ledger";
+  EXPECT_THAT(positions({"backup", file}), HasSubstr("exit 0"));
+  // As a write that failed leaves it, and then as an editor may.
+  std::ofstream(ledger, std::ios::app) << "erased 17";
+  for (const int number : {3, 4}) {
+    const std::string student = fmt::format("{:08x}-000000{}", prefix, number);
+    EXPECT_THAT(positions({"erase", student}), HasSubstr("exit 0: erased 5 positions"));
+    fs::resize_file(ledger, fs::file_size(ledger) - 1);
+  }
+  for (const std::string& name : founders) {
+    kill(name);
+    fs::remove_all(data(name));
+  }
+  cluster.start_all();
+  fs::rename(ledger, folder.path() / "elsewhere");
+  EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 2: convoy: this could bring back"));
+  EXPECT_THAT(positions({"restore", file, "--ledger", folder.path() / "elsewhere"}),
+              ::testing::AllOf(HasSubstr("restored 4990 positions"),
+                               HasSubstr("2 erased students, the last on 20")));
+}
+
 TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
   for (const char* words : {"positions export ada", "positions status", "token ada"}) {
     const std::string line = fmt::format(R"({} {} "$@" >/dev/full)", CONVOY_PROGRAM, words);
