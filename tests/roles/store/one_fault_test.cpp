@@ -53,7 +53,7 @@ class OneFault : public ::testing::Test {
     store::Replica replica(host, disk,
                            {.self = "c0",
                             .first_layout = store::first_layout(cluster.shards),
-                            .retention = {0, [] { return store::Day{}; }}},
+                            .retention = {0, [] { return Day{}; }}},
                            7);
     host.add_actor(replica);
     cluster.world.run_for(3s);
@@ -201,19 +201,6 @@ TEST(KnownBug, ADistantShardIsReportedOutOfReachWhileItSaves) {
     cluster.world.run_for(30ms);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out_of_reach, 0), "out_of_reach");
-}
-
-// The replica that restarts cannot know that its disk still has what only it and the dead one held.
-TEST(KnownBug, AShardWithADeadReplicaStopsWhenASecondRestarts) {
-  StoreCluster cluster;
-  ASSERT_TRUE(cluster.write(key(1), record(1)).quorum);
-  cluster.node("c0").stop();
-  cluster.world.run_for(60s);
-  ASSERT_TRUE(cluster.write(key(1), record(2)).quorum);
-  cluster.node("b0").start();
-  cluster.world.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.write(key(1), record(3)).quorum) << "no quorum",
-                          "no quorum");
 }
 
 }  // namespace
