@@ -56,8 +56,11 @@ void PositionWriter::begin_next(Time now) {
   busy_ = waiting_.has_value();
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
-  // These nearly always change the list, so an update would be a round wasted.
-  if (began_at_ || (overtakes_ && in_hand_.epoch == offer_)) return revise_list(now);
+  // These nearly always change the list, so an update would be a round wasted. Others must not
+  // write an erased student's id again.
+  const bool changes_list =
+      in_hand_.claim && (began_at_ || (overtakes_ && in_hand_.epoch == offer_));
+  if (changes_list) return revise_list(now);
   const auto write = in_haste_ ? &PositionStore::write_in_haste : &PositionStore::write;
   (store_.*write)(now, key_, PlaceUpdate{place_to_save(now)}, then(&PositionWriter::judge_update));
 }

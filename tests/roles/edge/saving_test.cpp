@@ -382,12 +382,13 @@ TEST_F(Saving, AfterAnErasureNothingSavesUntilPlayIsPressed) {
   Client& first = watch_and_save(100);
   Client& unanswered = start_in_an_outage(70);
   erase();
+  const std::optional<PositionRecord> erasure = store.records.at(kAna);
   for (Client* client : {&kept, &first, &unanswered, &reconnect(first)}) {
     save(*client, 200);
     expect_superseded_by(*client, std::nullopt);
     EXPECT_FALSE(client->told<wire::Unsaved>().back().kept);
   }
-  EXPECT_THAT(places(), ElementsAre());
+  EXPECT_EQ(store.records.at(kAna), erasure);
   claim(kept, 300);
   save(first, 400);
   EXPECT_THAT(places(), ElementsAre(300));
