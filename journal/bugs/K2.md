@@ -1,6 +1,6 @@
 # A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance
 
-**State:** partly fixed. A restore no longer replaces a student's later save
+**State:** fixed
 **Cost:** epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over
 
 Known from [the design](../ownership.md), and seen on real processes. It has no script.
@@ -48,3 +48,5 @@ Two wrong clocks can mislead a restore. A backup of an earlier release names no 
 **Tests.** `GoneBackInTime.ARestoreBringsBackTheLaterViewing` and `Restoring.OfTwoStoresBackupsTheLaterViewingWins` fail with the fix taken out.
 `Saving.ATicketTellsTheTimeOfItsSavesToTenMinutes` failed before renewal. Two more tests of `GoneBackInTime` show what a restore must keep.
 `GoneBackInTime.NoOneWrongClockTimesATicketOrABackup` covers the second fix, and the suite `WentBack` the third.
+
+**In 0.5.0.** Each place has the time of its save, and a restore keeps both. `Restoring.BackupsOfUnrelatedStoresRankByTheirSaves`, and for old backups `RestoringOldRecords.OffersBothOfUnrelatedStoresThatTellOnlyTheirTickets`.

@@ -1,6 +1,6 @@
 # A restore undid an erasure whose shard had lost all three disks
 
-**State:** fixed with two or more shards
+**State:** fixed
 **Cost:** `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders
 
 Found by an independent tester (a model). A backup was made, a student was erased, her shard lost every disk, and the backup was restored. Her place was back, with no warning.
@@ -19,3 +19,5 @@ The manual says to erase again. A backup from after the erasure holds it, and ke
 
 **Tests.** `Restoring.AnErasureOutlivesEveryDiskOfItsShard`, which was the expected failure, and the three after it.
 `KnownBug.ARestoreUndoesAnErasureThatWasLostWithTheOnlyShard` shows the rest.
+
+**In 0.5.0.** The [ledger](../erasure-ledger.md) is that record outside the store, and the copies are gone. `Erased.SheStaysSoWhenHerShardLosesEveryDiskAndAnOldOneReturns` runs with one shard and two.

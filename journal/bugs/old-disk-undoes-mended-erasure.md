@@ -1,6 +1,6 @@
 # One old disk brings back a student whom 3915fcf erased
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 An independent tester (a model) found it, in trying an earlier fix. 3915fcf saved, took a backup and erased. After the upgrade her shard lost its disks, and the restore left her out. Then one disk from before the erasure returned, and her place was back.
@@ -19,3 +19,5 @@ A live save with a counted epoch has the same bytes as one that an edge of 3915f
 That leaves a new kind of record, and stored formats must stay as 3915fcf reads them.
 
 **Test.** `KnownBugOfAnEarlierErasure.AnOldDiskUndoesAnEarlierReleasesErasureThatWasMended`.
+
+**In 0.5.0.** The [ledger](../erasure-ledger.md) gives the erasure a time, and `restore` writes it as a generation, above every counted epoch. `ErasedByAnEarlierRelease.SheStaysErasedThroughARestoreAndAnOldDisk`.

@@ -1,6 +1,6 @@
 # Opening a lecture made `restore` keep an earlier release's older place
 
-**State:** partly fixed
+**State:** fixed
 **Cost:** without retention, `export` shows such a place's day of saving, not of opening
 
 Found by an independent tester (a model). The disks went back to a save of 3915fcf from before the backup's day. The student opened the lecture and saved nothing, and the restore left her later place out.
@@ -21,3 +21,5 @@ We tried leaving the day with retention too, and ageing such a record by its tic
 So it was not kept. A place that `restore` leaves out is still in the backup.
 
 **Tests.** `Restoring.ReplacesAnEarlierReleasesSaveOfAnEarlierDayThoughTheLectureWasOpenedSince`. `KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup` shows the rest.
+
+**In 0.5.0.** A restore keeps both places. `RestoringOldRecords.OffersBothIfTheStoresOwnMayBeFromAfterTheBackup`.

@@ -1,6 +1,6 @@
 # A restore keeps an earlier release's save of the backup's own day
 
-**State:** open. No rule on the records can mend it without destroying a later save
+**State:** fixed
 **Cost:** the backup's place is left out, and `restore` says so. It is still in the file
 
 Found by an independent tester (a model). A student saved under 3915fcf, the disks were copied, the cluster was upgraded, she saved again, and a backup was made, all on one day.
@@ -15,3 +15,5 @@ RocksDB's files carry times, but a compaction renews those.
 The manual said that such saves rank below all others. That holds only among backups, and it now says so. Restoring into an empty store gives the backup's places.
 
 **Test.** `KnownBug.ARestoreLeavesOutASaveIfTheStoresOwnMayBeFromAfterTheBackup` is expected to fail.
+
+**In 0.5.0.** A restore keeps both places. `RestoringOldRecords.OffersBothIfTheStoresOwnMayBeFromAfterTheBackup`.

@@ -1,6 +1,6 @@
 # A retired node that was seated again undid a restore
 
-**State:** fixed for a retired node
+**State:** fixed
 **Cost:** a restore into the backup's own store writes twice for each missing position
 
 Found by an independent tester (a model). A node was replaced, its shard later lost every disk and was restored, and `replace` then seated the node again with its old folder. Places went back, and an erased student returned.
@@ -18,3 +18,5 @@ An old disk of a member outranks it until `restore` is run again, and that mends
 Putting every live save back as it was fails likewise. Nor can the returning disk be emptied, as it may have the only copy of saves from after the backup.
 
 **Tests.** `Restoring.ARetiredNodeThatIsSeatedAgainUndoesNothing` and `Restoring.AnOldDiskThatReturnsAfterwardsUndoesNothing`. `KnownBug.AnOldDiskOutranksAnEarlierReleasesSaveThatWasRestored` shows the rest.
+
+**In 0.5.0.** A restored record keeps its revision, so it outranks old disks as it did before the loss. `RestoringOldRecords.AnOldDiskDoesNotOutrankAnEarlierReleasesSaveThatWasRestored`.

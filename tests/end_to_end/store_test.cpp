@@ -3,8 +3,8 @@
 #include <csignal>
 #include <thread>
 
+#include "adapters/backups/backup_file.h"
 #include "end_to_end/harness.h"
-#include "roles/store/backup_file.h"
 
 namespace convoy::end_to_end {
 namespace {

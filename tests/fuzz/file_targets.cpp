@@ -2,12 +2,13 @@
 
 #include <sstream>
 
+#include "adapters/backups/backup_file.h"
 #include "adapters/media/frame_file.h"
 #include "base/core/file.h"
 #include "base/core/invariant.h"
 #include "fuzz/target.h"
 #include "protocol/positions/entry.h"
-#include "roles/store/backup_file.h"
+#include "protocol/positions/old_formats.h"
 #include "tools/load/audience.h"
 #include "tools/local/scratch_folder.h"
 
@@ -66,6 +67,7 @@ void backup(std::string_view input) try {
     store::decode_key(entry.key);
     store::decode_value(entry.value);
   }
+  store::unpack_trusted(store::upgraded_entries(input).value_or(""));
   store::BackupFileReader reader(scratch_file("backup", input));
   while (const auto entries = reader.next()) store::unpack_trusted(*entries);
 } catch (const std::runtime_error&) {

@@ -3,13 +3,13 @@
 #include <iostream>
 #include <random>
 
+#include "adapters/backups/backup_file.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/store_console.h"
 #include "roles/store/backup.h"
-#include "roles/store/backup_file.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/restore.h"
 #include "roles/store/student_data.h"
@@ -154,9 +154,9 @@ std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
 
 std::string restore(Console& console, const Config& config, const std::string& path,
                     const std::string& issuer, const LedgerOptions& options) {
+  BackupSummary summary;
+  BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
   Ledger ledger = open_ledger(options.path);
-  BackupFileReader file(path);
-  BackupSummary summary = file.summary();
   if (!summary.first_issuer) {
     summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
   } else if (!issuer.empty()) {

@@ -10,16 +10,8 @@ namespace {
 constexpr Duration kRetryPause = 100ms;
 constexpr std::size_t kMaxWritesUnderWay = 2048;
 
-// A replica that lags may hold an expired record, whose epoch says nothing against a later one's.
-Value newest_of(const Value& one, const Value& other, Day first_day_kept) {
-  const auto [earlier, later] = std::ranges::minmax(one, other, {}, day_of);
-  const bool replaced =
-      day_of(earlier) != 0 && day_of(earlier) < first_day_kept && day_of(later) >= first_day_kept;
-  return replaced ? later : merged(one, other);
-}
-
 // The newest of each key, as far as both pages reach.
-Page combine(const Page& first, const Page& second, Day first_day_kept) {
+Page combine(const Page& first, const Page& second) {
   const std::vector<Entry> left = unpack_trusted(first.entries);
   const std::vector<Entry> right = unpack_trusted(second.entries);
   std::vector<Entry> all;
@@ -27,7 +19,7 @@ Page combine(const Page& first, const Page& second, Day first_day_kept) {
   Page combined{.end = std::min(first.end, second.end)};
   for (std::size_t i = 0; i < all.size() && all[i].key < combined.end; ++i) {
     if (i + 1 < all.size() && all[i + 1].key == all[i].key) {
-      all[i + 1].value = newest_of(all[i].value, all[i + 1].value, first_day_kept);
+      all[i + 1].value = merged(all[i].value, all[i + 1].value);
     } else {
       append_entry(combined.entries, all[i].key, all[i].value);
     }
@@ -48,7 +40,6 @@ struct BulkReader::Attempt {
   OnPage done;  // Empty once the attempt is over.
   Shard shard;
   std::vector<Page> pages;
-  Day first_day_kept = 0;
   Seats answered;
   Seats failed;
 };
@@ -104,15 +95,13 @@ void BulkReader::count_reply(Time now, Attempt& attempt, std::size_t seat, const
                                               Time then) { next(then, done); });
   }
   attempt.pages.push_back({reply->entries(), reply->end()});
-  attempt.first_day_kept =
-      std::max(attempt.first_day_kept, static_cast<Day>(reply->first_day_kept()));
+  first_day_kept_ = std::max(first_day_kept_, static_cast<Day>(reply->first_day_kept()));
   if (!is_quorum(attempt.shard, attempt.answered.set(seat))) return;
   Page page{.end = reply->end()};
-  for (const Page& each : attempt.pages) page = combine(page, each, attempt.first_day_kept);
+  for (const Page& each : attempt.pages) page = combine(page, each);
   for (const auto& [key, value] : unpack_trusted(page.entries)) {
     if (is_erasure(key)) forgetting_.note_erasure(key, value);
   }
-  first_day_kept_ = std::max(first_day_kept_, attempt.first_day_kept);
   ranges_.front().from = page.end;
   if (ranges_.front().empty()) ranges_.pop_front();
   session_.note_progress(now);

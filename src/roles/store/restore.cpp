@@ -79,12 +79,16 @@ Restore::Restore(Session& session, Ledger& ledger, BackupSummary summary,
     session_.await_layout([this](Time now) { begin(now); });
     return;
   }
+  const std::string why =
+      !backup_.store ? "it is from before 0.4.0, and does not name its store"
+      : backup_.ledger_since == 0
+          ? "its store had no ledger of erasures then. If that store is intact, `backup` begins one"
+          : fmt::format("{} is not its store's ledger of erasures", ledger_.name());
   session_.end(false,
-               fmt::format("this could bring back students who were erased after the backup: {}. "
-                           "Name the ledger with --ledger FILE. If there is none, pass "
+               fmt::format("this could bring back students who were erased after the backup: "
+                           "{}. Name the ledger with --ledger FILE. If there is none, pass "
                            "--without-ledger, and then erase those students again",
-                           backup_.store ? "its store's ledger of erasures is not " + ledger_.name()
-                                         : "it is from before 0.4.0, and does not name its store"));
+                           why));
 }
 
 void Restore::begin(Time now) {
@@ -238,8 +242,10 @@ void Restore::join(Time now, const PositionKey& key, const PositionRecord& backe
   };
   if (!stored.record && !written) {
     // One write, which loses to any list that a viewing makes meanwhile.
+    // A backup that names no store may be this one's, and must outrank that store's old disks.
     PositionRecord first = backed_up;
-    if (!own_) first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random_())};
+    if (!own_ && backup_.store)
+      first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random_())};
     return session_.client().write(now, key, first, again);
   }
   const PositionRecord held = stored.record.value_or(PositionRecord());

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "roles/store/backup_file.h"
+#include "adapters/backups/backup_file.h"
 #include "roles/store/cluster.h"
 #include "roles/store/store.pb.h"
 #include "tools/local/scratch_folder.h"

@@ -8,7 +8,7 @@
 
 #include <fstream>
 
-#include "roles/store/backup_file.h"
+#include "adapters/backups/backup_file.h"
 #include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
 

@@ -581,15 +581,18 @@ TEST(RestoringOldRecords, OffersBothOfUnrelatedStoresThatTellOnlyTheirTickets) {
 }
 
 TEST(RestoringOldRecords, AnOldDiskDoesNotOutrankAnEarlierReleasesSaveThatWasRestored) {
-  Store store(2);
-  store.write_old(kAda, {1, 1, 1, 1000, kMonday});
-  store.take_snapshot();
-  store.write_old(kAda, {2, 2, 1, 50'000, kMonday});
-  const Pages backup = store.back_up();
-  store.lose_her_shard();
-  store.restore(backup);
-  store.bring_back_one_of_her_disks();
-  EXPECT_EQ(store.place(), 50'000);
+  for (const bool names_its_store : {false, true}) {
+    Store store(2);
+    store.write_old(kAda, {1, 1, 1, 1000, kMonday});
+    store.take_snapshot();
+    const OldValue later{2, 2, 1, 50'000, kMonday};
+    store.write_old(kAda, later);
+    const Pages backup = names_its_store ? store.back_up() : backup_of({{kAda, later}});
+    store.lose_her_shard();
+    store.restore(backup);
+    store.bring_back_one_of_her_disks();
+    EXPECT_EQ(store.place(), 50'000);
+  }
 }
 
 // The ledger begins with the first backup after the upgrade.

@@ -2,12 +2,12 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "base/core/file.h"
-#include "roles/store/restore.h"
 
 // The backup format of docs/backups.md. Everything here throws std::runtime_error on failure.
 
@@ -38,10 +38,11 @@ class BackupFileWriter {
 
 class BackupFileReader {
  public:
-  // Checks the whole file, so that a damaged one restores nothing.
-  explicit BackupFileReader(const std::filesystem::path& path);
+  // Checks the whole file, so that a damaged one restores nothing, and shows it to `preview`.
+  explicit BackupFileReader(
+      const std::filesystem::path& path,
+      const std::function<void(std::string_view entries)>& preview = [](auto) {});
 
-  const BackupSummary& summary() const { return summary_; }
   // Packed entries, or nothing at the end.
   std::optional<std::string> next();
 
@@ -55,7 +56,6 @@ class BackupFileReader {
   std::string name_;
   Stream file_;
   Stream copy_{nullptr, std::fclose};  // Of a pipe, which can be read only once.
-  BackupSummary summary_;
   std::uint64_t checksum_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "roles/store/backup_file.h"
+#include "adapters/backups/backup_file.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
 constexpr std::string_view kVersion = "3\n";  // 1 and 2 differ only in their values.
-constexpr std::uint64_t kFirstSeed = 3;  // It was 0 in those.
+constexpr std::uint64_t kFirstSeed = 3;       // It was 0 in those.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {
@@ -89,7 +89,8 @@ void BackupFileWriter::finish() {
   File(fs::absolute(path_).parent_path(), O_RDONLY).sync();
 }
 
-BackupFileReader::BackupFileReader(const fs::path& path)
+BackupFileReader::BackupFileReader(const fs::path& path,
+                                   const std::function<void(std::string_view)>& preview)
     : name_(path == kStandardStream ? "standard input" : path.string()),
       file_(path == kStandardStream ? stdin : std::fopen(path.c_str(), "rbe"), std::fclose) {
   require(file_ != nullptr, "open " + name_);
@@ -98,7 +99,7 @@ BackupFileReader::BackupFileReader(const fs::path& path)
     require(copy_ != nullptr, "make a temporary file");
   }
   read_header();
-  while (const std::optional<std::string> entries = next()) summary_.add(*entries);
+  while (const std::optional<std::string> entries = next()) preview(*entries);
   if (copy_) file_ = std::move(copy_);
   require(std::fseek(file_.get(), 0, SEEK_SET) == 0, "read " + name_ + " again");
   read_header();

@@ -1,0 +1,1 @@
+convoy_library(backups convoy_core convoy_positions)
