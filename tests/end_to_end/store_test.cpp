@@ -5,6 +5,7 @@
 
 #include "adapters/backups/backup_file.h"
 #include "end_to_end/harness.h"
+#include "protocol/positions/entry.h"
 
 namespace convoy::end_to_end {
 namespace {

@@ -102,7 +102,7 @@ TEST(FiveReplicas, AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOn
 }
 
 TEST(FiveReplicas, ServeAfterAPowerCutFromWhichOneDoesNotReturn) {
-  for (const store::Day retention_days : {0, 30}) {
+  for (const Day retention_days : {0, 30}) {
     Shard shard(5);
     shard.stop({"d0", "e0"});
     ASSERT_TRUE(shard.saves(2));
