@@ -134,8 +134,12 @@ export class Recorder {
     watch(viewing, "onNotice", (call, notice) => {
       if (notice.type === "saved") write("saved", notice.sequence, notice.position);
       if (notice.type === "interrupted") write("feed_lost", "interrupted");
-      if (notice.type === "unsaved")
+      if (notice.type === "unsaved") {
+        // The answer does not repeat the frame of a place that was kept.
+        const sent = [...saver["onTheirWay"]].find(([, sequence]) => sequence === notice.sequence);
+        if (notice.kept && sent) write("saved", notice.sequence, sent[0]);
         write("unsaved", notice.sequence, notice.reason !== "no_quorum");
+      }
       call();
       this.noticeHalt();
     });
