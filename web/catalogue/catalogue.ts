@@ -4,7 +4,7 @@ import { Api, type Lecture } from "../player/api.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
 import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
 import { part, Shelf } from "./shelf.js";
-import { findToken } from "./token.js";
+import { findSignIn } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
 const STREAM_LINE_MS = 500;
@@ -108,8 +108,6 @@ async function run(token: string, launched: boolean): Promise<void> {
 
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
-const fragment = new URLSearchParams(location.hash.slice(1));
-const launched = fragment.has("token") || fragment.has("launched");
-const token = await findToken();
+const { token, launched } = await findSignIn();
 if (token) await run(token, launched);
 else part("#message").textContent = keepLink();

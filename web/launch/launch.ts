@@ -1,8 +1,8 @@
 // The page between the steps of an LTI launch, where the platform offers to store values for its
 // tools. It stands in for the launch's cookie, which some browsers drop in a frame.
-// It also ends a launch in a tab, whose history would keep an address that held the token.
+// It also ends each launch, as the history would keep a redirect's address with the token.
 
-import { handOver } from "../catalogue/token.js";
+import { openCatalogue } from "../catalogue/launch-handover.js";
 
 // A platform that offers storage may still not answer, and then the cookie has to do.
 const ANSWER_MS = 2000;
@@ -44,9 +44,7 @@ function ask(subject: string, value?: string): Promise<string> {
 }
 
 if (errand.token) {
-  const catalogue = new URL(errand.next!, location.href);
-  if (handOver(errand.token)) catalogue.hash = "launched";
-  location.replace(catalogue);
+  openCatalogue(new URL(errand.next!, location.href), errand.token);
 } else if (errand.next) {
   await ask("lti.put_data", errand.secret);
   location.replace(errand.next);

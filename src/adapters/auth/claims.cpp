@@ -46,13 +46,20 @@ void require_audience(const json& claims, std::string_view audience) {
 }
 
 void require_current(const json& claims, WallTime now) {
-  const double seconds = std::chrono::duration<double>(now.time_since_epoch()).count();
+  const double seconds = seconds_since_1970(now);
   const auto expiry = claims.find("exp");
   require(expiry != claims.end() && expiry->is_number(), fault::kBadExpiry);
   const std::chrono::duration<double> left(expiry->get<double>() - seconds);
   require(left <= kLongestLifetime, fault::kBadExpiry);
   require(left.count() > 0, fault::kExpired);
   require(seconds + kIssuerClockLeadSeconds >= claims.value("nbf", 0.0), fault::kNotYetValid);
+}
+
+std::uint64_t issue_time(const json& claims, WallTime now) {
+  const auto claim = claims.find("iat");
+  const double issued = claim != claims.end() && claim->is_number() ? claim->get<double>() : 0;
+  const double latest = seconds_since_1970(now) + kIssuerClockLeadSeconds;
+  return issued > 0 && issued <= latest ? static_cast<std::uint64_t>(issued * 1e6) : 0;
 }
 
 bool is_valid_name(std::string_view name) {

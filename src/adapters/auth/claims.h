@@ -40,8 +40,15 @@ std::variant<Result, TokenFault> judged(auto check) {
   }
 }
 
+inline double seconds_since_1970(std::chrono::system_clock::time_point time) {
+  return std::chrono::duration<double>(time.time_since_epoch()).count();
+}
+
 void require_audience(const nlohmann::json& claims, std::string_view audience);
 void require_current(const nlohmann::json& claims, std::chrono::system_clock::time_point now);
+// In microseconds since 1970. 0 if there is no `iat`, or one in the future, which would outlast
+// any sign-out.
+std::uint64_t issue_time(const nlohmann::json& claims, std::chrono::system_clock::time_point now);
 
 bool is_valid_name(std::string_view name);
 // Text as it is, a whole number as its digits, and anything else as nothing.

@@ -51,11 +51,17 @@ PlatformKeys::PlatformKeys(std::string issuer, std::string_view key_set)
     const std::shared_ptr<cjose_jwk_t> key(cjose_jwk_import(text.data(), text.size(), nullptr),
                                            cjose_jwk_release);
     std::string algorithm = algorithm_for(entry, key.get());
-    if (!algorithm.empty()) keys_.push_back({entry.value("kid", ""), std::move(algorithm), key});
+    if (algorithm.empty()) continue;
+    const std::size_t name = std::hash<std::string>()(entry.value("n", "") + entry.value("x", ""));
+    keys_.push_back({entry.value("kid", ""), std::move(algorithm), key, name});
   }
 }
 
-json PlatformKeys::signed_claims(const Jwt& token) const {
+bool PlatformKeys::has_key(std::uint64_t name) const {
+  return std::ranges::find(keys_, name, &Key::name) != keys_.end();
+}
+
+json PlatformKeys::signed_claims(const Jwt& token, std::uint64_t* signer) const {
   const std::string algorithm = token.header.value("alg", "");
   require(algorithm == "RS256" || algorithm == "ES256", fault::kBadAlgorithm);
   require(!awaited_, fault::kNoKeys);
@@ -64,9 +70,10 @@ json PlatformKeys::signed_claims(const Jwt& token) const {
     return key.algorithm == algorithm && (id.empty() || key.id == id);
   };
   require(std::ranges::any_of(keys_, fits), fault::kUnknownKey);
-  require(std::ranges::any_of(
-              keys_, [&](const Key& key) { return fits(key) && verifies(token, key.key.get()); }),
-          fault::kBadSignature);
+  const auto found = std::ranges::find_if(
+      keys_, [&](const Key& key) { return fits(key) && verifies(token, key.key.get()); });
+  require(found != keys_.end(), fault::kBadSignature);
+  if (signer != nullptr) *signer = found->name;
   json claims = token.read_claims();
   require(claims.value("iss", "") == issuer_, fault::kWrongIssuer);
   return claims;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
@@ -24,14 +25,16 @@ class PlatformKeys {
   const std::string& issuer() const { return issuer_; }
   bool awaited() const { return awaited_; }
   std::size_t size() const { return keys_.size(); }
-  // Throws a TokenFault unless the platform issued and signed it.
-  nlohmann::json signed_claims(const Jwt& token) const;
+  // Throws a TokenFault unless the platform issued and signed it. `signer` gets the key's name.
+  nlohmann::json signed_claims(const Jwt& token, std::uint64_t* signer = nullptr) const;
+  bool has_key(std::uint64_t name) const;
 
  private:
   struct Key {
     std::string id;
     std::string algorithm;
     std::shared_ptr<_cjose_jwk_int> key;
+    std::uint64_t name = 0;
   };
 
   std::string issuer_;

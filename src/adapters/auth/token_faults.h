@@ -53,11 +53,17 @@ inline constexpr TokenFault kPlatformError{"platform_error",
     "The course platform did not sign you in. Sign in there, and open the lecture again."};
 inline constexpr TokenFault kNotALaunch{"not_a_launch",
     "This is not an LTI 1.3 resource link. Please tell your course's support."};
+inline constexpr TokenFault kUsedLink{"used_link",
+    "This link has been used, and works only once. Open the lecture again from your course page."};
+inline constexpr TokenFault kSignedOut{"signed_out",
+    "You have been signed out. Open the lecture again from your course page, and tell your "
+    "course's support if that does not help."};
 // clang-format on
 
-inline constexpr std::array kAll{
-    kMissing,      kExpired,      kMalformed,     kTooLarge,   kUnknownKey,  kBadAlgorithm,
-    kBadSignature, kWrongIssuer,  kWrongAudience, kBadExpiry,  kNotYetValid, kBadSubject,
-    kNoPermission, kOtherBrowser, kPlatformError, kNotALaunch, kWrongClock,  kNoKeys};
+inline constexpr std::array kAll{kMissing,       kExpired,      kMalformed,     kTooLarge,
+                                 kUnknownKey,    kBadAlgorithm, kBadSignature,  kWrongIssuer,
+                                 kWrongAudience, kBadExpiry,    kNotYetValid,   kBadSubject,
+                                 kNoPermission,  kOtherBrowser, kPlatformError, kNotALaunch,
+                                 kWrongClock,    kNoKeys,       kUsedLink,      kSignedOut};
 
 }  // namespace convoy::auth::fault

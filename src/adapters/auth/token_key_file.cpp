@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
+#include <unordered_set>
 
 #include "adapters/auth/claims.h"
+#include "adapters/auth/sign_in.h"
+#include "adapters/crypto/crypto.h"
 #include "base/core/clock.h"
 
 namespace convoy::auth {
@@ -15,6 +18,8 @@ using nlohmann::json;
 // Anybody can cause refusals, at any rate.
 constexpr Duration kLogEachReasonEvery = 10s;
 constexpr std::size_t kLoggedBytesOfAField = 100;
+// The store has them all.
+constexpr std::size_t kMostUsedLinks = 100'000;
 
 }  // namespace
 
@@ -31,6 +36,10 @@ struct TokenKeyFile::Shared {
   std::filesystem::path file;
   TokenKeys keys;
   PlatformKeys platform;
+  std::string seal_secret = crypto::random_bytes(32);
+  std::unordered_set<std::uint64_t> used_links;
+  SignOuts sign_outs;
+  std::uint64_t revision = 0;
   Time next_read{};
   std::string last_error;
   std::map<std::string_view, Tally> refusals;
@@ -47,7 +56,9 @@ TokenKeys TokenKeyFile::keys(Time now) const {
   if (now < shared.next_read) return shared.keys;
   shared.next_read = now + 1s;
   try {
-    shared.keys = shared.keys.load_successor(shared.file);
+    TokenKeys next = shared.keys.load_successor(shared.file);
+    if (next != shared.keys) ++shared.revision;
+    shared.keys = std::move(next);
     shared.last_error.clear();
   } catch (const std::runtime_error& error) {
     if (shared.last_error != error.what()) {
@@ -66,13 +77,81 @@ PlatformKeys TokenKeyFile::platform_keys() const {
 void TokenKeyFile::trust(PlatformKeys platform) const {
   const std::scoped_lock lock(shared_->mutex);
   shared_->platform = std::move(platform);
+  ++shared_->revision;
 }
 
+void TokenKeyFile::seal_with(std::string secret) const {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->seal_secret = std::move(secret);
+}
+
+std::string TokenKeyFile::seal(std::string_view token) const {
+  std::unique_lock lock(shared_->mutex);
+  const std::string secret = shared_->seal_secret;
+  lock.unlock();
+  return sealed(secret, token);
+}
+
+void TokenKeyFile::note_used_link(std::uint64_t link) const {
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->used_links.size() >= kMostUsedLinks) shared_->used_links.clear();
+  shared_->used_links.insert(link);
+}
+
+bool TokenKeyFile::knows_used(std::uint64_t link) const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->used_links.contains(link);
+}
+
+void TokenKeyFile::note_sign_outs(SignOuts sign_outs) const {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->sign_outs = std::move(sign_outs);
+  ++shared_->revision;
+}
+
+std::optional<TokenFault> TokenKeyFile::withdrawal(const Proof& proof) const {
+  const Shared& shared = *shared_;
+  const std::scoped_lock lock(shared_->mutex);
+  if (!shared.keys.has_key(proof.key) && !shared.platform.has_key(proof.key)) {
+    return fault::kUnknownKey;
+  }
+  const auto sign_out = shared.sign_outs.find(proof.student);
+  if (sign_out != shared.sign_outs.end() && proof.issued_us <= sign_out->second) {
+    return fault::kSignedOut;
+  }
+  if (shared.used_links.contains(proof.link)) return fault::kUsedLink;
+  return std::nullopt;
+}
+
+std::uint64_t TokenKeyFile::revision() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->revision;
+}
+
+TokenVerdict TokenKeyFile::judge_link(std::string_view token) const { return judge(token, true); }
+
 TokenVerdict TokenKeyFile::judge_viewer(std::string_view token) const {
+  return judge(token, false);
+}
+
+TokenVerdict TokenKeyFile::judge(std::string_view token, bool as_link) const {
+  const std::string_view bare = token.substr(0, token.find(kSealMark));
   TokenVerdict verdict =
-      keys(monotonic_now()).verify_viewer(token, std::chrono::system_clock::now(), platform_keys());
+      keys(monotonic_now()).verify_viewer(bare, std::chrono::system_clock::now(), platform_keys());
+  if (auto* grant = std::get_if<Grant>(&verdict)) {
+    const bool has_seal = bare.size() < token.size();
+    if (has_seal) grant->proof.link = 0;
+    const std::optional<TokenFault> withdrawn = withdrawal(grant->proof);
+    if (has_seal && !crypto::equal_secrets(seal(bare), token)) {
+      verdict = fault::kMalformed;
+    } else if (has_seal && as_link) {
+      verdict = fault::kUsedLink;
+    } else if (withdrawn && !(as_link && withdrawn == fault::kUsedLink)) {
+      verdict = *withdrawn;
+    }
+  }
   if (const auto* fault = std::get_if<TokenFault>(&verdict)) {
-    note_refusal(*fault, "a student's token", token);
+    note_refusal(*fault, "a student's token", bare);
   }
   return verdict;
 }

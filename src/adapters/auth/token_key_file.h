@@ -8,6 +8,9 @@
 
 namespace convoy::auth {
 
+// For each student's name, the time up to which their tokens are void, in microseconds since 1970.
+using SignOuts = std::map<std::uint64_t, std::uint64_t>;
+
 // A node's judge of tokens. It follows the key file, so that a rotation needs no restart, and logs
 // and counts what it refuses. Any thread may call it, and its copies share everything.
 class TokenKeyFile {
@@ -21,7 +24,20 @@ class TokenKeyFile {
   PlatformKeys platform_keys() const;
   void trust(PlatformKeys platform) const;
 
-  // These two read the clocks themselves.
+  // What is sealed with this secret is taken for a sign-in (sign_in.h).
+  void seal_with(std::string secret) const;
+  std::string seal(std::string_view token) const;
+  // From now on these are refused. `sign_outs` replaces the last.
+  void note_used_link(std::uint64_t link) const;
+  bool knows_used(std::uint64_t link) const;
+  void note_sign_outs(SignOuts sign_outs) const;
+  // Why a grant that was given no longer holds. Its expiry is no reason.
+  std::optional<TokenFault> withdrawal(const Proof& proof) const;
+  // Rises whenever a key or a student's sign-ins may have been withdrawn.
+  std::uint64_t revision() const;
+
+  // These read the clocks themselves. Whether a link has been used is left to the store.
+  TokenVerdict judge_link(std::string_view token) const;
   TokenVerdict judge_viewer(std::string_view token) const;
   AdminVerdict judge_admin(std::string_view token) const;
 
@@ -34,6 +50,8 @@ class TokenKeyFile {
 
  private:
   struct Shared;
+  TokenVerdict judge(std::string_view token, bool as_link) const;
+
   std::shared_ptr<Shared> shared_;
 };
 

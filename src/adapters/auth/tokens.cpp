@@ -5,6 +5,7 @@
 
 #include "adapters/auth/claims.h"
 #include "adapters/auth/key_file.h"
+#include "adapters/auth/sign_in.h"
 #include "adapters/crypto/crypto.h"
 
 namespace convoy::auth {
@@ -18,6 +19,8 @@ constexpr std::size_t kMostCountersignatures = 4;
 const char* name_of(Audience audience) {
   return audience == Audience::kAdmin ? "convoy-admin" : "convoy";
 }
+
+std::uint64_t name_of(const TokenKey& key) { return std::hash<std::string>()(key.secret); }
 
 std::string signature_of(const TokenKey& key, std::string_view content) {
   return absl::WebSafeBase64Escape(crypto::hmac_sha256(key.secret, content));
@@ -42,7 +45,7 @@ json countersignatures(const Keys& keys, const TokenKey& signer, std::string_vie
 
 // Only the node's newest key counts. Where the token's own key has been retired, that is a later
 // one.
-void require_countersignature(const Jwt& token, const TokenKey* newest) {
+const TokenKey& countersigner(const Jwt& token, const TokenKey* newest) {
   const auto also = token.header.find("also");
   require(newest != nullptr && also != token.header.end() && also->contains(newest->id),
           fault::kUnknownKey);
@@ -50,6 +53,7 @@ void require_countersignature(const Jwt& token, const TokenKey* newest) {
   require(crypto::equal_secrets(countersignature(*newest, token.header.value("kid", ""), claims),
                                 also->value(newest->id, "")),
           fault::kBadSignature);
+  return *newest;
 }
 
 std::string sign(const Keys& keys, Audience audience, const std::string& name, WallTime expiry,
@@ -83,13 +87,14 @@ std::string sign(const Keys& keys, Audience audience, const std::string& name, W
   throw std::invalid_argument("names and courses must be UTF-8");
 }
 
-void require_own_signature(const Jwt& token, const Keys& keys, Audience audience) {
+const TokenKey& signer_of(const Jwt& token, const Keys& keys, Audience audience) {
   require(token.header.value("alg", "") == "HS256", fault::kBadAlgorithm);
   const auto key = std::ranges::find(keys, token.header.value("kid", ""), &TokenKey::id);
-  if (key == keys.end()) return require_countersignature(token, signing_key(keys, audience));
+  if (key == keys.end()) return countersigner(token, signing_key(keys, audience));
   require(crypto::equal_secrets(signature_of(*key, token.signed_part), token.signature),
           fault::kBadSignature);
   require(audience_of(key->id) == audience, fault::kWrongAudience);
+  return *key;
 }
 
 // Nothing is allowed that the token does not state, so a misspelt claim opens nothing.
@@ -116,14 +121,14 @@ Grant read_grant(const json& claims) {
 }
 
 json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys& platform,
-                     Audience audience, WallTime now) {
+                     Audience audience, WallTime now, std::uint64_t& key) {
   require(text.size() <= kMaxTokenBytes, fault::kTooLarge);
   const Jwt token(text);
   json claims;
   if (audience == Audience::kViewer && token.header.value("alg", "") != "HS256") {
-    claims = platform.signed_claims(token);
+    claims = platform.signed_claims(token, &key);
   } else {
-    require_own_signature(token, keys, audience);
+    key = name_of(signer_of(token, keys, audience));
     claims = token.read_claims();
     require(claims.value("launched_by", platform.issuer()) == platform.issuer(),
             fault::kWrongIssuer);
@@ -158,6 +163,8 @@ TokenKeys TokenKeys::generate() {
 std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
                                     const std::string& launched_by) const {
   json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
+  // Finer than a second: each is a link of its own, and one made just after a sign-out is valid.
+  claims["iat"] = seconds_since_1970(std::chrono::system_clock::now());
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
   if (grant.preview) claims["preview"] = true;
   if (!launched_by.empty()) claims["launched_by"] = launched_by;
@@ -171,13 +178,27 @@ std::string TokenKeys::issue_admin(const std::string& name, WallTime expiry, Sco
 
 TokenVerdict TokenKeys::verify_viewer(std::string_view token, WallTime now,
                                       const PlatformKeys& platform) const {
-  return judged<Grant>(
-      [&] { return read_grant(verified_claims(token, keys_, platform, Audience::kViewer, now)); });
+  return judged<Grant>([&] {
+    std::uint64_t key = 0;
+    const json claims = verified_claims(token, keys_, platform, Audience::kViewer, now, key);
+    Grant grant = read_grant(claims);
+    grant.proof = {.key = key,
+                   .student = name_of_student(grant.student),
+                   .link = name_of_link(token),
+                   .issued_us = issue_time(claims, now),
+                   .expiry_s = claims["exp"].get<std::uint64_t>()};
+    return grant;
+  });
+}
+
+bool TokenKeys::has_key(std::uint64_t name) const {
+  return std::ranges::any_of(keys_, [&](const TokenKey& key) { return name_of(key) == name; });
 }
 
 AdminVerdict TokenKeys::verify_admin(std::string_view token, WallTime now) const {
   return judged<Scope>([&] {
-    const json claims = verified_claims(token, keys_, {}, Audience::kAdmin, now);
+    std::uint64_t key = 0;
+    const json claims = verified_claims(token, keys_, {}, Audience::kAdmin, now, key);
     subject_of(claims);
     return claims.value("scope", "") == "operate" ? Scope::kOperate : Scope::kMonitor;
   });

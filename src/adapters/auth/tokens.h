@@ -28,6 +28,7 @@ using AdminVerdict = std::variant<Scope, TokenFault>;
 struct TokenKey {
   std::string id;
   std::string secret;
+  bool operator==(const TokenKey&) const = default;
 };
 
 // Issues and verifies tokens (JWT). A copyable value, whose const methods any thread may call.
@@ -51,6 +52,9 @@ class TokenKeys {
   TokenVerdict verify_viewer(std::string_view token, WallTime now,
                              const PlatformKeys& platform = {}) const;
   AdminVerdict verify_admin(std::string_view token, WallTime now) const;
+  // As a grant's proof names it.
+  bool has_key(std::uint64_t name) const;
+  bool operator==(const TokenKeys&) const = default;
 
  private:
   explicit TokenKeys(std::vector<TokenKey> keys) : keys_(std::move(keys)) {}

@@ -226,7 +226,7 @@ void LtiTool::launch(const net::HttpRequest& request, const net::HttpReply& repl
                         asked_storage
                             ? fields["secret"]
                             : find_cookie(request.header("cookie"), cookie_name(fields["state"])),
-                        request.header("sec-fetch-dest") == "document"};
+                        request.header("accept").find("text/html") != std::string_view::npos};
   if (returned.secret.empty() && !asked_storage && !frame_in(returned.state).empty()) {
     return reply(
         errand_page(returned.state, {{"id_token", returned.id_token}, {"state", returned.state}}));
@@ -276,9 +276,9 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
       tokens_.keys(net::EventLoop::now())
           .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h,
                         platform_.issuer);
-  std::string catalogue = fmt::format("../{}#token={}", query_for(launch), token);
+  const std::string catalogue = "../" + query_for(launch);
   const std::string set_cookie = cookie(returned.state, "", 0s);
-  if (!returned.in_tab) return redirect(std::move(catalogue), set_cookie);
+  if (!returned.in_browser) return redirect(catalogue + "#token=" + token, set_cookie);
   net::HttpResponse page = errand_page(returned.state, {{"token", token}, {"next", catalogue}});
   page.headers["Set-Cookie"] = set_cookie;
   return page;

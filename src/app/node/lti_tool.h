@@ -25,8 +25,8 @@ class LtiTool {
   struct Return {
     std::string id_token;
     std::string state;
-    std::string secret;   // From the cookie, or the platform's storage.
-    bool in_tab = false;  // Not in a frame, and so the browser's history lists where it leads.
+    std::string secret;       // From the cookie, or the platform's storage.
+    bool in_browser = false;  // Any other program runs no script, and is given a link.
   };
 
   net::HttpResponse log_in(net::HttpFields fields) const;

@@ -25,6 +25,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void on_viewer(Time now, LinkId link, const Grant& grant);
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message);
   void on_close(LinkId link);
+  void close_withdrawn(Time now, const Withdrawal& withdrawal);
   Time poll(Time now);
 
  private:
@@ -68,6 +69,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void notice_stall(Time now);
   void notice_deafness(Time now);
   void make_rounds(Time now);
+  void close_all(const std::vector<LinkId>& links);
   bool check_connection(Time now, Viewer& viewer);
 
   Network& network_;

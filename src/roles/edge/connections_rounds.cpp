@@ -99,7 +99,22 @@ void Connections::make_rounds(Time now) {
       gone.push_back(link);
     }
   }
-  for (const LinkId link : gone) {
+  close_all(gone);
+}
+
+void Connections::close_withdrawn(Time now, const Withdrawal& withdrawal) {
+  std::vector<LinkId> gone;
+  for (auto& [link, viewer] : viewers_) {
+    const std::optional<TokenFault> fault = withdrawal(viewer.grant);
+    if (!fault) continue;
+    sender_.tell(now, viewer, wire::Error{"unauthorized", std::string(fault->message)});
+    gone.push_back(link);
+  }
+  close_all(gone);
+}
+
+void Connections::close_all(const std::vector<LinkId>& links) {
+  for (const LinkId link : links) {
     network_.close(link);
     on_close(link);
   }

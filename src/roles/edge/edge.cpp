@@ -53,6 +53,10 @@ std::vector<StreamSample> Edge::sample_streams(Time now) const {
   return samples;
 }
 
+void Edge::close_withdrawn(Time now, const Withdrawal& withdrawal) {
+  connections_->close_withdrawn(now, withdrawal);
+}
+
 void Edge::on_viewer(Time now, LinkId link, const Grant& grant) {
   connections_->on_viewer(now, link, grant);
 }

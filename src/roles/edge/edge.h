@@ -40,6 +40,8 @@ class Edge : public ViewerLinkHandler, public Actor {
   NodeLoad report(std::uint64_t shards_reached) const;
   std::size_t viewers() const;
   std::vector<StreamSample> sample_streams(Time now) const;
+  // Tells each such viewer why.
+  void close_withdrawn(Time now, const Withdrawal& withdrawal);
 
   void on_viewer(Time now, LinkId link, const Grant& grant) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "adapters/auth/key_file.h"
+#include "adapters/auth/sign_in.h"
 #include "adapters/auth/token_faults.h"
 #include "adapters/auth/token_key_file.h"
 #include "adapters/crypto/crypto.h"
@@ -164,6 +165,50 @@ TEST_F(Tokens, ThatAreRefusedAreCountedByReasonAndLoggedWithoutTheirSecrets) {
   EXPECT_EQ(file.refusals().at("bad_signature"), 0);
   EXPECT_EQ(describe_token(token),
             R"(, alg "HS256", kid ")" + key.id + R"(", iss "a\nb", aud "convoy", exp 1)");
+}
+
+struct SignIns : Tokens {
+  TokenKeyFile file{folder.token_keys()};
+  WallTime expiry = std::chrono::system_clock::now() + 1h;
+  std::string token = keys.issue_viewer({"ada"}, expiry);
+
+  Proof proof_of(const std::string& text) { return std::get<Grant>(file.judge_viewer(text)).proof; }
+};
+
+TEST_F(SignIns, OutliveTheirLinkWhichNoRewritingRevives) {
+  const std::string sign_in = file.seal(token);
+  const std::string another = keys.issue_viewer({"ada"}, expiry);
+  file.note_used_link(proof_of(token).link);
+  EXPECT_EQ(outcome(file.judge_viewer(token)), "used_link");
+  EXPECT_EQ(outcome(file.judge_viewer(sign_in)), "accepted");
+  EXPECT_EQ(outcome(file.judge_viewer(another)), "accepted");
+  EXPECT_EQ(outcome(file.judge_link(sign_in)), "used_link");
+  for (const std::string& forged : {token + "~", sign_in + "A", sealed("guess", token),
+                                    token + file.seal(another).substr(another.size())}) {
+    EXPECT_EQ(outcome(file.judge_viewer(forged)), "malformed") << forged;
+  }
+  EXPECT_EQ(name_of_link("a.claims.b"), name_of_link("other.claims.signature"));
+}
+
+TEST_F(SignIns, HaveNamesThatNeverChange) {
+  EXPECT_EQ(name_of_student("abc"), 0xa9993e364706816aU);
+  EXPECT_EQ(name_of_link("header.abc.signature"), 0xa9993e364706816aU);
+}
+
+TEST_F(SignIns, EndWithAllThatTheStudentWasGivenBefore) {
+  const Proof proof = proof_of(token);
+  file.note_sign_outs({{name_of_student("ada"), proof.issued_us}});
+  EXPECT_EQ(file.withdrawal(proof), fault::kSignedOut);
+  EXPECT_EQ(outcome(file.judge_link(token)), "signed_out");
+  EXPECT_EQ(outcome(file.judge_viewer(file.seal(token))), "signed_out");
+  EXPECT_EQ(outcome(file.judge_viewer(keys.issue_viewer({"ada"}, expiry))), "accepted");
+  EXPECT_EQ(outcome(file.judge_viewer(keys.issue_viewer({"bob"}, expiry))), "accepted");
+  const auto seconds = std::chrono::system_clock::to_time_t(expiry);
+  for (const json& issued : {json(), json("now"), json(-1), json(1000 * seconds)}) {
+    const json patch{{"exp", seconds}, {"iat", issued}};
+    EXPECT_EQ(outcome(file.judge_viewer(sign_patched(patch.dump().c_str()))), "signed_out")
+        << issued;
+  }
 }
 
 TEST(TokenFaults, NeedNoEscapingInJson) {

@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
 import { studentOf } from "../../player/claims.js";
 import { Cluster, freePort } from "./cluster.js";
+import { CachingTab } from "./history.js";
 import { type Link, Platform } from "./platform.js";
 import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
 
@@ -122,46 +123,93 @@ test(
   },
 );
 
-test("a launch in a tab leaves no address that signs the next person in", async (t) => {
-  // The browser's history lists each address as it was before any script could change it.
-  const script = `if (location.href.startsWith("${site}/"))
+const DENIES_STORAGE = `Object.defineProperty(window, "sessionStorage", {
+  get() { throw new DOMException("denied", "SecurityError"); },
+})`;
+
+for (const [tab, setUp] of Object.entries({
+  "a tab": "",
+  "a tab with no storage": DENIES_STORAGE,
+})) {
+  test(`a launch in ${tab} leaves no address that signs the next person in`, async (t) => {
+    // The browser's history lists each address as it was before any script could change it.
+    const script = `${setUp};
+ if (location.href.startsWith("${site}/"))
     localStorage.visited = (localStorage.visited ?? "") + " " + location.href`;
-  const viewer = await Viewer.open(browser, "about:blank", { script });
-  t.after(() => viewer.close());
-  const { page } = viewer;
-  for (const student of ["kim", "lee"]) {
-    // The last student signs out of the platform.
-    await page.context().clearCookies();
-    const link = { course: "17", lecture: algebra, newWindow: true };
-    await page.goto(platform.pageFor(student, link), { waitUntil: "commit" });
-    await page.locator("#start").waitFor();
-    const token = (await page.locator("convoy-player").getAttribute("token"))!;
-    assert(studentOf(token)?.includes(student));
-    assert.equal(page.url(), `${site}/?lecture=${algebra}`);
-  }
-  const visited = (await page.evaluate<string>("localStorage.visited")).trim().split(" ");
-  const next = await Viewer.open(browser, "about:blank");
-  t.after(() => next.close());
-  for (const address of visited.filter((each) => !each.includes("/lti/"))) {
-    await next.page.goto("about:blank");
-    await next.page.goto(address);
-    await next.page
-      .getByText(/Open the lectures from your course|Algebra/)
-      .first()
-      .waitFor();
-    assert.equal(await next.page.locator("convoy-player").count(), 0, address);
-  }
+    const viewer = await Viewer.open(browser, "about:blank", { script });
+    t.after(() => viewer.close());
+    const { page } = viewer;
+    for (const student of ["kim", "lee"]) {
+      // The last student signs out of the platform.
+      await page.context().clearCookies();
+      const link = { course: "17", lecture: algebra, newWindow: true };
+      await page.goto(platform.pageFor(student, link), { waitUntil: "commit" });
+      await page.locator("#start").waitFor();
+      const token = (await page.locator("convoy-player").getAttribute("token"))!;
+      assert(studentOf(token)?.includes(student));
+      assert.equal(page.url(), `${site}/?lecture=${algebra}`);
+    }
+    const visited = (await page.evaluate<string>("localStorage.visited")).trim().split(" ");
+    const next = await Viewer.open(browser, "about:blank");
+    t.after(() => next.close());
+    for (const address of visited.filter((each) => !each.includes("/lti/"))) {
+      await next.page.goto("about:blank");
+      await next.page.goto(address);
+      await next.page
+        .getByText(/Open the lectures from your course|Algebra/)
+        .first()
+        .waitFor();
+      assert.equal(await next.page.locator("convoy-player").count(), 0, address);
+    }
+  });
+}
+
+/** Returns the token. The last student has signed out of the platform. */
+async function launchIn(tab: CachingTab, student: string, link: Link): Promise<string> {
+  await tab.page.context().clearCookies({ domain: "localhost" });
+  await tab.page.goto(platform.pageFor(student, { ...link, newWindow: true }), {
+    waitUntil: "commit",
+  });
+  await tab.page.locator("#start").waitFor();
+  return tab.signIn();
+}
+
+test("Back past another page of the site is not signed in as the last student", async (t) => {
+  const tab = await CachingTab.open(t);
+  await launchIn(tab, "ada", { course: "17", lecture: algebra });
+  await tab.page.goto(`${site}/icon.svg`);
+  await launchIn(tab, "bob", { course: "18", lecture: history });
+  await tab.goTo(`lecture=${algebra}`);
+  assert.doesNotMatch(studentOf(await tab.signIn()) ?? "", /ada/);
+  await tab.reload();
+  assert.doesNotMatch(studentOf(await tab.signIn()) ?? "", /ada/);
+  await tab.goTo(`lecture=${history}`);
+  assert.match(studentOf(await tab.signIn()) ?? "", /bob/);
 });
 
-test("a launch in a tab that is denied storage still signs in", async (t) => {
-  const script = `Object.defineProperty(window, "sessionStorage", {
-    get() { throw new DOMException("denied", "SecurityError"); },
-  })`;
+test("Back, a reload and Forward each have the token of their own course", async (t) => {
+  const tab = await CachingTab.open(t);
+  const first = await launchIn(tab, "ada", { course: "17", lecture: algebra });
+  const second = await launchIn(tab, "ada", { course: "18", lecture: history });
+  await tab.goTo(`lecture=${algebra}`);
+  await tab.reload();
+  assert.equal(await tab.signIn(), first);
+  await tab.goTo(`lecture=${history}`);
+  assert.equal(await tab.signIn(), second);
+});
+
+test("a frame with no cookies is signed in as the student who was launched last", async (t) => {
+  const script = `Object.defineProperty(document, "cookie", { get: () => "", set() {} })`;
   const viewer = await Viewer.open(browser, "about:blank", { script });
   t.after(() => viewer.close());
-  const link = { course: "17", newWindow: true };
-  await viewer.page.goto(platform.pageFor("max", link), { waitUntil: "commit" });
-  await viewer.page.getByText("Algebra").waitFor();
+  await viewer.page.setExtraHTTPHeaders({ "X-No-Cookies": "1" });
+  for (const student of ["ada", "bob"]) {
+    await viewer.page.context().clearCookies();
+    const link = { course: "17", lecture: algebra, storage: "_parent" };
+    const [, frame] = await launch(student, link, viewer);
+    await frame.locator("#start").waitFor();
+    assert(studentOf(await frame.evaluate(() => player.token))?.includes(student));
+  }
 });
 
 test("a launch opens its own course alone, whatever the link names", async () => {

@@ -1,77 +1,119 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { BrowserContext, Page } from "playwright-core";
+import { studentOf } from "../../player/claims.js";
 import { Cluster } from "./cluster.js";
-import { launchBrowser, launchChromium, PATIENCE_MS } from "./viewer.js";
+import { CachingTab } from "./history.js";
+import { launchBrowser, PATIENCE_MS } from "./viewer.js";
+
+const SIGNED_OUT = /^(Open this page from your course|This link leads to)/;
 
 let cluster: Cluster;
 before(async () => (cluster = await Cluster.start()));
 after(() => cluster?.stop());
 
-test("a link that opens in a new tab keeps its own tab's student", async (t) => {
+async function newDevice(t: TestContext): Promise<BrowserContext> {
   const browser = await launchBrowser();
   t.after(() => browser.close());
-  const context = await browser.newContext();
+  const device = await browser.newContext();
+  device.setDefaultTimeout(PATIENCE_MS);
+  return device;
+}
+
+async function linkFor(student: string, query = "?lecture=3"): Promise<string> {
+  return `${cluster.origin}/${query}#token=${await cluster.convoy("token", student)}`;
+}
+
+async function openTab(device: BrowserContext, address: string): Promise<Page> {
+  const page = await device.newPage();
+  await page.goto(address);
+  return page;
+}
+
+async function expectStudent(page: Page, student: string): Promise<void> {
+  await page.locator("#start").waitFor();
+  const token = await page.locator("convoy-player").getAttribute("token");
+  assert.match(studentOf(token!)!, new RegExp(`"${student}"`));
+}
+
+async function expectNobody(page: Page, message = SIGNED_OUT): Promise<void> {
+  await page.locator("#message").getByText(message).waitFor();
+  assert.equal(await page.locator("convoy-player").count(), 0);
+}
+
+test("a link that opens in a new tab keeps its own tab's course", async (t) => {
+  const device = await newDevice(t);
   const tabs = [];
-  for (const student of ["ada", "bob", "eve"]) {
-    const [page, token] = [await context.newPage(), await cluster.convoy("token", student)];
-    await page.goto(`${cluster.origin}/#token=${token}`);
+  for (const lectures of ["0,3", "0,4", "0,5"]) {
+    const token = await cluster.convoy("token", "ada", "--lectures", lectures);
+    const page = await openTab(device, `${cluster.origin}/#token=${token}`);
+    await page.locator("#synthetic a").first().waitFor();
     tabs.push({ page, token });
   }
   for (const { page, token } of [...tabs, ...tabs]) {
     const link = page.locator("#synthetic a").first();
     const [opened] = await Promise.all([
-      context.waitForEvent("page"),
+      device.waitForEvent("page"),
       link.click({ modifiers: ["Control"] }),
     ]);
-    assert.equal(await opened.locator("convoy-player").getAttribute("token"), token);
+    assert((await opened.locator("convoy-player").getAttribute("token"))?.startsWith(token));
     await opened.close();
   }
-  const stranger = await context.newPage();
-  await stranger.goto(cluster.origin);
-  await stranger.getByText("Open this page from your course").waitFor();
+  await expectNobody(await openTab(device, cluster.origin));
 });
 
-/** Waits until an expression is true in a tab, and returns its value. */
-type Until = (expression: string) => Promise<unknown>;
+test("the next student's sign-in ends the last one's in every tab", async (t) => {
+  const device = await newDevice(t);
+  const [open, left] = [await device.newPage(), await device.newPage()];
+  for (const page of [open, left]) {
+    await page.goto(await linkFor("ada"));
+    await expectStudent(page, "ada");
+  }
+  await left.goto(`${cluster.origin}/icon.svg`);
+  await expectStudent(await openTab(device, await linkFor("bob")), "bob");
+  await expectNobody(open);
+  await left.goBack();
+  await expectNobody(left);
+});
 
-const RESTORED = `document.cookie.includes("restored")`;
+test("the cookie signs nobody in, and a tab that is restored without it is signed out", async (t) => {
+  const device = await newDevice(t);
+  const page = await openTab(device, await linkFor("ada"));
+  await expectStudent(page, "ada");
+  const cookies = await device.cookies();
+  assert(cookies.length > 0 && cookies.every(({ expires }) => expires < 0));
+  const Cookie = cookies.map(({ name, value }) => `${name}=${value}`).join("; ");
+  assert.equal((await fetch(`${cluster.origin}/v1/lectures`, { headers: { Cookie } })).status, 401);
+  await device.clearCookies();
+  await page.reload();
+  await expectNobody(page);
+});
+
+const RESTORED = "kept.restored";
 
 /** Ada and then Bob sign in in one tab, and Back takes Ada's page from the cache if it is there. */
-async function goBackToAda(context: TestContext, script: string): Promise<[Until, string]> {
-  const browser = await launchChromium(["--disable-back-forward-cache"]);
-  context.after(() => browser.close());
-  const page = await browser.newPage();
-  await page.addInitScript(`${script};
+async function goBackToAda(context: TestContext, script: string): Promise<CachingTab> {
+  const tab = await CachingTab.open(context);
+  await tab.page.addInitScript(`window.kept = localStorage; ${script};
     addEventListener("pageshow", ({ persisted }) => {
-      if (persisted) document.cookie = "restored=yes";
+      if (persisted) ${RESTORED} = "yes";
     })`);
-  // Playwright loses track of a page that comes from that cache.
-  const devtools = await page.context().newCDPSession(page);
-  const until: Until = async (expression) => {
-    for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
-      const answer = await devtools.send("Runtime.evaluate", { expression }).catch(() => undefined);
-      if (answer?.result.value) return answer.result.value as unknown;
-      assert(Date.now() < deadline, `never true: ${expression}`);
-    }
-  };
-  const [ada, bob] = [await cluster.convoy("token", "ada"), await cluster.convoy("token", "bob")];
-  for (const [search, token] of Object.entries({ ada, bob })) {
-    await page.goto(`${cluster.origin}/?${search}#token=${token}`, { waitUntil: "networkidle" });
-    await page.locator("#synthetic a").first().waitFor();
+  for (const student of ["ada", "bob"]) {
+    await tab.page.goto(await linkFor(student, `?${student}`), { waitUntil: "networkidle" });
+    await tab.page.locator("#synthetic a").first().waitFor();
   }
-  await until("(history.back(), true)");
-  await until(`location.search === "?ada"`);
-  return [until, bob];
+  await tab.goTo("?ada");
+  return tab;
 }
 
 const TOKEN_IN_USE = `document.querySelector("#synthetic a")?.checkVisibility() &&
   (document.querySelector("#synthetic a").click(), document.querySelector("convoy-player").token)`;
 
 test("Back does not bring the last student's sign-in out of the browser's cache", async (t) => {
-  const [until, bob] = await goBackToAda(t, "delete window.BroadcastChannel");
-  await until(RESTORED);
-  assert.equal(await until(TOKEN_IN_USE), bob);
+  const tab = await goBackToAda(t, "delete window.BroadcastChannel");
+  await tab.until(RESTORED);
+  assert.match(studentOf(String(await tab.until(TOKEN_IN_USE)))!, /bob/);
 });
 
 test("nor where a cached page's storage is stale, as after a launch from another site", async (t) => {
@@ -81,21 +123,24 @@ test("nor where a cached page's storage is stale, as after a launch from another
       setItem: (key, value) => real.setItem(key, (seen[key] = value)),
       removeItem: (key) => (delete seen[key], real.removeItem(key)),
     } })`;
-  const [until, bob] = await goBackToAda(t, stale);
-  assert.equal(await until(TOKEN_IN_USE), bob);
+  const tab = await goBackToAda(t, stale);
+  assert.match(studentOf(String(await tab.until(TOKEN_IN_USE)))!, /bob/);
 });
 
-test("nor where storage is denied, and the page cannot know who signed in last", async (t) => {
-  const denies = `Object.defineProperty(window, "sessionStorage", {
-    get() { throw new DOMException("denied", "SecurityError"); },
-  })`;
-  const [until] = await goBackToAda(t, denies);
-  await until(RESTORED);
-  const shown = await until(`${TOKEN_IN_USE} || document.querySelector("#message").textContent`);
-  assert.match(String(shown), /^Open this page from your course/);
+test("nor where all is denied, and the page cannot know who signed in last", async (t) => {
+  const denies = `const denied = { get() { throw new DOMException("denied", "SecurityError"); } };
+    for (const name of ["sessionStorage", "localStorage", "BroadcastChannel"])
+      Object.defineProperty(window, name, denied);
+    Object.defineProperty(document, "cookie", { get: () => "", set() {} })`;
+  const tab = await goBackToAda(t, denies);
+  await tab.until(RESTORED);
+  const shown = await tab.until(
+    `${TOKEN_IN_USE} || document.querySelector("#message").textContent`,
+  );
+  assert.match(String(shown), SIGNED_OUT);
 });
 
-test("Back leaves a student signed in whom storage still names", async (t) => {
+test("Back leaves a student signed in who is still the latest", async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const page = await browser.newPage();
