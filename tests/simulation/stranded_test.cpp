@@ -178,22 +178,30 @@ TEST(Stranded, AnEdgeSavesThroughStreamServersWhileThereIsNoDirector) {
   }
 }
 
-TEST(KnownBug, AnEdgeWhoseRelaysAreCutOffTooKeepsItsViewersUnsavedWithNoDirector) {
-  Simulation simulation(kSeed, {});
-  Cluster& cluster = simulation.cluster();
-  add_cohort(simulation, "c", 30, 40s, 0s);
-  simulation.run_until(7s);
-  for (DirectorNode& director : cluster.directors) cluster.kill(director);
-  EdgeNode& edge = cluster.busiest_edge();
-  cut_from_two_replicas(cluster, edge);
-  for (auto& server : cluster.stream_servers) {
-    for (const auto& replica : cluster.replicas) cluster.cut(server.name(), replica.name(), server);
+TEST(Stranded, AnEdgeWhoseStreamServersAreCutOffTooSavesThroughAnotherEdge) {
+  for (const int servers : {3, 4, 20}) {
+    SCOPED_TRACE(servers);
+    Simulation simulation(kSeed, {.stream_servers = servers});
+    Cluster& cluster = simulation.cluster();
+    const std::size_t audience = add_cohort(simulation, "c", 30, 40s, 0s);
+    simulation.run_until(7s);
+    for (DirectorNode& director : cluster.directors) cluster.kill(director);
+    EdgeNode& edge = cluster.busiest_edge();
+    for (const auto& replica : cluster.replicas) {
+      cluster.cut(edge.name(), replica.name(), edge);
+      for (auto& server : cluster.stream_servers)
+        cluster.cut(server.name(), replica.name(), server);
+    }
+    simulation.run_until(12s);
+    const store::ClientStats before = edge->store.stats();
+    simulation.run_until(22s);
+    ASSERT_GT(edge.load(), 0);
+    EXPECT_EQ(edge->store.stats().failures, before.failures);
+    EXPECT_GE(edge->store.stats().writes, before.writes + edge.load());
+    cluster.kill(cluster.carrier_of(0));
+    finish_with_no_harm_to(simulation, {audience});
+    EXPECT_EQ(simulation.findings(audience).rewinds, 0);
   }
-  simulation.run_until(12s);
-  const std::uint64_t before = edge->store.stats().failures;
-  simulation.run_until(22s);
-  ASSERT_GT(edge.load(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->store.stats().failures, before), "failures");
 }
 
 // To each edge this looks the same as the cut above.

@@ -327,11 +327,19 @@ EventLoop::Adopt EventLoop::serve_viewers(ViewerPort port, ViewerLinkHandler& ha
                                                                      handler, state_->counters}});
 }
 
-Address EventLoop::listen_http(const Address& address, HttpHandler handler, Tls tls) {
+Address EventLoop::listen_http(const Address& address, HttpHandler handler, Tls tls,
+                               LinkHandler* nodes) {
   const auto start = [tls = std::move(tls)](TcpConnection& accepted) {
     accepted.start_accepted_either_way(tls);
   };
-  return state_->listen(address, state_->serve_http(start, {std::move(handler)})).address();
+  HttpServerContext context{std::move(handler)};
+  if (nodes != nullptr) {
+    context.accept_node = [&state = *state_, nodes](Connection& asking) {
+      asking.switch_to(make_node_link(NodeRole::kAcceptor, state.node_context, *nodes),
+                       state.counters.nodes);
+    };
+  }
+  return state_->listen(address, state_->serve_http(start, std::move(context))).address();
 }
 
 void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done) {
@@ -355,8 +363,11 @@ void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done) {
 }
 
 LinkId EventLoop::dial_node(const Address& address, LinkHandler& handler) {
-  return state_->dial(address, nullptr,
-                      make_node_link(NodeRole::kDialler, state_->node_context, handler),
+  const Address port = address.substr(0, address.find('/'));
+  const std::string path = address.substr(port.size());
+  const std::string request = path.empty() ? "" : format_request("GET", path, {{"Host", port}}, {});
+  return state_->dial(port, nullptr,
+                      make_node_link(NodeRole::kDialler, state_->node_context, handler, request),
                       state_->counters.nodes, state_->options.handshake_timeout, kResendWait);
 }
 

@@ -117,8 +117,10 @@ class EventLoop final : public Network {
   // throws std::runtime_error.
   Address listen_nodes(const Address& address, LinkHandler& handler);
   Address listen_viewers(ViewerPort port, ViewerLinkHandler& handler);
-  // With `tls` it speaks both HTTPS and HTTP: see HttpRequest::is_confidential.
-  Address listen_http(const Address& address, HttpHandler handler, Tls tls = nullptr);
+  // With `tls` it speaks both HTTPS and HTTP: see HttpRequest::is_confidential. With `nodes` it
+  // also takes links between nodes, at kNodeLinkPath.
+  Address listen_http(const Address& address, HttpHandler handler, Tls tls = nullptr,
+                      LinkHandler* nodes = nullptr);
 
   // Calls `done` once, later, on the loop's thread.
   void fetch(HttpCall call, std::function<void(HttpResult)> done);

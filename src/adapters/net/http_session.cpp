@@ -52,6 +52,8 @@ class ServerSession final : public Protocol {
  private:
   void serve(HttpRequest& request) {
     if (context_.viewers && request.path == kWatchPath) return upgrade(request, *context_.viewers);
+    if (context_.accept_node && request.path == kNodeLinkPath)
+      return context_.accept_node(connection());
     if (request.method == "OPTIONS" && request.headers.contains("access-control-request-method")) {
       return respond(preflight_response());
     }

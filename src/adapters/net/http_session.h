@@ -11,6 +11,8 @@ namespace convoy::net {
 struct HttpServerContext {
   HttpHandler handler;
   std::optional<ViewerLinkContext> viewers;
+  // Makes a link between nodes of a connection that asks for one. May be empty.
+  std::function<void(Connection&)> accept_node;
   ThrottledLog log;
 };
 

@@ -15,12 +15,17 @@ constexpr std::size_t kLengthBytes = 4;
 
 class NodeLink final : public Link {
  public:
-  NodeLink(NodeRole role, NodeLinkContext& context, LinkHandler& handler)
-      : Link(handler, kMaxNodeBacklogBytes), role_(role), context_(context), owner_(handler) {
+  NodeLink(NodeRole role, NodeLinkContext& context, LinkHandler& handler, std::string request)
+      : Link(handler, kMaxNodeBacklogBytes),
+        role_(role),
+        context_(context),
+        owner_(handler),
+        request_(std::move(request)) {
     if (role == NodeRole::kAcceptor) set_handler(nullptr);
   }
 
   void on_start(Time /*now*/) override {
+    if (!request_.empty()) connection().write(std::move(request_));
     if (role_ == NodeRole::kDialler) return connection().retry_evenly();
     nonces_ = make_nonce();
     connection().write(std::string(kGreeting) + nonces_);
@@ -128,15 +133,16 @@ class NodeLink final : public Link {
   NodeRole role_;
   NodeLinkContext& context_;
   LinkHandler& owner_;
+  std::string request_;
   std::string nonces_;  // The acceptor's, then the dialler's.
 };
 
 }  // namespace
 
 std::unique_ptr<Protocol> make_node_link(NodeRole role, NodeLinkContext& context,
-                                         LinkHandler& handler) {
+                                         LinkHandler& handler, std::string request) {
   invariant(!context.secret.empty(), "links between nodes have a cluster secret");
-  return std::make_unique<NodeLink>(role, context, handler);
+  return std::make_unique<NodeLink>(role, context, handler, std::move(request));
 }
 
 }  // namespace convoy::net

@@ -15,6 +15,8 @@
 // alter them.
 //
 // Then each message is its length in four big-endian bytes, and its content.
+//
+// On an HTTP port all this follows a request for kNodeLinkPath, which gets no other answer.
 
 namespace convoy::net {
 
@@ -28,7 +30,8 @@ struct NodeLinkContext {
 
 enum class NodeRole : std::uint8_t { kDialler, kAcceptor };
 
+// A dialler sends `request` before anything else.
 std::unique_ptr<Protocol> make_node_link(NodeRole role, NodeLinkContext& context,
-                                         LinkHandler& handler);
+                                         LinkHandler& handler, std::string request = {});
 
 }  // namespace convoy::net

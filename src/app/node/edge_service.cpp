@@ -14,6 +14,7 @@
 #include "app/site/lecture_site.h"
 #include "roles/edge/edge.h"
 #include "roles/store/issuer_store.h"
+#include "roles/store/relay.h"
 #include "roles/store/store_client.h"
 
 namespace convoy::node {
@@ -97,7 +98,8 @@ class EdgeService final : public Service {
                         const net::HttpReply& reply) { serve_viewer(request, reply); },
          .tls = tls_},
         edge_);
-    store_.use_relays([this] { return member_.stream_server_addresses(); });
+    store_.use_relays([this] { return member_.relays(); });
+    loop_.add(relay_);
     loop_.add(member_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);
@@ -129,6 +131,8 @@ class EdgeService final : public Service {
   }
 
   std::uint64_t load() override { return edge_.viewers(); }
+
+  LinkHandler* admin_links() override { return &relay_; }
 
   bool begin_drain() override {
     member_.drain_self();
@@ -204,6 +208,7 @@ class EdgeService final : public Service {
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;
+  store::Relay relay_{loop_};
   store::IssuerStore positions_;
   Member member_;
   machine::MachineGauges gauges_;

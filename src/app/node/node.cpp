@@ -93,7 +93,7 @@ Node::Node(const std::string& name, const Config& config, const NodeConfig& addr
       [this](const net::HttpRequest& request, const net::HttpReply& reply) {
         reply(serve_admin(request));
       },
-      admin_tls_);
+      admin_tls_, service_->admin_links());
   loop_.add(*this);
   loop_.on_signal([this] { begin_drain(); });
 }

@@ -41,6 +41,8 @@ class Service {
   // Asks others to take over its load. False if it can stop at once without anyone noticing.
   virtual bool begin_drain() { return false; }
 
+  // Takes the links that other nodes make to the admin port, for a role with no port for them.
+  virtual LinkHandler* admin_links() { return nullptr; }
   // The role's own paths on the admin port, without and with an operator's token.
   virtual std::optional<net::HttpResponse> serve_public(const net::HttpRequest& /*request*/) {
     return std::nullopt;

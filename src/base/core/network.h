@@ -31,6 +31,9 @@ inline Bytes make_bytes(std::string content) {
 // Viewer links (WebSocket) carry both kinds. Links between nodes carry binary alone.
 enum class Encoding : std::uint8_t { kBinary, kText };
 
+// After the address of an HTTP port, it makes an address for Network::dial_node.
+inline constexpr std::string_view kNodeLinkPath = "/v1/link";
+
 // What TCP knows about one link's path. Counts rise from the link's start.
 struct PathState {
   // Passed to send and not yet acknowledged, with their framing. 0 means that all has arrived.

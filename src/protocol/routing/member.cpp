@@ -7,6 +7,7 @@
 #include "base/core/invariant.h"
 #include "base/core/promises.h"
 #include "protocol/routing/control_link.h"
+#include "protocol/routing/hashing.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/routing/server_subset.h"
 
@@ -370,10 +371,23 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   remember(now);
 }
 
-std::vector<Address> Member::stream_server_addresses() const {
-  std::vector<Address> addresses(stream_servers_.size());
-  std::ranges::transform(stream_servers_, addresses.begin(), &StreamServerEntry::address);
-  return addresses;
+std::vector<Address> Member::relays() const {
+  std::vector<const NodeInfo*> edges;
+  for (const NodeInfo& edge : router_.edges()) {
+    if (edge.name != config_.self.name) edges.push_back(&edge);
+  }
+  // Each edge has an order of its own, so that no other carries them all.
+  std::ranges::sort(edges, {}, [own = hash_name(config_.self.name)](const NodeInfo* edge) {
+    return mix(own, hash_name(edge->name));
+  });
+  std::vector<Address> relays;
+  for (std::size_t turn = 0; turn < std::max(stream_servers_.size(), edges.size()); ++turn) {
+    if (!stream_servers_.empty())
+      relays.push_back(stream_servers_[turn % stream_servers_.size()].address);
+    if (!edges.empty())
+      relays.push_back(edges[turn % edges.size()]->admin_address + std::string(kNodeLinkPath));
+  }
+  return relays;
 }
 
 // A director that sees no stream server at all may be the one that is cut off.

@@ -60,7 +60,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void drain_self();
   const Router& router() const { return router_; }
   std::string map_json(Time now) const;
-  std::vector<Address> stream_server_addresses() const;
+  // Nodes that may reach the store when this edge does not: its stream servers and other edges in
+  // turn, as either may be cut off with it. One may be listed more than once.
+  std::vector<Address> relays() const;
 
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(GroupKey group) const override;

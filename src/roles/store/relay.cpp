@@ -18,8 +18,11 @@ bool is_relay_opened(std::string_view message) { return message == kOpened; }
 
 void Relay::on_open(Time now, LinkId link) {
   const auto end = ends_.find(link);
-  if (end == ends_.end()) return owner_.on_open(now, link);
-  network_.send(end->second.other, Encoding::kBinary, make_bytes(std::string(kOpened)));
+  if (end != ends_.end()) {
+    network_.send(end->second.other, Encoding::kBinary, make_bytes(std::string(kOpened)));
+  } else if (owner_ != nullptr) {
+    owner_->on_open(now, link);
+  }
 }
 
 void Relay::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
@@ -27,15 +30,19 @@ void Relay::on_message(Time now, LinkId link, Encoding encoding, std::string_vie
     end->second.heard = now;
     return network_.send(end->second.other, encoding, make_bytes(std::string(message)));
   }
-  if (!message.starts_with(kRequest)) return owner_.on_message(now, link, encoding, message);
-  disown_(link);
+  if (!message.starts_with(kRequest)) {
+    return owner_ != nullptr ? owner_->on_message(now, link, encoding, message)
+                             : network_.close(link);
+  }
+  if (owner_ != nullptr) disown_(link);
   const LinkId onward = network_.dial_node(Address(message.substr(kRequest.size())), *this);
   ends_[link] = {onward, now};
   ends_[onward] = {link, now};
 }
 
 void Relay::on_close(Time now, LinkId link) {
-  ends_.contains(link) ? close_both(link) : owner_.on_close(now, link);
+  if (ends_.contains(link)) return close_both(link);
+  if (owner_ != nullptr) owner_->on_close(now, link);
 }
 
 void Relay::close_both(LinkId link) {

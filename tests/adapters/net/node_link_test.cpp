@@ -88,6 +88,22 @@ TEST_F(NodeLinks, DropWhatIsQueuedWhenResetAndTellOnlyTheOtherEnd) {
   EXPECT_THAT(client.closed, IsEmpty());
 }
 
+TEST_F(NodeLinks, BeginOnAnHttpPortThatTakesThemAndNeedTheSecretThere) {
+  const std::string path(kNodeLinkPath);
+  const Address taking = loop.listen_http(kFreePort, nullptr, nullptr, &server) + path;
+  server.echo_through = &loop;
+  send(loop.dial_node(taking, client), "there and back");
+  run_until(loop, [&] { return !client.messages.empty(); });
+  EXPECT_THAT(client.messages, ElementsAre("there and back"));
+
+  send(loop.dial_node(loop.listen_http(kFreePort, nullptr) + path, client), "lost");
+  run_until(loop, [&] { return client.closed.size() == 1; });
+  EventLoop outsider({.cluster_secret = std::string(32, 'x'), .handshake_timeout = 60s});
+  outsider.send(outsider.dial_node(taking, client), Encoding::kBinary, make_bytes("let me in"));
+  run_beside(loop, [&] { run_until(outsider, [&] { return client.closed.size() == 2; }); });
+  EXPECT_THAT(server.messages, ElementsAre("there and back"));
+}
+
 TEST_F(NodeLinks, ResolveHostNames) {
   loop.dial_node("localhost" + address.substr(address.find(':')), client);
   loop.dial_node("localhost" + address.substr(address.find(':')), client);

@@ -28,7 +28,11 @@ EdgeSettings edge_settings(const Setting& setting, Host& host) {
 
 MemberConfig Node::membership(std::uint32_t capacity) const {
   World& world = setting_.world;
-  return {.self = {.name = name(), .role = role_, .address = name(), .capacity = capacity},
+  return {.self = {.name = name(),
+                   .role = role_,
+                   .address = name(),
+                   .admin_address = name(),
+                   .capacity = capacity},
           .directors = setting_.directors,
           .clock_offset = kWallClockAtWorldZero + (world.now() - host_.now()) + clock_error,
           .seed = world.random()(),
@@ -48,6 +52,7 @@ StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& c
 
 EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& config)
     : store(host, store_seeds(setting)),
+      relay(host),
       member(host, config,
              {.load = [this](Time now) { return edge.report(store.shards_reached(now)); },
               .streams = [this](Time now) { return edge.sample_streams(now); },
@@ -56,7 +61,9 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
       edge(host, store, member, setting.library, edge_settings(setting, host),
            setting.world.random()()) {
-  store.use_relays([this] { return member.stream_server_addresses(); });
+  store.use_relays([this] { return member.relays(); });
+  host.listen_for_nodes(relay);
+  host.add_actor(relay);
   host.listen_for_viewers(edge);
   host.add_actor(member);
   host.add_actor(edge);

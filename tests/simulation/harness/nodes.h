@@ -132,6 +132,7 @@ struct EdgeProcess {
   std::uint64_t load() const { return edge.viewers(); }
 
   store::StoreClient store;
+  store::Relay relay;
   Member member;
   Edge edge;
 };

@@ -54,7 +54,8 @@ void Host::set_behind(bool behind) {
 }
 
 LinkId Host::dial_node(const Address& address, LinkHandler& handler) {
-  return world_.dial(*this, address, handler, {World::Packet::Kind::kNodeDial});
+  return world_.dial(*this, address.substr(0, address.find('/')), handler,
+                     {World::Packet::Kind::kNodeDial});
 }
 
 LinkId Host::dial_edge(const Address& address, const std::string& token,
