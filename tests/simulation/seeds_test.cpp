@@ -1,5 +1,4 @@
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/harness/random_run.h"
@@ -32,16 +31,6 @@ TEST_P(Seeds, KeepThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
-
-// A change in what nodes send gives this seed another run, which may miss the bug without a fix.
-TEST(KnownBug, ADrainingEdgesRefusalOutranksTwoAdmissionsAndDelaysASave) {
-#ifdef __clang__
-  GTEST_SKIP() << "This run is known only with GCC, and another compiler may draw another.";
-#endif
-  constexpr std::uint32_t kLateSave = 909171;
-  EXPECT_NONFATAL_FAILURE(expect_a_good_run(kLateSave, weathers_of(kLateSave).back()),
-                          "5 s of play went by without a save");
-}
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {
   std::set<std::uint64_t> fingerprints;

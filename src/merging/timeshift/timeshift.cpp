@@ -11,8 +11,6 @@ using Kind = FeedOrder::Kind;
 constexpr Duration kReserve = 3s;
 // A shorter wait is not worth closing a stream and opening another.
 constexpr Duration kLeastUsefulWait = 5s;
-// Any patience at all tells the edge that a screen is playing, and must not be refused.
-constexpr Duration kLeastPatience = 1ms;
 // A paused viewer needs no frames. Its resume replaces the request.
 constexpr Duration kPausedPatience = 1h;
 

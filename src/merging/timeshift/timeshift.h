@@ -13,6 +13,9 @@
 
 namespace convoy {
 
+// Any patience at all tells the edge that a screen is playing, and must not be refused.
+inline constexpr Duration kLeastPatience = 1ms;
+
 inline constexpr Duration kDefaultTimeshift = 600s;
 // An action that leaves less video than this goes to the cluster, which can refuse it outright.
 // Started from the buffer, the screen would stall if no slot were free.

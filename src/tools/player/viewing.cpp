@@ -552,8 +552,7 @@ void Viewing::keep_fed(Time now) {
   FeedOrder order = after_progress(state);
   // A player with no time-shift is left without a stream by a seek that was overtaken.
   if (state.capacity == 0 && !state.fed && !paused_ && state.end < state.lecture_frames) {
-    // Any patience at all marks a screen that is playing, which overload must not refuse.
-    order = {FeedOrder::Kind::kExtend, 1ms};
+    order = {FeedOrder::Kind::kExtend, kLeastPatience};
   }
   // A request that is waiting brings no frames, and keeps a slot.
   if (order.kind == FeedOrder::Kind::kHalt && !patient_) halt(now);
@@ -563,7 +562,7 @@ void Viewing::keep_fed(Time now) {
 void Viewing::extend(Time now, Duration patience) {
   // The resume will ask for a speed that was chosen in the pause.
   if (ask_at_ > now || (paused_ && is_faster(speed_))) return;
-  const bool urgent = patience < 1s;
+  const bool urgent = patience == kLeastPatience;
   // Even a full edge takes a save, which would otherwise wait while one after another refuses.
   if (!urgent && !feed_.connected() && saver_.unsettled() && connect_at_ <= now) return;
   halt(now);
