@@ -44,3 +44,7 @@ few are handed over: 0.1 to 0.3 a second for 20,000 viewers.
 `convoy sim --workload release-night --scale 11.2 --from 900 --to 3300` has 1,008,000 viewers, 224,000
 of them on the new lecture, with each lecture in one merge group. That lecture needs 0.98% (117%) and
 the cluster 21.8% (109%).
+
+## Three seeds were too few for small audiences
+
+The manual gave 54.0% for 30 viewers of `study`. An independent tester (a model) got 58.8% from sixty seeds. Both figures repeat: single seeds range from 45% to 70%, and the first three happen to be low. 200 give 58.3% ± 0.3. The table's other means moved by 0.7 points at most. The script now gives a size more seeds the smaller it is, and prints the standard errors.
