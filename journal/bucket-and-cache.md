@@ -34,7 +34,7 @@ knowledge of the caches. Asking servers what they hold would be exact, but it wo
 
 ## Measured
 
-The table in [the library's page](../docs/library.md#starts-and-outages) has the starts: each is about two delays plus 50 ms.
+The table in [the library's page](../docs/library.md#the-cache) has the starts: each is about two delays plus 50 ms.
 
 A cold fetch of over 120 ms looks like a hung disk, so the edge asks a second server too. With 0, 30, 60, 100 and 200 ms added to each
 request, a lecture was in 1.0, 1.1, 1.9, 2.3 and 2.7 of four caches after one viewer. That wastes a few chunks for each cold start,

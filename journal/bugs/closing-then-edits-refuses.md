@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying an earlier fix. A course was
 **Fix.** A full description that has none of the edits of the one in hand is not taken for a lagging one.
 
 **Test.** `LaggingStoreTest.AClosingEditIsNotAwaitedOnceLaterOnesHavePushedItOut` failed before. The script exits 0.
+
+**Since.** [One order for edits](../order-of-edits.md) has replaced this mechanism.

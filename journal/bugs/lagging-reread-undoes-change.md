@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying earlier fixes. In a store wh
 **Fix.** The scanner keeps the newest description that it has read of each lecture. An answer goes back if its `edits` come before that one's, if it is a 404 that `ids/ID` does not confirm, or if it describes a lecture that was removed. Such an answer counts only when 17 reads in a row give one. Refusing it for good was weighed, but a restore by hand looks the same, and must be seen.
 
 **Test.** `LaggingStoreTest.AnOlderAnswerUndoesNoChangeUnlessItLasts` and `AnOlderAnswerBringsNoRemovedLectureBack`.
+
+**Since.** [One order for edits](../order-of-edits.md) has replaced this mechanism.

@@ -10,3 +10,5 @@ An independent tester (a model) found it. Two commands took a lecture out of one
 **Fix.** The log names it only once it is known to be made. A write whose answer was lost, and that another edit followed, looks like a loser at first. Its edit is named when the next read shows it.
 
 **Tests.** `test_nodes_await_no_closing_edit_that_lost_a_race` failed without the fix. `test_nodes_await_a_closing_edit_that_only_seemed_to_lose_a_race` guards the lost answer.
+
+**Since.** [One order for edits](../order-of-edits.md) has replaced this mechanism.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying earlier fixes. After an edit
 **Fix.** The description in hand stays in use if the listing alone told of the change, the read has the listed stamp, and both descriptions have the same courses, release and files. Otherwise refusing is the only safe answer: a restore and a lag look alike, and either description may be the one that closes the lecture.
 
 **Test.** `LaggingStoreTest.ARestoreKeepsALectureOpenIfBothDescriptionsDo`. `ARestoreOfAClosedDescriptionClosesTheLectureAtOnce` guards the other side. The script and its control exit 0.
+
+**Since.** [One order for edits](../order-of-edits.md) has replaced this mechanism.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying earlier fixes. An edge that 
 **Fix.** Both now only note what must be read, and a note stays until a read answers it. One function takes every answer, and the catalogue is derived from the result. A lecture is read again at doubling intervals if it changed, if its read differs from the listing, or if the log names it when a node cannot follow the log, as the listing may lag too. The intervals now reach half an hour. While the lag lasts a node still goes by the old description, as one that was running does. Refusing a read that differs from the listing was weighed: it would fail `convoy lectures` whenever an edit fell between the two.
 
 **Test.** `LaggingStoreTest.AStartDuringALongLagOfReadsAndListingsHidesNoEdit` and `AReadThatLagsBehindAListingIsRepeatedWithoutALog`. `AFailureAfterAListingHidesNoEdit` passed before the fix too: an outage was handled, and only another exception, such as a lack of threads, would have hidden the edit.
+
+**Since.** [One order for edits](../order-of-edits.md) has replaced this mechanism.

@@ -139,6 +139,23 @@ TEST_F(Libraries, NodesWithoutTheirFolderSaySoAndOthersServeTheirViewers) {
   });
 }
 
+TEST_F(Libraries, AClosingReachesAnEdgeWithAnOldCopyAndNamesOneThatIsFrozen) {
+  publish();
+  fs::copy(cluster_.config().library.folder, copy_, fs::copy_options::recursive);
+  start({.edges = 2, .stream_servers = 1});
+  cluster_.inject("edge-2", SIGSTOP);
+  const auto closing = convoy({"lectures", "edit", "100000", "--release", "2999-01-01T00:00Z",
+                               "--config", cluster_.config_file()});
+  cluster_.inject("edge-2", SIGCONT);
+  EXPECT_EQ(closing.exit_code, 1);
+  EXPECT_THAT(closing.errors, HasSubstr("until they read it: edge-2\n"));
+  restart_with_own_copy("edge-1");
+  wait_until("it knows that its copy is old", [&] {
+    return boost::contains(operate({"status"}), "lacks the newest edition of lecture 100000");
+  });
+  operate({"lectures", "remove", "100000"});
+}
+
 // The folder was written by the program of release 0.2.0.
 TEST_F(Libraries, ALectureOfFormat1Plays) {
   fs::copy(FORMAT_1_FOLDER, cluster_.config().library.folder, fs::copy_options::recursive);

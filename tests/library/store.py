@@ -181,12 +181,20 @@ class Cluster:
             f'bucket = "http://127.0.0.1:{distance.port}/lectures"\ncache_mib = 2000\n'
         )
 
-    def run(self, *arguments, check=True, via=None):
+    def begin(self, *arguments, via=None):
         environment = {**os.environ, **self.near, "CONVOY_CONFIG": str(self.config)}
         if via:
             environment["CONVOY_LIBRARY_BUCKET"] = f"http://127.0.0.1:{via.port}/lectures"
         command = [self.program, *map(str, arguments)]
-        result = subprocess.run(command, capture_output=True, text=True, env=environment, timeout=150)
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment)
+
+    def run(self, *arguments, check=True, via=None):
+        with self.begin(*arguments, via=via) as process:
+            try:
+                output = process.communicate(timeout=150)
+            finally:
+                process.kill()
+        result = subprocess.CompletedProcess(process.args, process.returncode, *output)
         assert result.returncode == 0 or not check, result.stdout + result.stderr
         return result
 

@@ -3,6 +3,7 @@
 import calendar
 import concurrent.futures
 import copy
+import itertools
 import json
 import re
 import shutil
@@ -13,6 +14,7 @@ import sys
 import tempfile
 import time
 import unittest
+import urllib.error
 import zlib
 from pathlib import Path
 
@@ -22,6 +24,8 @@ CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 COURSES = FORMAT_1.with_name("format-2-courses")
+RELEASE_040 = FORMAT_1.with_name("folder-0.4.0")
+LATER = "2999-01-01T00:00:00Z"
 NO_SUCH_KEY = 404, b"<Error><Code>NoSuchKey</Code></Error>"
 
 
@@ -318,7 +322,8 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.ids(), [100000])
 
     def test_buckets_of_older_releases_open_whole(self):
-        for name, folder in (("bucket-0.3.0", FORMAT_2), ("bucket-0.3.0-format-1", FORMAT_1), ("bucket-courses", COURSES)):
+        buckets = {"bucket-0.3.0": FORMAT_2, "bucket-0.3.0-format-1": FORMAT_1, "bucket-courses": COURSES, "bucket-0.4.0": RELEASE_040}
+        for name, folder in buckets.items():
             with self.subTest(name):
                 self.store.empty()
                 # The lectures' files are the folder's, as that release's `lectures copy` stored them.
@@ -342,8 +347,8 @@ class BucketTest(unittest.TestCase):
         source, old, rows = self.recording("talk", 140), self.folder / "old", self.folder / "list.csv"
         self.cluster.run("ingest", source, "--media", old)
         description = old / "lectures/100000/lecture.json"
-        samples = json.loads(description.read_text())["lecture"]["origin"].rpartition("-")[0]
-        rewrite(description, origin=samples, sources=[samples])
+        samples = json.loads(description.read_text())["lecture"]["sources"][0].rpartition("-")[0]
+        rewrite(description, sources=[samples])
         self.cluster.run("lectures", "copy", old)
         rows.write_text(f"file\n{source.name}\n")
         refusal = json.loads(self.cluster.run("ingest", "--list", rows, "--json", check=False).stdout)["error"]
@@ -354,18 +359,105 @@ class BucketTest(unittest.TestCase):
     def test_a_removal_that_fails_says_so_truly_and_leaves_the_lecture_to_share(self):
         rows = self.folder / "list.csv"
         self.cluster.run("ingest", self.recording("a", 1))
-        refusing = self.meddler(first("DELETE descriptions", 403))
+        refusing = self.meddler(first("PUT descriptions", 403))
         self.assertEqual(self.cluster.run("lectures", "remove", 100000, via=refusing, check=False).returncode, 2)
         rows.write_text("file,course\na.wav,B\n")
         self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "shared")
-        self.cluster.run("lectures", "remove", 100000, via=self.meddler(first("DELETE descriptions", "lose", 403)))
+        self.cluster.run("lectures", "remove", 100000, via=self.meddler(first("PUT descriptions", "lose", 403)))
         self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "removed")
 
-    @unittest.expectedFailure
-    def test_known_bug_a_removal_that_fails_leaves_its_mark(self):
-        self.cluster.run("ingest", self.recording("a", 1))
-        self.cluster.run("lectures", "remove", 100000, via=self.meddler(first("DELETE descriptions", 403)), check=False)
-        self.assertNotEqual(self.store.request("GET", "lectures/ids/100000").stdout, "removed")
+    def test_a_removal_that_fails_leaves_no_mark(self):
+        file = self.recording("a", 1)
+        for step in itertools.count():
+            lecture = self.cluster.json("ingest", file)["id"]
+            way = self.meddler(first("PUT|DELETE", *[None] * step, 403))
+            result = self.cluster.run("lectures", "remove", lecture, via=way, check=False)
+            with self.subTest(step):
+                self.assertEqual(lecture in self.ids(), result.returncode != 0)
+                if result.returncode != 0:
+                    self.assertNotEqual(self.store.request("GET", f"lectures/ids/{lecture}").stdout, "removed")
+                    self.assertEqual(self.files_of(lecture), 2)
+            if sum(not line.startswith("GET") for line in way.seen) <= step:
+                break
+
+    def test_a_store_that_ignores_a_condition_is_refused_before_any_change(self):
+        file = self.recording("a", 1)
+        self.cluster.run("ingest", file)
+        before = self.store.keys("lectures/"), self.description()
+
+        def ignoring(header, only_absent=False):
+            def fault(request):
+                if not only_absent or not self.store.keys(request.line.split()[1]):
+                    del request.headers[header]
+
+            return self.meddler(fault)
+
+        for way in (ignoring("If-None-Match"), ignoring("If-Match"), ignoring("If-Match", only_absent=True)):
+            for words in (["edit", 100000, "--title", "B"], ["replace", 100000, file], ["remove", 100000], ["copy", COURSES], ["restored"]):
+                self.assertIn("the store ignores If-", self.cluster.run("lectures", *words, via=way, check=False).stderr)
+            self.assertIn("the store ignores If-", self.cluster.run("ingest", file, via=way, check=False).stderr)
+        self.assertEqual((self.store.keys("lectures/"), self.description()), before)
+
+    def test_racing_commands_make_one_order_and_none_undoes_a_removal(self):
+        cluster, codes = self.cluster, [f"C{number}" for number in range(8)]
+        cluster.run("ingest", self.recording("a", 1))
+        written = []
+
+        def watch(request):
+            if request.line == "PUT descriptions/100000":
+                status, _, answer = request.pass_on()
+                written.extend([json.loads(request.body)["lecture"]] * (status == 200))
+                return status, answer
+
+        way = self.meddler(watch)
+        with concurrent.futures.ThreadPoolExecutor(len(codes)) as editors:
+            list(editors.map(lambda code: cluster.run("lectures", "edit", 100000, "--add-course", code, via=way), codes))
+            written.sort(key=lambda lecture: lecture["edition"]["number"])
+            self.assertEqual([len(lecture["courses"]) for lecture in written], list(range(1, len(codes) + 1)))
+            self.assertCountEqual(self.description()["courses"], codes)
+        removal = first("PUT descriptions", lambda: cluster.run("lectures", "remove", 100000) and None)
+        result = cluster.run("lectures", "replace", 100000, self.folder / "a.wav", via=self.meddler(removal), check=False)
+        self.assertIn("no lecture 100000", result.stderr)
+        cluster.run("ingest", self.folder / "a.wav")
+        replacement = first("PUT descriptions", lambda: cluster.run("lectures", "replace", 100001, self.recording("b", 2)) and None)
+        cluster.run("lectures", "remove", 100001, via=self.meddler(replacement))
+        self.assertEqual(self.store.keys("lectures/") + self.store.keys("descriptions/"), [])
+        self.assertEqual(len(self.store.keys("removed/100001")), 2)
+
+    def killed_after(self, step, *words):
+        """Kills the command once the store has done that many of its writes. False if it has fewer."""
+        count = itertools.count(1)
+
+        def kill(request):
+            if request.command != "GET" and "ids/probe" not in request.line and next(count) == step:
+                request.pass_on()
+                process.kill()
+                return "drop"
+
+        with self.cluster.begin(*words, via=self.meddler(kill)) as process:
+            process.communicate()
+        self.assertIn(process.returncode, (0, -signal.SIGKILL))
+        return process.returncode != 0
+
+    def test_a_command_that_is_killed_at_any_step_changes_all_or_nothing_and_edges_agree(self):
+        cluster, old, new = self.cluster, self.recording("old", 1), self.recording("new", 2)
+        cluster.start()
+        for command, *options in (["ingest", new], ["edit", "--release", LATER], ["replace", new], ["remove"]):
+            for step in itertools.count(1):
+                lecture = [] if command == "ingest" else [cluster.json("ingest", old)["id"]]
+                words = [*["lectures"] * len(lecture), command, *lecture, *options]
+                if not self.killed_after(step, *words):
+                    break
+        listed = cluster.json("lectures")["lectures"]
+        self.assertEqual({(each["frames"], each["release"]) for each in listed}, {(25, None), (50, None), (25, LATER)})
+        for each in listed:
+            cluster.run("lectures", "export", each["id"], self.folder / f"{each['id']}.mp4")
+        released = [each for each in reversed(listed) if not each["release"]]
+        wait_until("the edge agrees", lambda: json.loads(cluster.get("v1/lectures"))["lectures"] == released, seconds=20)
+        wait_until("no trouble", lambda: not cluster.json("status")["troubles"], seconds=20)
+        for lecture in {int(key.split("/")[1]) for key in self.store.keys("descriptions/")} - set(self.ids()):
+            cluster.run("lectures", "remove", lecture)
+            self.assertEqual(self.store.keys(f"lectures/{lecture}/") + self.store.keys(f"descriptions/{lecture}"), [])
 
     def test_an_option_of_the_listing_is_refused_by_other_commands(self):
         self.cluster.run("lectures", "copy", COURSES)
@@ -436,25 +528,26 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.cluster.json("lectures"), self.cluster.json("lectures", "--media", old))
         self.assertIn("not copied: 100000.", self.cluster.run("lectures", "copy", FORMAT_2, check=False).stderr)
 
-    def awaited_and_made_edits(self):
-        log = json.loads(self.store.request("GET", "lectures/changed").stdout)
-        description = json.loads(self.store.request("GET", "lectures/descriptions/100000").stdout)
-        return [closing["edit"] for closing in log["closings"]], description["lecture"]["edits"]
+    def description(self):
+        return json.loads(self.store.request("GET", "lectures/descriptions/100000").stdout)["lecture"]
+
+    def assert_that_the_log_has_the_one_closing(self, edits):
+        log, lecture = json.loads(self.store.request("GET", "lectures/changed").stdout), self.description()
+        self.assertEqual({edition["closed"] for edition in log["editions"]} - {0}, {lecture["edition"]["closed"]})
+        self.assertEqual(len(lecture["edits"]), 1 + edits)
 
     def test_nodes_await_no_closing_edit_that_lost_a_race(self):
         self.cluster.run("ingest", self.recording("a", 1), "--course", "A", "--course", "B")
         edit = ("lectures", "edit", 100000, "--remove-course", "B")
         overtake = first("PUT descriptions", lambda: self.cluster.run(*edit) and None)
         self.assertIn("not in the course", self.cluster.run(*edit, via=self.meddler(overtake), check=False).stderr)
-        awaited, made = self.awaited_and_made_edits()
-        self.assertEqual((awaited, len(made)), (made, 1))
+        self.assert_that_the_log_has_the_one_closing(edits=1)
 
     def test_nodes_await_a_closing_edit_that_only_seemed_to_lose_a_race(self):
         self.cluster.run("ingest", self.recording("a", 1), "--course", "A", "--course", "B")
         overtake = first("PUT descriptions", "lose", lambda: self.cluster.run("lectures", "edit", 100000, "--title", "T") and None)
         self.cluster.run("lectures", "edit", 100000, "--remove-course", "B", via=self.meddler(overtake))
-        awaited, made = self.awaited_and_made_edits()
-        self.assertEqual((awaited, len(made)), (made[:1], 2))
+        self.assert_that_the_log_has_the_one_closing(edits=2)
 
     def test_a_copy_that_another_folders_overtakes_says_so(self):
         overtake = first("PUT .*frames", lambda: self.cluster.run("lectures", "copy", COURSES) and None)
@@ -505,19 +598,49 @@ class BucketTest(unittest.TestCase):
         lagging.clear()
         wait_until("the edge knows", lambda: self.titles_at_the_edge() == ["Second"], seconds=20)
 
-    def test_a_read_that_lags_keeps_no_closed_or_removed_lecture_open(self):
-        stale = []
-        self.start_behind(lambda request: (200, stale[0]) if request.line == "GET descriptions/100000" and stale else None)
+    def status_at_the_edge(self, lecture=100000):
+        try:
+            return self.cluster.get(f"v1/lectures/{lecture}") and 200
+        except urllib.error.HTTPError as error:
+            return error.code
 
-        def refused():
-            return "lecture 100000" in " ".join(self.cluster.json("status")["troubles"])
+    def test_a_closing_is_in_force_when_its_command_returns_although_every_read_lags(self):
+        stale = {}
+        self.start_behind(lambda request: stale.get(request.line))
 
-        for change in (["edit", 100000, "--release", "2999-01-01T00:00Z"], ["remove", 100000]):
-            stale.append(self.store.request("GET", "lectures/descriptions/100000").stdout.encode())
-            self.cluster.run("lectures", *change)
-            wait_until("the nodes refuse it", refused, seconds=20)
-            stale.clear()
-            wait_until("they have read it", lambda: not refused())
+        def freeze():
+            for key in ("changed", "descriptions/100000", "ids/100000"):
+                stale[f"GET {key}"] = 200, self.store.request("GET", f"lectures/{key}").stdout.encode()
+
+        freeze()
+        self.cluster.run("lectures", "edit", 100000, "--release", LATER)
+        self.assertEqual(self.status_at_the_edge(), 503)
+        wait_until("a report", lambda: "lecture 100000" in " ".join(self.cluster.json("status")["troubles"]), seconds=20)
+        self.cluster.stop()
+        self.cluster.start()
+        self.assertEqual(self.status_at_the_edge(), 503)
+        stale.clear()
+        wait_until("it has read it", lambda: self.status_at_the_edge() == 403)
+        self.cluster.run("lectures", "edit", 100000, "--release", "now")
+        wait_until("it is open", lambda: self.status_at_the_edge() == 200)
+        freeze()
+        self.cluster.run("lectures", "remove", 100000)
+        self.assertEqual(self.status_at_the_edge(), 404)
+
+    def test_a_restored_bucket_counts_from_its_new_generation(self):
+        self.start_behind(lambda request: None)
+        cluster, backup = self.cluster, self.folder / "backup"
+        for key in self.store.keys():
+            self.store.request("GET", f"lectures/{key}", "--create-dirs", "-o", backup / key)
+        cluster.run("ingest", self.folder / "a.wav")
+        cluster.run("lectures", "remove", 100000)
+        self.store.empty()
+        self.store.upload(backup)
+        wait_until("advice", lambda: "convoy lectures restored" in " ".join(cluster.json("status")["troubles"]), seconds=20)
+        self.assertEqual(self.status_at_the_edge(), 404)
+        cluster.run("lectures", "restored")
+        self.assertEqual((self.status_at_the_edge(), self.status_at_the_edge(100001)), (200, 404))
+        wait_until("no trouble", lambda: not cluster.json("status")["troubles"], seconds=20)
 
     def test_an_outage_of_the_objects_alone_keeps_what_is_known_not_to_have_changed(self):
         away = []

@@ -77,12 +77,6 @@ bool described_alike(const Lecture& one, const Lecture& other) {
          one.files() == other.files();
 }
 
-bool shuts_out(const Lecture& before, const Lecture& after) {
-  return after.release > before.release || !std::ranges::all_of(before.courses, [&](auto& course) {
-           return after.in_course(course);
-         });
-}
-
 }  // namespace
 
 Bucket::Bucket(const s3::Settings& settings, std::filesystem::path local_folder, User user)
@@ -127,15 +121,12 @@ std::string Bucket::change_mark() const {
 Storage::Changes Bucket::changed_between(const std::optional<std::string>& earlier,
                                          const std::string& later) const {
   const ChangeLog log = ChangeLog::parse(later);
-  const ChangeLog before = ChangeLog::parse(earlier.value_or(""));
-  const auto made = log.since(before);
-  Changes changes{.complete = made || earlier == later,
-                  .made = made.value_or(std::set<LectureId>()),
-                  .closed = log.closed_since(before),
-                  .under_way = log.under_way(),
-                  .mark_damaged = later.starts_with(kDamagedMark)};
-  if (!changes.complete) changes.earlier.insert(log.latest.begin(), log.latest.end());
-  return changes;
+  const auto made = log.since(ChangeLog::parse(earlier.value_or("")));
+  return {.complete = made || earlier == later,
+          .editions = log.newest(),
+          .made = made.value_or(std::set<LectureId>()),
+          .under_way = log.under_way(),
+          .mark_damaged = later.starts_with(kDamagedMark)};
 }
 
 Storage::Stamps Bucket::stamps() const { return by_id(reader_, kDescriptions); }
@@ -186,6 +177,12 @@ Storage::Removed Bucket::removed() const {
   return removed;
 }
 
+Lecture Bucket::describe(LectureId id) const {
+  Lecture lecture = describe_with_stamp(id).first;
+  if (lecture.edition.removed) throw NoSuchLecture(id, name());
+  return lecture;
+}
+
 std::pair<Lecture, std::optional<std::string>> Bucket::describe_with_stamp(LectureId id) const {
   const s3::Object object = description(reader_, id);
   try {
@@ -232,13 +229,34 @@ LectureId Bucket::claim_id() const {
   for (const auto& [source, gone] : removed()) id = std::max(id, gone + 1);
   // By this text a writer knows its own claim, if the store's answer is lost.
   const std::string claim = fmt::format("taken {:08x}{:08x}", random_number(), random_number());
-  // A store that ignores the condition would let two writers have one id.
-  writer_.put(kClaims + "probe", "taken");
-  if (writer_.put_if(kClaims + "probe", claim, std::nullopt)) {
-    throw std::runtime_error("the store ignores If-None-Match, so writers could undo each other");
-  }
-  while (!writer_.put_if(claim_key(id), claim, std::nullopt)) ++id;
+  while (!put_if(claim_key(id), claim, std::nullopt)) ++id;
   return id;
+}
+
+bool Bucket::put_if(const std::string& key, std::string_view bytes,
+                    const std::optional<std::string>& tag) const {
+  if (!conditions_hold_) check_conditions();
+  conditions_hold_ = true;
+  return writer_.put_if(key, bytes, tag);
+}
+
+void Bucket::check_conditions() const {
+  const std::string there = kClaims + "probe";
+  const std::string text = fmt::format("probe {:08x}{:08x}", random_number(), random_number());
+  const std::string absent = fmt::format("{}-{:08x}", there, random_number());
+  const std::string no_objects_tag = '"' + std::string(32, '0') + '"';
+  const auto ignores = [](const char* condition) {
+    return std::runtime_error(
+        fmt::format("the store ignores {}, so writers could undo each other", condition));
+  };
+  writer_.put(there, "taken");
+  if (writer_.put_if(there, text, std::nullopt)) throw ignores("If-None-Match");
+  if (writer_.put_if(there, text, no_objects_tag)) throw ignores("If-Match");
+  // An edit would bring back a lecture that was removed meanwhile.
+  if (writer_.put_if(absent, text, no_objects_tag)) {
+    writer_.remove(absent);
+    throw ignores("If-Match where there is no object");
+  }
 }
 
 std::string Bucket::claim_of(LectureId id) const {
@@ -255,29 +273,31 @@ ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) cons
     }
     ChangeLog log = ChangeLog::parse(old ? old->bytes : "");
     change(log);
-    if (writer_.put_if(kLogKey, log.text(), old ? std::optional(old->tag) : std::nullopt)) {
+    if (put_if(kLogKey, log.text(), old ? std::optional(old->tag) : std::nullopt)) {
       return log;
     }
   }
 }
 
-void Bucket::announce(LectureId id, const std::function<bool()>& write,
-                      std::optional<std::uint32_t> closing_edit) const {
+bool Bucket::commit(LectureId id, const std::optional<std::string>& tag,
+                    const Describe& next) const {
   const std::uint32_t token = random_number();
-  change_log([&](ChangeLog& log) { log.begin(token, id); });
+  const Lecture lecture =
+      next(change_log([&](ChangeLog& log) { log.begin(token, id); }).generation);
+  bool written = false;
   try {
-    if (!write()) closing_edit.reset();
+    written =
+        (tag || claim_of(id) != kRemoved) && put_if(description_key(id), encode(lecture), tag);
   } catch (const s3::Undecided& error) {
     throw UnknownOutcome(id, error.what());
   }
-  count_write(token, id, closing_edit);
+  count_write(token, id, written ? lecture.edition : Edition());
+  return written;
 }
 
-void Bucket::count_write(std::uint32_t token, LectureId id,
-                         std::optional<std::uint32_t> closing_edit) const {
+void Bucket::count_write(std::uint32_t token, LectureId id, const Edition& edition) const {
   try {
-    const ChangeLog written =
-        change_log([&](ChangeLog& log) { log.finish(token, id, closing_edit); });
+    const ChangeLog written = change_log([&](ChangeLog& log) { log.finish(token, id, edition); });
     if (written.count % kSummarySlack == 1) summarise();
   } catch (const std::exception& error) {
     spdlog::warn("the change is made, and nodes see it, but then {}", error.what());
@@ -295,31 +315,30 @@ void Bucket::discard(LectureId id, const std::set<std::string>& files,
   }
 }
 
-bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture) const {
+bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture,
+                    const Describe& first) const {
   const LectureId id = lecture.id;
   for (const std::string& file : lecture.files()) {
     // That name outlives a replacement, so the copies of two folders may both have it.
     const std::string key = file_key(id, file);
-    if (file == kFormat1Captions && !writer_.put_if(key, read_file(files / file), std::nullopt)) {
+    if (file == kFormat1Captions && !put_if(key, read_file(files / file), std::nullopt)) {
       throw std::runtime_error(fmt::format("{} is another lecture's in {}", key, name()));
     }
     writer_.upload(key, files / file);
   }
   // Another copy may have stored it during the upload, and an operator edited or removed it.
-  bool created = false;
-  announce(id, [&] {
-    created = claim_of(id) != kRemoved &&
-              writer_.put_if(description_key(id), encode(lecture), std::nullopt);
-    return created;
-  });
-  return created;
+  return commit(id, std::nullopt, first);
 }
 
 LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
   Lecture numbered = lecture;
   if (numbered.id == 0) numbered.id = claim_id();
+  const auto first = [&](EditionNumber generation) {
+    numbered.follow(lecture, generation);
+    return numbered;
+  };
   // If the answer was lost, the description there may be this one after an edit.
-  if (!create(draft.path(), numbered) &&
+  if (!create(draft.path(), numbered, first) &&
       !describe(numbered.id).recording.same_as(numbered.recording)) {
     throw std::runtime_error(
         fmt::format("the id {} is another lecture's in {}", numbered.id, name()));
@@ -328,81 +347,108 @@ LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
 }
 
 Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const {
-  const std::uint32_t token = random_number();
   std::set<std::string> files;  // That any description on the way has named.
   std::set<std::string> uploaded;
-  bool overtaken = false;  // Perhaps only after a write whose answer was lost.
-  std::optional<std::uint32_t> closing_edit;
+  // Writes that were overtaken, perhaps only after they were made and their answer was lost.
+  std::vector<EditionNumber> overtaken;
+  bool removed = false;
   Lecture lecture;
   try {
-    for (bool written = false; !written; overtaken = true) {
+    for (;; overtaken.push_back(lecture.edition.number)) {
       const s3::Object old = description(writer_, id);
-      lecture = decode_lecture(id, old.bytes);
-      if (std::ranges::count(lecture.edits, token) != 0) {
-        if (closing_edit) count_write(random_number(), id, closing_edit);
-        break;
-      }
+      const Lecture before = decode_lecture(id, old.bytes);
+      removed = before.edition.removed;
+      if (removed) throw NoSuchLecture(id, name());
+      lecture = before;
+      const auto made = [&](EditionNumber number) {
+        return before.edits_since(number).has_value();
+      };
+      if (std::ranges::any_of(overtaken, made)) break;
       files.merge(lecture.files());
-      const Lecture before = lecture;
       edit(lecture);
-      lecture.edits.push_back(token);
-      if (lecture.edits.size() > kEditsKept) lecture.edits.erase(lecture.edits.begin());
       for (const std::string& file : lecture.files()) {
         if (!files.insert(file).second) continue;
         uploaded.insert(file);
         writer_.upload(file_key(id, file), draft.path() / file);
       }
-      closing_edit = shuts_out(before, lecture) ? std::optional(token) : std::nullopt;
-      const auto write = [&] {
-        written = writer_.put_if(description_key(id), encode(lecture), old.tag);
-        return written;
+      const auto next = [&](EditionNumber generation) {
+        lecture.follow(before, generation);
+        return lecture;
       };
-      announce(id, write, closing_edit);
+      if (commit(id, old.tag, next)) break;
     }
   } catch (const UnknownOutcome&) {
     throw;
   } catch (const s3::Unavailable& error) {
-    if (overtaken) throw UnknownOutcome(id, error.what());
+    if (!overtaken.empty()) throw UnknownOutcome(id, error.what());
     throw;
   } catch (const std::exception&) {
-    if (!overtaken || claim_of(id) == kRemoved) discard(id, uploaded);
+    if (overtaken.empty() || removed || claim_of(id) == kRemoved) discard(id, uploaded);
     throw;
   }
   discard(id, files, lecture.files());
   return lecture;
 }
 
-void Bucket::remove(LectureId id) const {
-  for (const std::string& note : removal_notes(id)) writer_.put(kRemovalNotes + note, "");
-  writer_.put(claim_key(id), kRemoved);
-  const std::string folder = file_key(id, "");
-  std::set<std::string> files;
-  for (const auto& [key, tag] : writer_.list(folder)) files.insert(key.substr(folder.size()));
-  // No description has this edit.
-  announce(
-      id,
-      [&] {
-        writer_.remove(description_key(id));
-        return true;
-      },
-      random_number());
-  discard(id, files);
+Edition Bucket::remove(LectureId id) const {
+  Lecture lecture;
+  for (bool written = false; !written;) {
+    lecture = {.id = id};
+    std::optional<std::string> tag;
+    try {
+      std::tie(lecture, tag) = describe_with_stamp(id);
+    } catch (const Damaged& damage) {
+      tag = damage.stamp;  // A damaged lecture must be removable all the same.
+    }
+    if (lecture.edition.removed) {
+      count_write(random_number(), id, lecture.edition);  // Its writer may have died.
+      break;
+    }
+    for (const std::string& note : removal_notes(lecture)) writer_.put(kRemovalNotes + note, "");
+    written = commit(
+        id, tag, [&](EditionNumber generation) { return lecture = lecture.removal(generation); });
+  }
+  clear_away(id);
+  return lecture.edition;
+}
+
+// The description goes last, so that another removal can finish this.
+void Bucket::clear_away(LectureId id) const {
+  try {
+    writer_.put(claim_key(id), kRemoved);
+    for (const auto& [key, tag] : writer_.list(file_key(id, ""))) writer_.remove(key);
+    writer_.remove(description_key(id));
+  } catch (const std::exception& error) {
+    spdlog::warn(
+        "lecture {0} is removed, but then {1}; `convoy lectures remove {0}` deletes what "
+        "is left of it",
+        id, error.what());
+  }
+}
+
+EditionNumber Bucket::begin_generation(EditionNumber known) const {
+  const ChangeLog written = change_log([&](ChangeLog& log) {
+    log.epoch = random_number() | 1;
+    log.generation = number_after(std::max(known, log.newest().highest()));
+  });
+  return written.generation;
 }
 
 // Every library begins with the same ids, so a note says whose lecture took each.
 bool Bucket::claim_for_copy(const Lecture& lecture) const {
   const std::string key = copy_note_key(lecture.id);
   const auto note = get(writer_, key);
-  if (!note && !writer_.put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
+  if (!note && !put_if(claim_key(lecture.id), kCopied, std::nullopt)) return false;
   if (const auto present = writer_.get(description_key(lecture.id))) {
     const Lecture stored = decode_lecture(lecture.id, present->bytes);
     const bool noted = note && note->bytes == copy_note(lecture);
+    if (stored.edition.removed) return noted;
     // Only an edit here can have given it another recording.
     if (!stored.recording.same_as(lecture.recording)) return noted && !stored.edits.empty();
     if (!noted) writer_.put(key, copy_note(lecture));
     return true;
   }
-  if (!note) return writer_.put_if(key, copy_note(lecture), std::nullopt);
+  if (!note) return put_if(key, copy_note(lecture), std::nullopt);
   if (note->bytes == copy_note(lecture)) return true;
   // That copy never came to its description, so the first to write one has the id. But it may still
   // be uploading, and format 1 has the same names for the frames of every recording.
@@ -413,7 +459,7 @@ void Bucket::copy_from(const MediaFolder& folder,
                        const std::function<void(const Lecture&)>& copied) const {
   if (folder.change_mark().empty()) throw std::runtime_error(folder.name() + " has no lectures");
   // The highest first, so that an ingest into this store takes none of the folder's ids.
-  writer_.put_if(claim_key(folder.highest_id()), kCopied, std::nullopt);
+  put_if(claim_key(folder.highest_id()), kCopied, std::nullopt);
   const Stamps present = stamps();
   std::set<LectureId> outliving;
   for (const auto& [source, id] : folder.removed()) {
@@ -450,12 +496,12 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
   const Lecture lecture = folder.describe(id);
   std::optional<Lecture> stored;
   try {
-    if (present) stored = describe(id);
+    if (present) stored = describe_with_stamp(id).first;
   } catch (const Damaged& error) {
     throw std::runtime_error(
         fmt::format("cannot read lecture {} in {}: {}", id, name(), error.what()));
   }
-  const bool removed = claim_of(id) == kRemoved;
+  const bool removed = (stored && stored->edition.removed) || claim_of(id) == kRemoved;
   if (!removed && !stored) check_files(folder, lecture);
   if (!claim_for_copy(lecture)) return false;
   if (removed) return true;
@@ -472,16 +518,15 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
 
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
-  const bool created = create(files, lecture);
+  // It keeps its edition, which nodes know from the folder. Its `edits` are those made here.
+  Lecture first = lecture;
+  first.edits.clear();
+  const bool created = create(files, lecture, [&](EditionNumber) { return first; });
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {
     // The removal may have come between create's look and its write.
-    if (created)
-      announce(id, [&] {
-        writer_.remove(description_key(id));
-        return true;
-      });
-    discard(id, lecture.files());
+    clear_away(id);
+    if (created) count_write(random_number(), id, {});
     return false;
   }
   // Every description there began as this one, and a file that one drops is never named again.

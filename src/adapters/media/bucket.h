@@ -22,7 +22,7 @@ class Bucket : public Storage {
   void summarise() const override;
   Removed removed() const override;
   bool confirms_removal(LectureId id) const override;
-  Lecture describe(LectureId id) const override { return describe_with_stamp(id).first; }
+  Lecture describe(LectureId id) const override;
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
@@ -32,7 +32,8 @@ class Bucket : public Storage {
   LectureId claim_id() const override;
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
-  void remove(LectureId id) const override;
+  Edition remove(LectureId id) const override;
+  EditionNumber begin_generation(EditionNumber known) const override;
 
   // Copies the folder's lectures under their ids, and tells of each. Those that were copied before
   // are left as they are here, or removed. Throws at the end, naming each that it could not copy.
@@ -40,8 +41,12 @@ class Bucket : public Storage {
                  const std::function<void(const Lecture&)>& copied) const;
 
  private:
+  // Gives the description to be written, in the library's generation.
+  using Describe = std::function<Lecture(EditionNumber generation)>;
+
   // False if the id has a description already, or its lecture was removed.
-  bool create(const std::filesystem::path& files, const Lecture& lecture) const;
+  bool create(const std::filesystem::path& files, const Lecture& lecture,
+              const Describe& first) const;
   // The same, where others may be copying that lecture too.
   bool copy(const std::filesystem::path& files, const Lecture& lecture) const;
   // One lecture's part of copy_from. False if its id is another lecture's.
@@ -52,13 +57,17 @@ class Bucket : public Storage {
   // Throws Damaged if the store answers, but cannot give this object.
   std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
   s3::Object description(const s3::Client& client, LectureId id) const;
-  // Runs `write`, which changes the lecture's description, so that nodes learn of it. They are told
-  // to await `closing_edit` only if it returns true.
-  void announce(LectureId id, const std::function<bool()>& write,
-                std::optional<std::uint32_t> closing_edit = {}) const;
+  // Every conditional write. Throws if the store does not honour conditions.
+  bool put_if(const std::string& key, std::string_view bytes,
+              const std::optional<std::string>& tag) const;
+  void check_conditions() const;
+  // The one write that decides a change: over the description with that tag, or where there is
+  // none. False if another is there.
+  bool commit(LectureId id, const std::optional<std::string>& tag, const Describe& next) const;
   // Only warns if it fails, as nodes go on reading a description whose write is not counted.
-  void count_write(std::uint32_t token, LectureId id,
-                   std::optional<std::uint32_t> closing_edit) const;
+  void count_write(std::uint32_t token, LectureId id, const Edition& edition) const;
+  // Deletes what is left of a removed lecture. Only warns if it fails.
+  void clear_away(LectureId id) const;
   ChangeLog change_log(const std::function<void(ChangeLog&)>& change) const;
   // Deletes those that `kept` does not name. It takes proof that no description ever will: that a
   // read lacks something is none, as a store may lag.
@@ -70,6 +79,7 @@ class Bucket : public Storage {
   s3::Client writer_;
   const s3::Client& reader_;  // One of those two.
   mutable std::atomic<bool> log_failed_ = false;
+  mutable std::atomic<bool> conditions_hold_ = false;
 };
 
 }  // namespace convoy::media

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace convoy::media {
@@ -13,9 +12,10 @@ namespace {
 // is copied in, so it is every 2 s. In a bucket it is each hour, and costs 200 bytes a lecture.
 constexpr int kScansPerListing = 4;
 constexpr int kScansPerRemoteListing = 1750;
-// The longest that a store is taken to keep giving an old answer after it has given a new one.
-constexpr int kScansToSettle = 16;
-constexpr unsigned kScansToLastRereading = 1024;
+// A listing that stands in for the log may lag, so another follows.
+constexpr int kScansToSecondListing = 16;
+// A scan asks again for so many of those that are behind. After a restore that may be all.
+constexpr std::size_t kRereadsPerScan = 16;
 // So many descriptions tell a damaged mark from a store that gives no object.
 constexpr std::size_t kProbes = 3;
 constexpr const char* kEmptied = "it has become empty";
@@ -31,12 +31,9 @@ std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, Lec
   }
 }
 
-// Whether `read` was written before `edit`, which came after `held`. A description keeps only its
-// latest edits, so one that has lost all of `held`'s may have lost that one too.
-bool is_from_before(const Lecture& read, std::uint32_t edit, const Lecture* held) {
-  const auto has = [&](std::uint32_t each) { return std::ranges::count(read.edits, each) != 0; };
-  return !has(edit) && (read.edits.size() < kEditsKept ||
-                        (held != nullptr && std::ranges::any_of(held->edits, has)));
+std::string name_some(const std::set<LectureId>& ids) {
+  return fmt::format("lecture {}{}", *ids.begin(),
+                     ids.size() > 1 ? fmt::format(" and of {} more", ids.size() - 1) : "");
 }
 
 }  // namespace
@@ -51,9 +48,46 @@ bool Catalogue::unsure_of(LectureId id) const {
          (trouble || !listed || unreadable.contains(id));
 }
 
-void CatalogueScanner::Entry::outdate(const std::optional<std::string>& listed) {
-  only_sign = !outdated || only_sign == listed ? listed : std::nullopt;
-  outdated = true;
+std::optional<std::string> Catalogue::complaint() const {
+  std::set<LectureId> damaged;
+  std::ranges::set_difference(unreadable, behind, std::inserter(damaged, damaged.end()));
+  if (!damaged.empty()) return "cannot read the description of " + name_some(damaged);
+  if (behind.empty()) return std::nullopt;
+  return fmt::format(
+      "the library lacks the newest edition of {}; if it was restored or changed by hand, run "
+      "`convoy lectures restored`",
+      name_some(behind));
+}
+
+void CatalogueScanner::learn(const Editions& editions) {
+  if (editions.generation > generation_) begin_generation(editions.generation);
+  for (const auto& [id, edition] : editions.lectures) {
+    if (edition.number < generation_) continue;
+    Entry& entry = entries_[id];
+    // A read shows whether the storage still has a lecture that was removed.
+    if (edition.removed && entry.lecture) suspected_.insert(id);
+    touched_ |= note(entry, edition);
+  }
+}
+
+bool CatalogueScanner::note(Entry& entry, const Edition& edition) const {
+  if (!entry.newest.merge(edition, generation_)) return false;
+  entry.behind = false;
+  entry.removed = entry.newest.removed;
+  if (entry.removed) entry.lecture = nullptr;
+  return true;
+}
+
+void CatalogueScanner::begin_generation(EditionNumber generation) {
+  generation_ = generation;
+  for (auto& [id, entry] : entries_) {
+    entry.newest.merge({}, generation);
+    if (entry.place < generation) entry.place = 0;
+    entry.outdated |= entry.behind || !entry.lecture;
+    entry.removed = entry.newest.removed;
+  }
+  distrust_mark();
+  touched_ = true;
 }
 
 std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
@@ -81,14 +115,12 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
 
 void CatalogueScanner::follow(const std::string& mark) {
   const Storage::Changes changes = storage_.changed_between(mark_, mark);
-  suspect_watched();
+  learn(changes.editions);
   for (const LectureId id : changes.made) {
-    entries_[id].outdate();
+    entries_[id].outdated = true;
+    entries_[id].listed_stamp.clear();
     touched_ = true;
-    watch(id);
   }
-  for (const auto& [id, edit] : changes.closed) entries_[id].awaited_edit = edit;
-  for (const LectureId id : changes.earlier) watch(id);
   suspected_.insert(changes.under_way.begin(), changes.under_way.end());
   if (!changes.complete || --scans_until_listing_ <= 0 || !listed_) {
     list();
@@ -96,13 +128,14 @@ void CatalogueScanner::follow(const std::string& mark) {
     // mark as it is.
     const bool remote = storage_.remote();
     scans_until_listing_ = changes.complete ? (remote ? kScansPerRemoteListing : kScansPerListing)
-                                            : (remote ? kScansToSettle : 1);
+                                            : (remote ? kScansToSecondListing : 1);
   }
   mark_ = mark;
+  suspect_those_behind();
   std::set<LectureId> outdated;
   std::size_t probes = changes.mark_damaged ? kProbes : 0;
   for (const auto& [id, entry] : entries_) {
-    if (entry.outdated) {
+    if (entry.outdated || (entry.lacks_newest() && !entry.behind)) {
       outdated.insert(id);
     } else if (probes > 0) {
       --probes;
@@ -119,16 +152,13 @@ void CatalogueScanner::follow(const std::string& mark) {
   }
 }
 
-void CatalogueScanner::watch(LectureId id) {
-  if (storage_.remote()) scans_since_change_[id] = 0;
-}
-
-void CatalogueScanner::suspect_watched() {
-  for (auto& [id, scans] : scans_since_change_) {
-    if (std::has_single_bit(++scans)) suspected_.insert(id);
+void CatalogueScanner::suspect_those_behind() {
+  const std::set<LectureId>& behind = latest_->behind;
+  for (std::size_t left = std::min(behind.size(), kRereadsPerScan); left > 0; --left) {
+    const auto next = behind.upper_bound(last_reread_);
+    last_reread_ = next == behind.end() ? *behind.begin() : *next;
+    suspected_.insert(last_reread_);
   }
-  std::erase_if(scans_since_change_,
-                [](const auto& entry) { return entry.second == kScansToLastRereading; });
 }
 
 void CatalogueScanner::list() {
@@ -145,21 +175,21 @@ void CatalogueScanner::list() {
     if (!listed_ && !all_removed({claimed.begin(), claimed.end()})) return;
   }
   for (auto& [id, entry] : entries_) {
-    if (stamps.contains(id)) continue;
+    const bool was_unlisted = std::exchange(entry.unlisted, !stamps.contains(id));
+    if (!entry.unlisted || was_unlisted) continue;
     entry.listed_stamp.clear();  // A read that hangs on the file that was there no longer counts.
-    entry.outdate();
+    entry.outdated |= !entry.removed || entry.behind;
     touched_ = true;
   }
   for (const auto& [id, stamp] : stamps) {
-    const auto [place, is_new] = entries_.try_emplace(id);
-    Entry& entry = place->second;
-    if (is_new) entry = {from_summary(summary, id, stamp), stamp};
+    Entry& entry = entries_[id];
     entry.listed_stamp = stamp;
-    if (entry.lecture && entry.stamp == stamp) continue;
-    entry.outdate(stamp);
+    if (auto copy = from_summary(summary, id, stamp)) take_description(entry, copy, stamp);
+    if (!stamp.empty() && entry.stamp == stamp) continue;
+    entry.outdated = true;
     touched_ = true;
   }
-  listed_ = true;
+  touched_ |= !std::exchange(listed_, true);
 }
 
 bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
@@ -188,72 +218,64 @@ bool CatalogueScanner::read(const std::set<LectureId>& ids) {
 
 void CatalogueScanner::take(Reading reading) {
   const LectureId id = reading.id;
-  if (goes_back(reading) && ++older_answers_[id] <= kScansToSettle) {
-    suspected_.insert(id);
-    keep_open_if_restored(reading);
-    return;
-  }
   suspected_.erase(id);
-  older_answers_.erase(id);
-  if (!reading.lecture && !reading.problem) {
-    if (reading.removed && storage_.remote()) removed_.insert(id);
-    if (entries_.erase(id) == 0) return;
-    touched_ = true;
-    if (!reading.removed) watch(id);
-    return;
-  }
-  if (reading.problem && removed_.contains(id) && !entries_.contains(id)) return;
   Entry& entry = entries_[id];
+  const Entry before = entry;
   const std::string stamp = reading.stamp.value_or(entry.listed_stamp);
-  if (reading.problem) {
-    if (!entry.outdated && entry.lecture && stamp == entry.stamp) return;
-    entry.outdate();
-    if (latest_->unreadable.contains(id)) return;
-    spdlog::error("cannot read the description of lecture {}: {}", id, *reading.problem);
-  } else {
-    const bool same = entry.lecture && stamp == entry.stamp;
-    if (same && !entry.outdated) return;
-    // The read or the listing lags, or more changes may follow the one that it shows.
-    if ((!same && entry.lecture) ||
-        (stamp != entry.listed_stamp && !scans_since_change_.contains(id))) {
-      watch(id);
+  if (reading.lecture) {
+    take_description(entry, std::move(reading.lecture), stamp);
+    if (!entry.listed_stamp.empty() && stamp != entry.listed_stamp) suspected_.insert(id);
+  } else if (!reading.problem) {
+    take_absence(entry, reading.removed);
+  } else if (!entry.removed && (entry.outdated || !entry.lecture || stamp != entry.stamp)) {
+    if (entry.behind || !latest_->unreadable.contains(id)) {
+      spdlog::error("cannot read the description of lecture {}: {}", id, *reading.problem);
     }
-    removed_.erase(id);
-    entry = {std::move(reading.lecture), stamp, entry.listed_stamp};
+    entry.outdated = true;
+    entry.behind = false;
   }
-  touched_ = true;
+  touched_ |= entry != before;
+  if (!entry.lecture && !entry.outdated && !entry.behind && !entry.removed) entries_.erase(id);
 }
 
-bool CatalogueScanner::goes_back(const Reading& reading) const {
-  if (!storage_.remote() || reading.problem) return false;
-  const auto entry = entries_.find(reading.id);
-  const auto awaited = entry == entries_.end() ? std::nullopt : entry->second.awaited_edit;
-  if (awaited && reading.lecture &&
-      is_from_before(*reading.lecture, *awaited, entry->second.lecture.get())) {
-    return true;
-  }
-  if (entry != entries_.end() && entry->second.lecture) {
-    return reading.lecture ? reading.lecture->precedes(*entry->second.lecture) : !reading.removed;
-  }
-  if (!reading.lecture) return false;
-  // Without an entry, neither the log nor a listing has said that it is there.
-  return removed_.contains(reading.id) ||
-         (entry == entries_.end() && storage_.confirms_removal(reading.id));
+void CatalogueScanner::take_description(Entry& entry, std::shared_ptr<const Lecture> lecture,
+                                        const std::string& stamp) const {
+  const bool same = !entry.outdated && entry.stamp == stamp && entry.lecture &&
+                    entry.lecture->edition == lecture->edition;
+  entry.stamp = stamp;
+  entry.outdated = entry.unlisted = false;
+  note(entry, lecture->edition);
+  const EditionNumber place = place_of(*lecture, entry.newest);
+  const bool goes_back = place < entry.place || (entry.newest.removed && !lecture->edition.removed);
+  entry.behind = goes_back || place < entry.newest.number;
+  if (goes_back) return;
+  entry.place = place;
+  entry.removed = lecture->edition.removed;
+  if (!same) entry.lecture = entry.removed ? nullptr : std::move(lecture);
 }
 
-// The listing and the read show the same older description, so either that or the one in hand is
-// right. Any other sign of a change may be of an edit that closed the lecture.
-void CatalogueScanner::keep_open_if_restored(const Reading& older) {
-  const auto place = entries_.find(older.id);
-  if (place == entries_.end() || !place->second.lecture || !older.lecture) return;
-  Entry& entry = place->second;
-  if (!entry.outdated || !entry.only_sign || entry.only_sign != older.stamp) return;
-  if (entry.lecture->courses == older.lecture->courses &&
-      entry.lecture->release == older.lecture->release &&
-      entry.lecture->files() == older.lecture->files()) {
-    entry.outdated = false;
-    touched_ = true;
+void CatalogueScanner::take_absence(Entry& entry, bool removed) const {
+  const bool expected = !entry.unlisted && (entry.lecture || entry.outdated || entry.behind);
+  entry.stamp.clear();
+  entry.outdated = false;
+  // What was removed does not come back. But a folder that is being copied may have the notes of a
+  // removal that a restore has undone, before it has the lecture again.
+  if (removed && !entry.removed && (entry.lecture || storage_.remote())) {
+    entry.place = std::max({entry.place, entry.newest.number, generation_}) + 1;
   }
+  entry.removed |= removed;
+  entry.behind = !entry.removed && (expected || entry.place > 0 || entry.newest.number > 0);
+  // A read alone may lag behind the lecture's beginning.
+  if (!entry.behind || entry.unlisted) entry.lecture = nullptr;
+}
+
+// An edit by release 0.4.0 drops the edition, but keeps `edits`.
+EditionNumber CatalogueScanner::place_of(const Lecture& lecture, const Edition& newest) const {
+  if (const EditionNumber own = lecture.edition.number) return own < generation_ ? 0 : own;
+  for (const EditionNumber known : {newest.number, newest.closed}) {
+    if (const auto later = lecture.edits_since(known)) return known + *later + 1;
+  }
+  return 0;
 }
 
 void CatalogueScanner::publish(std::optional<std::string> trouble) {
@@ -263,13 +285,19 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
     return;
   }
   Catalogue catalogue{.trouble = std::move(trouble), .listed = listed};
+  Editions editions{.generation = generation_};
   for (const auto& [id, entry] : entries_) {
-    if (entry.outdated) {
-      if (!removed_.contains(id)) catalogue.unreadable.insert(id);
-    } else if (listed) {
+    editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
+    if (entry.behind) catalogue.behind.insert(id);
+    if (entry.removed || !listed) continue;
+    if (entry.outdated || !entry.lecture || entry.place < entry.newest.closed) {
+      catalogue.unreadable.insert(id);
+    } else {
       catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, entry.lecture);
     }
   }
+  editions.trim();
+  catalogue.editions = std::make_shared<const Editions>(std::move(editions));
   latest_ = std::make_shared<const Catalogue>(std::move(catalogue));
 }
 

@@ -13,6 +13,9 @@ struct Catalogue {
   std::map<LectureId, std::shared_ptr<const Lecture>> lectures;
   // They are there, but their latest descriptions could not be read. An older one might open them.
   std::set<LectureId> unreadable;
+  // The storage gives an older description of them than is known to exist, or none.
+  std::set<LectureId> behind;
+  std::shared_ptr<const Editions> editions = std::make_shared<const Editions>();
   // Why the storage cannot be listed. The lectures are then the last that were seen.
   std::optional<std::string> trouble;
   bool listed = false;  // It has been read at least once, and held a library.
@@ -20,19 +23,24 @@ struct Catalogue {
   std::shared_ptr<const Lecture> find(LectureId id) const;
   // Whether a lecture that is not here may exist all the same.
   bool unsure_of(LectureId id) const;
+  // What is wrong with single lectures, or nothing.
+  std::optional<std::string> complaint() const;
 };
 
 // Keeps a catalogue up to date, reading only the descriptions that changed. For one thread.
 //
 // The mark and listings only note which lectures must be read, and a note stays until a read has
-// answered it. A remote storage's reads may lag, so a change is read again at doubling intervals,
-// and an answer that is older than one before it counts only if it persists, as after a restore.
+// answered it. A read may give any old description, so their editions decide: the scanner takes
+// none below one that it has had, and serves none below the last closing that it knows of.
 class CatalogueScanner {
  public:
   explicit CatalogueScanner(const Storage& storage) : storage_(storage) {}
 
   // Blocks. Logs what it cannot read, and never throws.
   std::shared_ptr<const Catalogue> scan();
+
+  // What the cluster knows. It counts from the next scan.
+  void learn(const Editions& editions);
 
   // Makes the next scan find also what has not moved the mark.
   void distrust_mark() { scans_until_listing_ = 0; }
@@ -45,27 +53,34 @@ class CatalogueScanner {
 
   struct Entry {
     std::shared_ptr<const Lecture> lecture;  // The newest that was read, if any.
-    std::string stamp;                       // That one's.
+    EditionNumber place = 0;                 // That one's, in the order. It outlives the lecture.
+    Edition newest;                          // That is known to exist.
+    std::string stamp;                       // Of what the last read gave.
     std::string listed_stamp;
-    bool outdated = false;  // It is known to have changed, and has not been read since.
-    // If all that tells of that change is a listed stamp, that stamp.
-    std::optional<std::string> only_sign;
-    std::optional<std::uint32_t> awaited_edit;  // It closed the lecture, and no read has shown it.
+    bool outdated = false;  // It may have changed in any way, and has not been read since.
+    bool behind = false;    // The last read gave less than is known.
+    bool unlisted = false;  // The last listing lacked it, and no read has found it since.
+    bool removed = false;
 
-    void outdate(const std::optional<std::string>& listed = std::nullopt);
+    bool lacks_newest() const { return !removed && (!lecture || place < newest.number); }
+    bool operator==(const Entry&) const = default;
   };
 
+  void begin_generation(EditionNumber generation);
   void follow(const std::string& mark);
   void list();
   bool all_removed(std::set<LectureId> ids) const;
-  void watch(LectureId id);
-  void suspect_watched();
+  void suspect_those_behind();
   // Whether the storage gave any answer but damage. Throws if it is away, or fails on one that is
   // outdated. The answers that came are kept.
   bool read(const std::set<LectureId>& ids);
   void take(Reading reading);
-  bool goes_back(const Reading& reading) const;
-  void keep_open_if_restored(const Reading& older);
+  void take_description(Entry& entry, std::shared_ptr<const Lecture> lecture,
+                        const std::string& stamp) const;
+  void take_absence(Entry& entry, bool removed) const;
+  // True if that is news.
+  bool note(Entry& entry, const Edition& edition) const;
+  EditionNumber place_of(const Lecture& lecture, const Edition& newest) const;
   void publish(std::optional<std::string> trouble);
 
   const Storage& storage_;
@@ -75,9 +90,8 @@ class CatalogueScanner {
   bool listed_ = false;
   bool touched_ = false;           // The entries may differ from `latest_`.
   std::set<LectureId> suspected_;  // To be read, and to stay as they are until then.
-  std::set<LectureId> removed_;
-  std::map<LectureId, unsigned> scans_since_change_;
-  std::map<LectureId, unsigned> older_answers_;  // In a row.
+  EditionNumber generation_ = 0;
+  LectureId last_reread_ = 0;
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
   std::size_t reads_ = 0;

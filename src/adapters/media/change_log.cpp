@@ -1,19 +1,19 @@
 #include "adapters/media/change_log.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+
+#include "adapters/media/edition_json.h"
 
 namespace convoy::media {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Write, token, id, begun_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Closing, edit, id, count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog, epoch, count, latest, unfinished, closings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeLog, epoch, count, latest, unfinished,
+                                                editions, generation)
 
 ChangeLog ChangeLog::parse(const std::string& text) {
   try {
-    auto fields = nlohmann::json::parse(text);
-    fields.emplace("closings", nlohmann::json::array());
-    return fields.get<ChangeLog>();
+    auto log = nlohmann::json::parse(text).get<ChangeLog>();
+    return log.editions.size() <= log.latest.size() ? log : ChangeLog();
   } catch (const nlohmann::json::exception&) {
     return {};
   }
@@ -28,14 +28,13 @@ void ChangeLog::begin(std::uint32_t token, LectureId id) {
   }
 }
 
-void ChangeLog::finish(std::uint32_t token, LectureId id,
-                       std::optional<std::uint32_t> closing_edit) {
+void ChangeLog::finish(std::uint32_t token, LectureId id, const Edition& edition) {
   begin(token, id);
   ++count;
   latest.push_back(id);
   if (latest.size() > kKept) latest.erase(latest.begin());
-  if (closing_edit) closings.push_back({*closing_edit, id, count});
-  std::erase_if(closings, [&](const Closing& closing) { return count - closing.count >= kKept; });
+  editions.push_back(edition);
+  if (editions.size() > kEditionsKept) editions.erase(editions.begin());
   // By then every node has read what an abandoned write left.
   std::erase_if(unfinished, [&](const Write& write) {
     return write.token == token || count - write.begun_at > kKept;
@@ -51,13 +50,13 @@ std::optional<std::set<LectureId>> ChangeLog::since(const ChangeLog& earlier) co
                              latest.end());
 }
 
-std::map<LectureId, std::uint32_t> ChangeLog::closed_since(const ChangeLog& earlier) const {
-  std::map<LectureId, std::uint32_t> edits;
-  if (!since(earlier)) return edits;
-  for (const Closing& closing : closings) {
-    if (closing.count > earlier.count) edits[closing.id] = closing.edit;
+Editions ChangeLog::newest() const {
+  Editions all{.generation = generation};
+  for (std::size_t back = 1; back <= editions.size(); ++back) {
+    all.lectures[latest[latest.size() - back]].merge(editions[editions.size() - back], generation);
   }
-  return edits;
+  all.trim();
+  return all;
 }
 
 std::set<LectureId> ChangeLog::under_way() const {

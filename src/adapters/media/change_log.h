@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "base/core/types.h"
+#include "base/core/editions.h"
 
 namespace convoy::media {
 
@@ -16,19 +15,13 @@ namespace convoy::media {
 // look in between, so they miss nothing if the writer dies or the store fails at any point.
 struct ChangeLog {
   static constexpr std::size_t kKept = 200;
+  // Fewer, as every node reads the log at each look.
+  static constexpr std::size_t kEditionsKept = 50;
 
   struct Write {
     std::uint32_t token = 0;
     LectureId id = 0;
     std::uint64_t begun_at = 0;  // The count then.
-  };
-
-  // A write that shuts some students out. A description whose `edits` lack `edit` is from before
-  // it.
-  struct Closing {
-    std::uint32_t edit = 0;
-    LectureId id = 0;
-    std::uint64_t count = 0;
   };
 
   // Any other text gives an empty log with epoch 0.
@@ -37,19 +30,20 @@ struct ChangeLog {
 
   // Both may be repeated.
   void begin(std::uint32_t token, LectureId id);
-  void finish(std::uint32_t token, LectureId id, std::optional<std::uint32_t> closing_edit = {});
+  void finish(std::uint32_t token, LectureId id, const Edition& edition = {});
 
   // Whose writes were finished. Nothing if this log does not reach back so far.
   std::optional<std::set<LectureId>> since(const ChangeLog& earlier) const;
-  // The latest closing edit of each of those that had one.
-  std::map<LectureId, std::uint32_t> closed_since(const ChangeLog& earlier) const;
+  Editions newest() const;
   std::set<LectureId> under_way() const;
 
   std::uint32_t epoch = 0;  // Tells logs apart, if one is lost and another begun.
   std::uint64_t count = 0;
   std::vector<LectureId> latest;  // The last of them is the count's.
   std::vector<Write> unfinished;
-  std::vector<Closing> closings;  // Among `latest`. A writer of an earlier release drops them.
+  // A writer of release 0.4.0 drops these two.
+  std::vector<Edition> editions;  // Of the last few in `latest`.
+  EditionNumber generation = 0;
 };
 
 }  // namespace convoy::media

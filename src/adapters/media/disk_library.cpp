@@ -41,7 +41,7 @@ class DiskLibrary::State : public BlockSource {
     scanner_.emplace(*storage);
     if (!storage->remote()) {
       source = &disk_.emplace(*storage, failures);
-      scan();
+      keep_scanning();
       return;
     }
     if (!settings.folder.empty()) {
@@ -50,7 +50,7 @@ class DiskLibrary::State : public BlockSource {
     }
     catalogue = std::make_shared<const Catalogue>(
         Catalogue{.trouble = "reading the lectures in " + storage->name()});
-    scanning_.run({}, [this] { scan(); });
+    scanning_.run({}, [this] { keep_scanning(); });
   }
 
   // A cache would go on giving the frames of a lecture that is removed or replaced.
@@ -63,27 +63,59 @@ class DiskLibrary::State : public BlockSource {
                  });
   }
 
+  // The scan comes first, so that a sound storage never has the lecture refused in between.
+  void learn(const Editions& editions, std::uint64_t receipt) {
+    if (!storage) {
+      learned = receipt;
+      return;
+    }
+    const std::scoped_lock lock(mutex_);
+    if (lessons_.empty()) scanning_.run({}, [this] { scan(); });
+    lessons_.emplace_back(editions, receipt);
+  }
+
+  std::shared_ptr<const Catalogue> visible() const {
+    static const auto kWaiting = std::make_shared<const Catalogue>(
+        Catalogue{.trouble = "waiting to hear which lectures were closed"});
+    if (!awaiting) return catalogue;
+    const auto latest = catalogue.load();
+    return latest->listed ? kWaiting : latest;
+  }
+
   std::optional<std::string> trouble() const {
     if (Clock::now() > scan_due_.load() && !storage->remote()) {
       return "cannot read the lectures in " + storage->name() + ": it does not answer";
     }
-    return catalogue.load()->trouble;
+    return visible()->trouble;
   }
 
   const std::shared_ptr<const Storage> storage;
   std::atomic<std::shared_ptr<const Catalogue>> catalogue;
+  std::atomic<bool> awaiting = false;
+  std::atomic<std::uint64_t> learned = 0;
   Failures failures;
   std::optional<ChunkCache> cache;
   std::optional<CachedSource> cached;
   BlockSource* source = nullptr;
 
  private:
+  void keep_scanning() {
+    scan();
+    scanning_.run(rescan_, [this] { keep_scanning(); });
+  }
+
   void scan() {
+    std::unique_lock lock(mutex_);
+    const auto lessons = std::exchange(lessons_, {});
+    lock.unlock();
+    for (const auto& [editions, receipt] : lessons) scanner_->learn(editions);
     scan_due_ = Clock::now() + kLongestFolderScan;
     const auto latest = scanner_->scan();
     scan_due_ = Clock::time_point::max();
     if (latest != std::exchange(scanned_, latest) || (kept_ && kept_->lost())) adopt(latest);
-    scanning_.run(rescan_, [this] { scan(); });
+    if (lessons.empty()) return;
+    awaiting = false;
+    learned = lessons.back().second;
   }
 
   void adopt(const std::shared_ptr<const Catalogue>& latest) {
@@ -97,6 +129,7 @@ class DiskLibrary::State : public BlockSource {
     if (!latest.listed) {
       Catalogue recalled = kept_->recall();
       recalled.trouble = latest.trouble;
+      recalled.editions = latest.editions;
       return recalled;
     }
     if (latest.unreadable.empty()) return latest;
@@ -109,6 +142,8 @@ class DiskLibrary::State : public BlockSource {
   }
 
   const Duration rescan_;
+  std::mutex mutex_;
+  std::vector<std::pair<Editions, std::uint64_t>> lessons_;  // With their receipts.
   std::atomic<Clock::time_point> scan_due_ = Clock::time_point::max();
   std::shared_ptr<const Catalogue> scanned_;
   std::optional<KeptRecordings> kept_;
@@ -154,7 +189,19 @@ std::unique_ptr<FrameReader> DiskLibrary::open(LectureId lecture, Frame first,
   return read_ahead(*state_, {std::move(found), rendition, first});
 }
 
-std::shared_ptr<const Catalogue> DiskLibrary::catalogue() const { return state_->catalogue; }
+void DiskLibrary::await_cluster() { state_->awaiting = state_->storage != nullptr; }
+
+void DiskLibrary::learn(const Editions& editions, std::uint64_t receipt) {
+  state_->learn(editions, receipt);
+}
+
+std::uint64_t DiskLibrary::learned() const { return state_->learned; }
+
+std::shared_ptr<const Editions> DiskLibrary::editions() const {
+  return state_->catalogue.load()->editions;
+}
+
+std::shared_ptr<const Catalogue> DiskLibrary::catalogue() const { return state_->visible(); }
 
 const Storage& DiskLibrary::storage() const { return *state_->storage; }
 
@@ -167,11 +214,7 @@ std::optional<std::string> DiskLibrary::obstacle() const {
 std::optional<std::string> DiskLibrary::trouble() const {
   if (auto trouble = state_->trouble()) return trouble;
   if (auto outage = state_->failures.outage()) return outage;
-  if (const auto latest = catalogue(); !latest->unreadable.empty()) {
-    const std::size_t more = latest->unreadable.size() - 1;
-    return fmt::format("cannot read the description of lecture {}{}", *latest->unreadable.begin(),
-                       more > 0 ? fmt::format(" and of {} more", more) : "");
-  }
+  if (auto complaint = catalogue()->complaint()) return complaint;
   return state_->cache ? state_->cache->trouble() : std::nullopt;
 }
 

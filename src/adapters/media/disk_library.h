@@ -21,7 +21,7 @@ std::shared_ptr<const Storage> open_storage(const Config::Library& settings,
 // A reader holds under three seconds of frames. At a damaged frame it stops delivering, logs
 // an error and tries again every second, so it goes on once the file is restored. It also
 // stops once its lecture is removed or replaced.
-class DiskLibrary : public Library {
+class DiskLibrary : public Library, public EditionFollower {
  public:
   static constexpr Duration kFolderRescan = 500ms;
   // Every node asks this often, and stores charge for each request.
@@ -58,6 +58,13 @@ class DiskLibrary : public Library {
   bool empty() const override { return catalogue()->lectures.empty(); }
   std::unique_ptr<FrameReader> open(LectureId lecture, Frame first,
                                     Rendition rendition = kStandardRendition) override;
+
+  // For a node that decides who may watch: it knows no lecture until it has learnt from the
+  // cluster, as the storage may give descriptions from before a closing.
+  void await_cluster();
+  void learn(const Editions& editions, std::uint64_t receipt) override;
+  std::uint64_t learned() const override;
+  std::shared_ptr<const Editions> editions() const override;
 
   // The ingested lectures, as last seen.
   std::shared_ptr<const Catalogue> catalogue() const;

@@ -4,9 +4,12 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/crc.hpp>
+#include <chrono>
 #include <cmath>
 #include <ctime>
-#include <nlohmann/json.hpp>
+#include <random>
+
+#include "adapters/media/edition_json.h"
 
 namespace convoy::media {
 
@@ -17,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, frames, key_interval, sound, rendi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionTrack, language, file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, frame, title)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
-                                                captions, chapters, sources, former_courses, edits)
+                                                captions, chapters, sources, former_courses, edits,
+                                                edition)
 
 namespace {
 
@@ -30,7 +34,7 @@ std::uint32_t checksum(const json& fields) {
   return crc.checksum();
 }
 
-// Format 2 began with one course and one source, and still has the first of each under those names.
+// Format 2 began with one course and one source, under other names.
 struct ListField {
   const char* first;
   const char* all;
@@ -88,7 +92,22 @@ std::uint32_t largest_frame(const Recording& recording, Rendition rendition) {
   return std::min({old_buffer_bytes(recording, rendition), busiest, stored.bytes});
 }
 
+bool shuts_out(const Lecture& before, const Lecture& after) {
+  const auto stays = [&](const std::string& course) { return after.in_course(course); };
+  return after.release > before.release || !std::ranges::all_of(before.courses, stays) ||
+         !after.recording.same_as(before.recording);
+}
+
 }  // namespace
+
+EditionNumber number_after(EditionNumber number) {
+  using std::chrono::nanoseconds;
+  const nanoseconds clock = std::chrono::system_clock::now().time_since_epoch();
+  // The step tells writers apart who race, and leaves room for edits that are not numbered.
+  std::random_device random;
+  return std::max<EditionNumber>(number, clock.count()) +
+         std::uniform_int_distribution<EditionNumber>(kEditsKept, 1 << 24)(random);
+}
 
 bool Lecture::released() const { return std::time(nullptr) >= release; }
 
@@ -96,9 +115,23 @@ bool Lecture::in_course(const std::string& course) const {
   return std::ranges::find(courses, course) != courses.end();
 }
 
-bool Lecture::precedes(const Lecture& later) const {
-  return edits != later.edits &&
-         (edits.empty() || std::ranges::count(later.edits, edits.back()) != 0);
+void Lecture::follow(const Lecture& before, EditionNumber generation) {
+  const EditionNumber number = number_after(std::max(before.edition.number, generation));
+  edition = before.edition;
+  edition.merge({.number = number, .closed = shuts_out(before, *this) ? number : 0}, generation);
+  edits.push_back(static_cast<std::uint32_t>(number));
+  if (edits.size() > kEditsKept) edits.erase(edits.begin());
+}
+
+Lecture Lecture::removal(EditionNumber generation) const {
+  const EditionNumber number = number_after(std::max(edition.number, generation));
+  return {.id = id, .edition = {.number = number, .closed = number, .removed = true}};
+}
+
+std::optional<std::size_t> Lecture::edits_since(EditionNumber number) const {
+  const auto edit = std::find(edits.rbegin(), edits.rend(), static_cast<std::uint32_t>(number));
+  if (number == 0 || edit == edits.rend()) return std::nullopt;
+  return edit - edits.rbegin();
 }
 
 LectureInfo Lecture::info(Rendition rendition) const {
@@ -125,10 +158,7 @@ std::set<std::string> Lecture::files() const {
 }
 
 std::string encode(const Lecture& lecture) {
-  json fields = lecture;
-  for (const auto [first, all] : kListFields) {
-    fields[first] = fields.at(all).empty() ? json("") : fields.at(all).front();
-  }
+  const json fields = lecture;
   const json file{{"format", kFormatVersion}, {"lecture", fields}, {"checksum", checksum(fields)}};
   return file.dump(2) + '\n';
 }
@@ -145,6 +175,7 @@ Lecture decode_lecture(LectureId id, std::string_view text) {
     throw std::runtime_error("its description does not match its checksum");
   }
   Lecture lecture = format == 1 ? from_format_1(fields) : from_format_2(fields);
+  if (lecture.edition.removed) return {.id = id, .edition = lecture.edition};
   const Recording& recording = lecture.recording;
   if (recording.frames == 0 || recording.key_interval == 0 || recording.renditions.empty()) {
     throw std::runtime_error("it is empty");

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/core/editions.h"
 #include "base/core/library.h"
 
 namespace convoy::media {
@@ -71,17 +73,26 @@ struct Lecture {
   // present one last, and the courses that it was taken out of.
   std::vector<std::string> sources;
   std::vector<std::string> former_courses;
-  // Random numbers by which the writers of the latest edits can tell that theirs was stored.
+  // The low bits of its latest numbers, by which a writer can tell that its edit was stored.
   std::vector<std::uint32_t> edits;
+  Edition edition;  // Release 0.4.0 and those before it write none.
 
   // Reads the wall clock.
   bool released() const;
   bool in_course(const std::string& course) const;
-  // Whether `later` was made by editing this, as far as its `edits` tell.
-  bool precedes(const Lecture& later) const;
+  // Numbers it as the description that replaces `before`, in a library of that generation.
+  void follow(const Lecture& before, EditionNumber generation);
+  // What replaces it when it is removed.
+  Lecture removal(EditionNumber generation) const;
+  // How many edits came after the one with that number. Nothing if `edits` does not show that one.
+  std::optional<std::size_t> edits_since(EditionNumber number) const;
   LectureInfo info(Rendition rendition = kStandardRendition) const;
   std::set<std::string> files() const;
 };
+
+// No order rests on the clock, but this is not below it. So a library that was restored, or whose
+// description is damaged, gives out no number twice.
+EditionNumber number_after(EditionNumber number);
 
 std::string encode(const Lecture& lecture);
 // Reads formats 1 and 2. Throws if the text is damaged or of another format.

@@ -6,6 +6,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <charconv>
+
 #include "adapters/media/in_parallel.h"
 
 namespace convoy::media {
@@ -14,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDescriptionFile = "lecture.json";
+constexpr const char* kGenerationFile = "generation";
 
 std::vector<LectureId> ids_in(const fs::path& folder) {
   std::vector<LectureId> ids;
@@ -35,6 +38,14 @@ void make_durable(LectureId id, const std::vector<fs::path>& folders) {
     throw UnknownOutcome(id, error.what());
   }
 }
+
+// The folder's conditional write: what its holder replaces is what it has read.
+struct EditLock {
+  explicit EditLock(const fs::path& root) : file(root / "edits.lock", O_RDWR | O_CREAT) {
+    file.lock(LOCK_EX);
+  }
+  File file;
+};
 
 // Empty if there is no such file.
 std::string stamp_of(const fs::path& path) {
@@ -65,7 +76,7 @@ std::string MediaFolder::change_mark() const {
 
 Storage::Changes MediaFolder::changed_between(const std::optional<std::string>& earlier,
                                               const std::string& later) const {
-  return {.complete = earlier == later};
+  return {.complete = earlier == later, .editions = {.generation = generation()}};
 }
 
 Storage::Stamps MediaFolder::stamps() const {
@@ -89,9 +100,15 @@ Storage::Removed MediaFolder::removed() const {
   return removed;
 }
 
+bool MediaFolder::confirms_removal(LectureId id) const {
+  return std::ranges::count(removed(), id, &Removed::value_type::second) != 0;
+}
+
 Lecture MediaFolder::describe(LectureId id) const {
   if (!fs::exists(path_of(id))) throw NoSuchLecture(id, name());
-  return decode_lecture(id, read(id, kDescriptionFile));
+  Lecture lecture = decode_lecture(id, read(id, kDescriptionFile));
+  if (lecture.edition.removed) throw NoSuchLecture(id, name());
+  return lecture;
 }
 
 std::string MediaFolder::read(LectureId id, const std::string& file) const {
@@ -112,7 +129,9 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   const fs::path whole = draft.path() / "whole";
   fs::create_directory(whole);
   for (const std::string& file : lecture.files()) fs::rename(draft.path() / file, whole / file);
-  write_file(whole / kDescriptionFile, encode(lecture));
+  Lecture first = lecture;
+  first.follow(lecture, generation());
+  write_file(whole / kDescriptionFile, encode(first));
   for (const auto& file : fs::directory_iterator(whole)) sync_to_disk(file);
   sync_to_disk(whole);
   const LectureId id = lecture.id == 0 ? claim_id() : lecture.id;
@@ -142,11 +161,12 @@ LectureId MediaFolder::claim_id() const {
 }
 
 Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) const {
-  const File editors(local_folder() / "edits.lock", O_RDWR | O_CREAT);
-  editors.lock(LOCK_EX);
-  Lecture lecture = describe(id);
-  const std::set<std::string> old_files = lecture.files();
+  const EditLock lock(local_folder());
+  const Lecture before = describe(id);
+  const std::set<std::string> old_files = before.files();
+  Lecture lecture = before;
   edit(lecture);
+  lecture.follow(before, generation());
   const std::set<std::string> files = lecture.files();
   for (const std::string& file : files) {
     if (old_files.contains(file)) continue;
@@ -171,19 +191,46 @@ Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) 
   return lecture;
 }
 
-void MediaFolder::remove(LectureId id) const {
-  const File editors(local_folder() / "edits.lock", O_RDWR | O_CREAT);
-  editors.lock(LOCK_EX);
-  const std::vector<std::string> notes = removal_notes(id);
+Edition MediaFolder::remove(LectureId id) const {
+  const EditLock lock(local_folder());
+  Lecture lecture{.id = id};
+  try {
+    lecture = describe(id);
+  } catch (const std::exception&) {
+    if (!fs::exists(path_of(id))) throw;  // A damaged lecture must be removable all the same.
+  }
+  const Edition removal = lecture.removal(generation()).edition;
   const Draft bin(*this);
   const fs::path removed = local_folder() / "removed";
   fs::create_directories(removed);
-  for (const std::string& note : notes) write_file(removed / note, "");
+  for (const std::string& note : removal_notes(lecture)) write_file(removed / note, "");
   sync_to_disk(removed);
   sync_to_disk(local_folder());
   fs::create_directories(local_folder() / "ids" / std::to_string(id));
   fs::rename(path_of(id), bin.path() / "removed");
   make_durable(id, {local_folder() / "lectures"});
+  return removal;
+}
+
+// A damaged file gives 0, which costs nothing: nodes keep the highest that they have seen.
+EditionNumber MediaFolder::generation() const {
+  const fs::path file = local_folder() / kGenerationFile;
+  const std::string text = fs::exists(file) ? read_file(file) : "";
+  EditionNumber number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
+EditionNumber MediaFolder::begin_generation(EditionNumber known) const {
+  if (change_mark().empty()) throw std::runtime_error(name() + " has no lectures");
+  const EditLock lock(local_folder());
+  const EditionNumber number = number_after(std::max(known, generation()));
+  const Draft draft(*this);
+  write_file(draft.path() / kGenerationFile, fmt::format("{}\n", number));
+  sync_to_disk(draft.path() / kGenerationFile);
+  fs::rename(draft.path() / kGenerationFile, local_folder() / kGenerationFile);
+  sync_to_disk(local_folder());
+  return number;
 }
 
 }  // namespace convoy::media

@@ -27,6 +27,7 @@ class MediaFolder : public Storage {
   Stamps stamps() const override;
   std::vector<LectureId> claimed() const override;
   Removed removed() const override;
+  bool confirms_removal(LectureId id) const override;
   Lecture describe(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
@@ -36,7 +37,11 @@ class MediaFolder : public Storage {
   LectureId claim_id() const override;
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
-  void remove(LectureId id) const override;
+  Edition remove(LectureId id) const override;
+  EditionNumber begin_generation(EditionNumber known) const override;
+
+ private:
+  EditionNumber generation() const;
 };
 
 }  // namespace convoy::media

@@ -7,8 +7,6 @@
 #include <charconv>
 #include <random>
 
-#include "adapters/s3/client.h"
-
 namespace convoy::media {
 namespace {
 
@@ -48,19 +46,10 @@ Storage::Draft::~Draft() {
   fs::remove_all(path_, left_for_the_next_writer);
 }
 
-std::vector<std::string> Storage::removal_notes(LectureId id) const {
-  std::vector<std::string> notes;
-  try {
-    for (const std::string& source : describe(id).sources)
-      notes.push_back(removal_note(id, source));
-  } catch (const NoSuchLecture&) {
-    throw;
-  } catch (const s3::Unavailable&) {
-    throw;
-  } catch (const std::exception&) {
-    notes.clear();  // A damaged lecture must be removable all the same.
-  }
-  if (notes.empty()) notes.push_back(removal_note(id, "unknown"));
+std::vector<std::string> Storage::removal_notes(const Lecture& lecture) {
+  if (lecture.sources.empty()) return {removal_note(lecture.id, "unknown")};
+  std::vector<std::string> notes = lecture.sources;
+  for (std::string& note : notes) note = removal_note(lecture.id, note);
   return notes;
 }
 

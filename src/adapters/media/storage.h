@@ -62,11 +62,9 @@ class Storage {
   using Removed = std::multimap<std::string, LectureId>;
   // What two marks tell.
   struct Changes {
-    bool complete = false;     // Otherwise only stamps() can tell what has changed.
-    std::set<LectureId> made;  // Between the two.
-    // Of those, the ones that were closed to somebody, with the number in `edits` that did so.
-    std::map<LectureId, std::uint32_t> closed;
-    std::set<LectureId> earlier;    // The latest that are known, if it is not complete.
+    bool complete = false;          // Otherwise only stamps() can tell what has changed.
+    Editions editions;              // Of the latest changes, and the generation.
+    std::set<LectureId> made;       // Between the two.
     std::set<LectureId> under_way;  // Or abandoned, before or after their write.
     bool mark_damaged = false;      // It may be that no description can be had either.
   };
@@ -89,11 +87,11 @@ class Storage {
   // Brings the summary up to date, if it is far behind and may be written. Never throws.
   virtual void summarise() const {}
   virtual Removed removed() const = 0;
-  // Whether a lecture that a read did not find is known to be gone. A remote one's reads may lag.
-  virtual bool confirms_removal(LectureId /*id*/) const { return true; }
+  // Whether a lecture that a read did not find is known to have been removed.
+  virtual bool confirms_removal(LectureId id) const = 0;
   // Throws NoSuchLecture if there is none.
   virtual Lecture describe(LectureId id) const = 0;
-  // The same, with the stamp of what was read, where a read tells it.
+  // The same, with the stamp of what was read, where a read tells it. It may be a removal.
   virtual std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const {
     return {describe(id), std::nullopt};
   }
@@ -112,7 +110,10 @@ class Storage {
   // Edits the latest description, so that two writers lose nothing of each other's. Files that it
   // comes to name are taken from the draft, and those that it no longer names are deleted.
   virtual Lecture change(LectureId id, const Draft& draft, const Edit& edit) const = 0;
-  virtual void remove(LectureId id) const = 0;
+  virtual Edition remove(LectureId id) const = 0;
+  // For a library that was restored: nodes drop what they knew, and take it as it is. Returns the
+  // generation, which is above `known`.
+  virtual EditionNumber begin_generation(EditionNumber known) const = 0;
 
   // A folder on this machine, for drafts and locks.
   const std::filesystem::path& local_folder() const { return local_folder_; }
@@ -121,7 +122,7 @@ class Storage {
   explicit Storage(std::filesystem::path local_folder) : local_folder_(std::move(local_folder)) {}
 
   // The names of the empty files that tell of a lecture once it is removed, and their meaning.
-  std::vector<std::string> removal_notes(LectureId id) const;
+  static std::vector<std::string> removal_notes(const Lecture& lecture);
   static std::string removal_note(LectureId id, const std::string& source);
   static void read_removal_note(const std::string& name, Removed& removed);
 

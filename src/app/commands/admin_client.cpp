@@ -17,6 +17,8 @@ constexpr Duration kRetryInterval = 250ms;
 constexpr int kConflict = 409;
 constexpr int kNotElected = 503;
 
+}  // namespace
+
 std::vector<Address> configured_directors(const Config& config) {
   std::vector<Address> addresses;
   for (const std::string& name : nodes_with_role(config, "director")) {
@@ -28,8 +30,6 @@ std::vector<Address> configured_directors(const Config& config) {
   }
   return addresses;
 }
-
-}  // namespace
 
 AdminClient::AdminClient(const Config& config, std::vector<Address> directors)
     : token_keys_(auth::KeyFolder{config.keys.folder}.token_keys()),

@@ -14,6 +14,9 @@ struct AdminConflict : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The admin addresses of the config's directors.
+std::vector<Address> configured_directors(const Config& config);
+
 // Calls the elected director's admin port, with tokens signed by the cluster's own keys.
 class AdminClient {
  public:

@@ -45,12 +45,27 @@ class ProgressLine {
 OpenStorage add_storage_options(CLI::App& app) {
   auto folder = std::make_shared<std::string>();
   app.add_option("--media", *folder, "The media folder. Default: the library in the settings");
-  return [folder, config = add_config_option(app)](Access access) {
-    const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
-    if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
-    if (access == Access::kWrite) act_as_owner_of(library.folder);
-    return open_storage(library, User::kCommand);
-  };
+  return {folder, add_config_option(app)};
+}
+
+std::shared_ptr<const Storage> OpenStorage::operator()(Access access) const {
+  const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
+  if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
+  if (access == Access::kWrite) act_as_owner_of(library.folder);
+  return open_storage(library, User::kCommand);
+}
+
+std::optional<Config> OpenStorage::cluster() const {
+  if (folder->empty()) return config();
+  try {
+    Config found = config();
+    const Config::Library& library = found.library;
+    if (library.bucket.empty() && std::filesystem::equivalent(library.folder, *folder))
+      return found;
+  } catch (const std::exception&) {
+    return std::nullopt;  // --media needs no settings.
+  }
+  return std::nullopt;
 }
 
 std::shared_ptr<const TimeForm> add_description_options(

@@ -7,6 +7,7 @@
 
 #include "adapters/ingest/ingest.h"
 #include "adapters/ingest/release_time.h"
+#include "base/config/config.h"
 
 // What the commands that add and change lectures share. Call each returned function from the
 // command's action.
@@ -14,7 +15,16 @@
 namespace convoy::media {
 
 enum class Access : std::uint8_t { kRead, kWrite };
-using OpenStorage = std::function<std::shared_ptr<const Storage>(Access)>;
+
+struct OpenStorage {
+  std::shared_ptr<const Storage> operator()(Access access) const;
+  // The settings of the cluster that serves that library. Nothing for a folder that they do not
+  // name.
+  std::optional<Config> cluster() const;
+
+  std::shared_ptr<std::string> folder;
+  std::function<Config()> config;
+};
 
 // --media and --config.
 OpenStorage add_storage_options(CLI::App& app);

@@ -12,9 +12,12 @@
 #include "adapters/media/summary.h"
 #include "app/cli/command.h"
 #include "app/commands/lecture_options.h"
+#include "app/commands/tell_edges.h"
 
 namespace convoy::media {
 namespace {
+
+constexpr int kUnconfirmed = 1;  // The change is made, but some edges may not know.
 
 struct Options {
   LectureId id = 0;
@@ -48,6 +51,7 @@ int list_lectures(const Storage& storage, const Options& options) {
     }
   }
   if (options.json) std::cout << nlohmann::json{{"lectures", std::move(list)}} << '\n';
+  if (!catalogue->behind.empty()) spdlog::warn("{}", catalogue->complaint().value_or(""));
   return catalogue->unreadable.empty() ? 0 : 2;
 }
 
@@ -79,6 +83,41 @@ void copy_lectures(const Storage& storage, const Options& options) {
                     [&](const Lecture& lecture) { print_changed(lecture, options); });
 }
 
+int enforce(const std::optional<Config>& cluster, LectureId id, const Edition& closing) {
+  return !cluster || tell_edges_of_closing(*cluster, id, closing) ? 0 : kUnconfirmed;
+}
+
+int remove_lecture(const Storage& storage, const std::optional<Config>& cluster,
+                   const Options& options) {
+  const Edition removal = storage.remove(options.id);
+  std::cerr << fmt::format("Removed lecture {}.\n", options.id);
+  if (options.json) std::cout << nlohmann::json{{"removed", options.id}} << '\n';
+  return enforce(cluster, options.id, removal);
+}
+
+int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
+                   const IngestRequest& request, const Options& options) {
+  Edition edition;
+  run_and_report(
+      [&](const Progress& progress) {
+        Ingested result = amend(storage, options.id, request, progress);
+        edition = result.lecture.edition;
+        return result;
+      },
+      fmt::format("cannot change lecture {}", options.id), options.json);
+  // A command that is repeated closes nothing anew, but must wait as the first did.
+  const bool may_close = request.release || request.courses || !request.removed_courses.empty() ||
+                         !request.file.empty();
+  return may_close && edition.closed != 0 ? enforce(cluster, options.id, edition) : 0;
+}
+
+int begin_generation(const Storage& storage, const std::optional<Config>& cluster) {
+  const EditionNumber generation =
+      storage.begin_generation(cluster ? highest_edition_in_cluster(*cluster) : 0);
+  std::cerr << fmt::format("Began a new generation: nodes take {} as it is now.\n", storage.name());
+  return !cluster || tell_edges_of_generation(*cluster, generation) ? 0 : kUnconfirmed;
+}
+
 Command::Action define_lectures(CLI::App& app) {
   auto options = std::make_shared<Options>();
   auto request = std::make_shared<IngestRequest>();
@@ -103,6 +142,8 @@ Command::Action define_lectures(CLI::App& app) {
   copy->add_option("folder", options->from)->required()->check(CLI::ExistingDirectory);
   CLI::App* measure =
       app.add_subcommand("measure", "Record the largest frames of lectures that lack them");
+  CLI::App* restored =
+      app.add_subcommand("restored", "Make nodes take a library that was restored from a backup");
   add_recording_options(*replace, request)->required();
   for (CLI::App* command : {edit, replace}) {
     add_description_options(*command, request);
@@ -121,24 +162,19 @@ Command::Action define_lectures(CLI::App& app) {
     }
     for (const CLI::App* command : app.get_subcommands()) {
       for (const CLI::Option* option : {search, course, json}) {
-        if (!*option || (option == json && command != save)) continue;
+        if (!*option || (option == json && command != save && command != restored)) continue;
         throw std::runtime_error(fmt::format("{} is an option of the listing, not of `{}`",
                                              option->get_name(), command->get_name()));
       }
     }
     const auto storage = open_storage(save->parsed() ? Access::kRead : Access::kWrite);
-    if (remove->parsed()) {
-      storage->remove(options->id);
-      std::cerr << fmt::format("Removed lecture {}.\n", options->id);
-      if (options->json) std::cout << nlohmann::json{{"removed", options->id}} << '\n';
-    } else if (edit->parsed() || replace->parsed()) {
+    if (remove->parsed()) return remove_lecture(*storage, open_storage.cluster(), *options);
+    if (restored->parsed()) return begin_generation(*storage, open_storage.cluster());
+    if (edit->parsed() || replace->parsed()) {
       if (replace->parsed() && request->file.empty()) throw std::runtime_error("name a file");
-      run_and_report(
-          [&](const Progress& progress) {
-            return amend(*storage, options->id, *request, progress);
-          },
-          fmt::format("cannot change lecture {}", options->id), options->json);
-    } else if (save->parsed()) {
+      return change_lecture(*storage, open_storage.cluster(), *request, *options);
+    }
+    if (save->parsed()) {
       export_mp4(*storage, options->id, options->to);
       std::cerr << fmt::format("Wrote lecture {} to {}.\n", options->id, options->to);
     } else if (copy->parsed()) {

@@ -78,7 +78,8 @@ class EdgeService final : public Service {
                  .streams = [this](Time now) { return edge_.sample_streams(now); },
                  .store_reached = [this] { return store_.last_reached(); },
                  .probe_store = [this] { store_.probe_soon(); },
-                 .shards_reached = [this](Time now) { return store_.shards_reached(now); }}),
+                 .shards_reached = [this](Time now) { return store_.shards_reached(now); },
+                 .library = &library_}),
         gauges_(make_gauges(context, context.config.edge.link_mbit_s)),
         multicast_(make_multicast(context.config.multicast, loop_)),
         edge_(loop_, positions_, member_, library_,
@@ -91,6 +92,7 @@ class EdgeService final : public Service {
         lti_(context.config, context.tokens, platform_keys_),
         proxy_(loop_, context.config, context.name),
         tls_(make_viewer_tls(context.config, context.addresses)) {
+    library_.await_cluster();
     loop_.listen_viewers(
         {.address = context.addresses.listen,
          .check_token = std::bind_front(judge_for_socket, context.tokens),

@@ -16,7 +16,7 @@ class StreamService final : public Service {
         server_(context.loop, library_, context.capacity(), &gauges_),
         relay_(context.loop, server_, [this](LinkId link) { server_.disown(link); }),
         member_(context.loop, context.membership(NodeRole::kStream),
-                {.load = [this](Time) { return server_.report(); }}) {
+                {.load = [this](Time) { return server_.report(); }, .library = &library_}) {
     context.loop.listen_nodes(context.addresses.listen, relay_);
     context.loop.add(relay_);
     server_.pass_on([this](Time now) { return member_.known_clock(now); });

@@ -77,7 +77,12 @@ std::optional<Lecture> find_lecture(const DiskLibrary& library, LectureId id) {
                  .recording = {.frames = synthetic->frames}};
 }
 
-HttpResponse unreadable() {
+// An empty folder may be a new library, or a mount point with nothing on it.
+HttpResponse unreadable(const DiskLibrary& library) {
+  if (!library.catalogue()->listed && !library.lost()) {
+    return net::text_response(
+        503, "No lectures are here yet, or this edge lacks the library: try another");
+  }
   return net::text_response(503, "This edge cannot read the lectures: try another");
 }
 
@@ -102,7 +107,7 @@ HttpResponse not_open_yet(const Lecture& lecture) {
 
 std::optional<HttpResponse> refusal(const DiskLibrary& library, const Grant& grant, LectureId id,
                                     const std::optional<Lecture>& lecture) {
-  if (!lecture && library.unsure_of(id)) return unreadable();
+  if (!lecture && library.unsure_of(id)) return unreadable(library);
   if (!grant.allows(id, lecture ? lecture->courses : std::vector<std::string>())) {
     return net::text_response(403, "The token does not allow this lecture");
   }
@@ -122,7 +127,7 @@ json describe_to(const Grant& grant, const Lecture& lecture) {
 HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms,
                            const Grant& grant, net::HttpFields query) {
   const auto catalogue = library.catalogue();
-  if (!catalogue->listed) return unreadable();
+  if (!catalogue->listed) return unreadable(library);
   if (query["title"].size() > kMaxSearchBytes) {
     return net::text_response(400, "A search may have 1,024 bytes");
   }
@@ -155,7 +160,8 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
   // A description that cannot be read costs one lecture, but "there are none" takes knowing them
   // all.
   const auto may_be_open = [&](LectureId id) { return grant.allows(id, grant.courses); };
-  if (found.empty() && std::ranges::any_of(catalogue->unreadable, may_be_open)) return unreadable();
+  if (found.empty() && std::ranges::any_of(catalogue->unreadable, may_be_open))
+    return unreadable(library);
   json page{{"lectures", json::array()}, {"more", found.size() > kPageLectures}};
   if (found.size() > kPageLectures) found.erase(std::prev(found.end()));
   for (const auto& [place, lecture] : found)

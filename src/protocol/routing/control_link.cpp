@@ -251,4 +251,25 @@ std::optional<LoadReport> decode(const Report& message) {
   return report;
 }
 
+Editions encode(const convoy::Editions& editions) {
+  Editions message;
+  message.set_generation(editions.generation);
+  for (const auto& [id, edition] : editions.lectures) {
+    Edition& entry = *message.add_lectures();
+    entry.set_lecture(id);
+    entry.set_number(edition.number);
+    entry.set_closed(edition.closed);
+    entry.set_removed(edition.removed);
+  }
+  return message;
+}
+
+convoy::Editions decode(const Editions& message) {
+  convoy::Editions editions{.generation = message.generation()};
+  for (const Edition& entry : message.lectures()) {
+    editions.lectures[entry.lecture()] = {entry.number(), entry.closed(), entry.removed()};
+  }
+  return editions;
+}
+
 }  // namespace convoy::control

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/core/editions.h"
 #include "protocol/routing/cluster_map.h"
 #include "protocol/routing/control_link.pb.h"
 #include "protocol/routing/load_report.h"
@@ -24,10 +25,12 @@ Node encode(const NodeInfo& node);
 Delta encode(const MapDelta& delta, const ClusterMap& before);
 Map encode(const ClusterMap& map);
 Report encode(const LoadReport& report);
+Editions encode(const convoy::Editions& editions);
 
 std::optional<NodeInfo> decode(const Node& message);
 std::optional<MapDelta> decode(const Delta& message, const ClusterMap& before);
 std::optional<ClusterMap> decode(const Map& message);
 std::optional<LoadReport> decode(const Report& message);
+convoy::Editions decode(const Editions& message);
 
 }  // namespace convoy::control

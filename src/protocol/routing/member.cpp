@@ -59,6 +59,7 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
     : network_(network),
       config_(std::move(config)),
       source_(std::move(source)),
+      editions_(source_.library, config_.memory.editions),
       random_(config_.seed),
       clock_offset_(config_.clock_offset),
       calls_(config_.directors.size()) {
@@ -123,6 +124,7 @@ bool Member::others_have_room() const {
 Time Member::poll(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
+  if (!joined_ && now >= first_poll_ + kRecallMapAfter) editions_.stop_waiting();
   if (link_ == 0) return std::min(call_directors(now), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
@@ -172,6 +174,7 @@ Time Member::recall_map(Time now) {
 void Member::remember(Time now) {
   if (!config_.remember) return;
   MemberMemory memory = MemberMemory::of(router_.map(), drain_ordered(), order_version_);
+  memory.editions = editions_.known();
   const bool has_servers = std::ranges::any_of(
       memory.map.nodes, [](const auto& named) { return named.second.role == NodeRole::kStream; });
   const std::map<NodeName, Time> before = std::exchange(missed_since_, {});
@@ -235,6 +238,7 @@ void Member::choose(Time now, LinkId link) {
   last_heard_ = now;
   next_beat_ = now + control::kBeatInterval;
   beats_ = 0;
+  editions_.begin_link();
   control::ToDirector message;
   control::Hello& hello = *message.mutable_hello();
   *hello.mutable_node() = control::encode(config_.self);
@@ -273,6 +277,7 @@ void Member::give_up_link(Time now, Duration pause) {
 void Member::send(control::ToDirector& message) {
   message.set_store_reached_us(store_reached().count());
   message.set_leaving(leaving_);
+  editions_.add_to(message);
   message.set_order_version(order_version_);
   if (message.has_report() && config_.condition != nullptr) {
     control::Condition& condition = *message.mutable_condition();
@@ -319,6 +324,10 @@ void Member::on_close(Time now, LinkId link) {
 
 bool Member::follow(Time now, const control::ToMember& message) {
   if (!message.rejection().empty()) return false;
+  if (editions_.hear(message)) {
+    control::ToDirector answer;
+    send(answer);
+  }
   if (message.want_map()) {
     control::ToDirector answer;
     *answer.mutable_map() = control::encode(router_.map());

@@ -8,6 +8,7 @@
 #include "base/core/random.h"
 #include "protocol/routing/condition.h"
 #include "protocol/routing/edge_directory.h"
+#include "protocol/routing/edition_exchange.h"
 #include "protocol/routing/load_report.h"
 #include "protocol/routing/member_memory.h"
 #include "protocol/routing/router.h"
@@ -42,6 +43,7 @@ struct LoadSource {
   std::function<void()> probe_store;
   // As `load` would give it. A change is reported at once.
   std::function<std::uint64_t(Time)> shards_reached;
+  EditionFollower* library = nullptr;  // If set, it outlives the member.
 };
 
 // A node's link to the elected director: it registers, reports load and keeps the last map heard.
@@ -59,6 +61,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   // Asks for this node to be emptied, until the process ends. The caller watches its own load.
   void drain_self();
   const Router& router() const { return router_; }
+  const Editions& editions() const { return editions_.known(); }
   std::string map_json(Time now) const;
   // Nodes that may reach the store when this edge does not: its stream servers and other edges in
   // turn, as either may be cut off with it. One may be listed more than once.
@@ -127,6 +130,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Network& network_;
   MemberConfig config_;
   LoadSource source_;
+  EditionExchange editions_;
   Random random_;
   Router router_;
   std::vector<StreamServerEntry> stream_servers_;

@@ -14,8 +14,10 @@ MemberMemory MemberMemory::of(const ClusterMap& map, bool drain_ordered,
 MemberMemory MemberMemory::decode(const std::string& bytes) {
   control::Memory message;
   if (!message.ParseFromString(bytes)) return {};
-  return of(control::decode(message.map()).value_or(ClusterMap{}), message.drain_ordered(),
-            message.order_version());
+  MemberMemory memory = of(control::decode(message.map()).value_or(ClusterMap{}),
+                           message.drain_ordered(), message.order_version());
+  memory.editions = control::decode(message.editions());
+  return memory;
 }
 
 std::string MemberMemory::encode() const {
@@ -23,6 +25,7 @@ std::string MemberMemory::encode() const {
   *message.mutable_map() = control::encode(map);
   message.set_drain_ordered(drain_ordered);
   message.set_order_version(order_version);
+  *message.mutable_editions() = control::encode(editions);
   return message.SerializeAsString();
 }
 

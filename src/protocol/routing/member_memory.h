@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/core/editions.h"
 #include "protocol/routing/cluster_map.h"
 
 namespace convoy {
@@ -11,6 +12,7 @@ struct MemberMemory {
   ClusterMap map;  // The nodes alone, with no passing marks. No director takes over its version, 0.
   bool drain_ordered = false;
   std::uint64_t order_version = 0;
+  Editions editions;
 
   static MemberMemory of(const ClusterMap& map, bool drain_ordered, std::uint64_t order_version);
   // Bytes that no node wrote give an empty memory.

@@ -1,6 +1,7 @@
 #include "roles/director/admin_api.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
 
@@ -144,6 +145,41 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
   return respond(200, node);
 }
 
+// An edge that is down may only be cut off from here, and serve on.
+json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
+  json edges = json::array();
+  for (const auto& [name, node] : leader.roster().entries()) {
+    const bool retired = !node.alive && (node.leaving || node.drain_ordered);
+    if (node.info.role == NodeRole::kEdge && !retired && !leader.has_learned(node, receipt)) {
+      edges.push_back(describe_node(leader.health(), now, node));
+    }
+  }
+  return {{"unaware", std::move(edges)}};
+}
+
+// The order is NUMBER/generation, NUMBER/closes/LECTURE or NUMBER/removes/LECTURE.
+AdminResponse serve_edition(Leader& leader, Time now, const std::string& order) {
+  const std::vector<std::string> words = absl::StrSplit(order, '/');
+  EditionNumber number = 0;
+  LectureId lecture = 0;
+  std::optional<std::uint64_t> receipt;
+  if (!absl::SimpleAtoi(words[0], &number) || number == 0) return fail(404, "no such path");
+  if (words.size() == 2 && words[1] == "generation") {
+    receipt = leader.editions().announce_generation(number);
+  } else if (words.size() == 3 && (words[1] == "closes" || words[1] == "removes") &&
+             absl::SimpleAtoi(words[2], &lecture)) {
+    receipt = leader.editions().announce(lecture, {number, number, words[1] == "removes"});
+  } else {
+    return fail(404, "no such path");
+  }
+  if (!receipt) {
+    return fail(409,
+                "the cluster knows a newer edition than the library had; run `convoy lectures "
+                "restored`");
+  }
+  return respond(200, describe_unaware_edges(leader, now, *receipt));
+}
+
 AdminResponse refer_to_leader(const Member& member) {
   json body{{"error", "this director is not the elected one"}};
   const auto& nodes = member.router().map().nodes;
@@ -161,7 +197,11 @@ AdminResponse handle_admin(Director& director, Time now, std::string_view method
   if (leader == nullptr) return refer_to_leader(director.member());
   if (!consume(path, "/v1/admin/")) return fail(404, "no such path");
   if (consume(path, "drains/")) return serve_drain(director, *leader, now, method, NodeName(path));
+  if (method == "PUT" && consume(path, "editions/")) {
+    return serve_edition(*leader, now, std::string(path));
+  }
   if (method != "GET") return fail(405, "use GET");
+  if (path == "editions") return respond(200, {{"highest", leader->editions().known().highest()}});
   if (path == "status") return respond(200, describe_cluster(director, *leader, now));
   if (path == "history") return respond(200, describe_history(leader->monitor()));
   LectureId lecture = 0;

@@ -51,6 +51,7 @@ void Director::tick(Time now) {
     spdlog::info("{} is elected", name_);
     leader_ = std::make_unique<Leader>(network_, now, name_, member_.router().map(),
                                        member_.cluster_clock(now), reserve_nodes_);
+    leader_->editions().take(member_.editions());
     record_.reset();
     for (const auto& [link, since] : std::exchange(waiting_, {})) leader_->on_open(now, link);
   } else if (!election_.elected() && leader_) {

@@ -40,6 +40,7 @@ Leader::Leader(Network& network, Time now, NodeName name, ClusterMap map, Durati
       router_(std::move(map)),
       clock_offset_(clock - now.time_since_epoch()),
       reserve_nodes_(reserve_nodes),
+      editions_(clock.count(), std::bind_front(&Leader::send_editions, this)),
       newest_map_asked_for_(router_.map().version),
       takeover_(now + kListeningTime) {}
 
@@ -85,6 +86,8 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   // Until the takeover, this director's clock may be ahead of the cluster's.
   if (taken_over_) store_reached_ = std::max(store_reached_, peer.store_reached);
   if (message.lost_store()) ask_witnesses(now);
+  peer.learned = message.learned();
+  if (message.has_editions()) editions_.take(control::decode(message.editions()));
   if (message.has_map() && !taken_over_ && message.map().version() > router_.map().version) {
     auto map = control::decode(message.map());
     if (!map) return false;
@@ -137,6 +140,9 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
       replaced != 0) {
     network_.close(replaced);
     peers_.erase(replaced);
+  }
+  if (const Bytes& all = editions_.all(); all && peer.gets_editions()) {
+    network_.send(link, Encoding::kBinary, all);
   }
   if (!taken_over_ && hello.map_version() > newest_map_asked_for_) {
     newest_map_asked_for_ = hello.map_version();
@@ -204,6 +210,17 @@ void Leader::publish(const MapDelta& delta) {
   for (const auto& [link, peer] : peers_) {
     if (peer.welcomed && peer.gets_map()) network_.send(link, Encoding::kBinary, bytes);
   }
+}
+
+void Leader::send_editions(const Bytes& bytes) {
+  for (const auto& [link, peer] : peers_) {
+    if (peer.gets_editions()) network_.send(link, Encoding::kBinary, bytes);
+  }
+}
+
+bool Leader::has_learned(const Roster::Entry& node, std::uint64_t receipt) const {
+  const auto peer = peers_.find(node.link);
+  return peer != peers_.end() && editions_.covers(peer->second.learned, receipt);
 }
 
 void Leader::take_over(Time now) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/routing/router.h"
+#include "roles/director/edition_relay.h"
 #include "roles/director/health.h"
 #include "roles/director/monitor.h"
 #include "roles/director/placement.h"
@@ -35,6 +36,9 @@ class Leader : public LinkHandler {
   Roster& roster() { return roster_; }
   Monitor& monitor() { return monitor_; }
   const Health& health() const { return health_; }
+  EditionRelay& editions() { return editions_; }
+  // Whether that node's library goes by the editions with this receipt.
+  bool has_learned(const Roster::Entry& node, std::uint64_t receipt) const;
 
   // Call it every 100 ms or so. Changes of membership are sent in one delta a call.
   void tick(Time now);
@@ -49,7 +53,9 @@ class Leader : public LinkHandler {
     NodeRole role = NodeRole::kEdge;
     Duration store_reached{};  // On the cluster clock, by an edge.
     bool welcomed = false;
+    std::uint64_t learned = 0;
 
+    bool gets_editions() const { return !name.empty() && role != NodeRole::kStore; }
     bool gets_map() const { return role == NodeRole::kEdge || role == NodeRole::kDirector; }
   };
 
@@ -61,6 +67,7 @@ class Leader : public LinkHandler {
   void answer(Time now, LinkId link, Peer& peer);
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);
+  void send_editions(const Bytes& bytes);
   void drop(Time now, LinkId link);
 
   Network& network_;
@@ -75,6 +82,7 @@ class Leader : public LinkHandler {
   Placement placement_;
   Monitor monitor_;
   Health health_{roster_};
+  EditionRelay editions_;
   std::map<LinkId, Peer> peers_;
   std::map<NodeName, LoadReport> edge_reports_;
   Bytes encoded_map_;  // Null when out of date.

@@ -44,5 +44,15 @@ TEST(ChangeLog, SaysWhenItCannotTellAndStaysSmall) {
   EXPECT_FALSE(other.since(first));
 }
 
+TEST(ChangeLog, GivesEachLecturesNewestEditionInWhateverOrderTheyWereCounted) {
+  ChangeLog log;
+  for (LectureId id = 0; id < ChangeLog::kKept; ++id) log.finish(id, id, {.number = 1});
+  log.finish(1, 7, {.number = 30, .closed = 20});
+  log.finish(2, 7, {.number = 20, .closed = 20});
+  const Editions newest = ChangeLog::parse(log.text()).newest();
+  EXPECT_EQ(newest.lectures.at(7), (Edition{.number = 30, .closed = 20}));
+  EXPECT_THAT(newest.lectures, SizeIs(ChangeLog::kEditionsKept - 1));
+}
+
 }  // namespace
 }  // namespace convoy::media

@@ -244,6 +244,40 @@ TEST_F(DiskLibraryTest, OpensLecturesOfSeveralCoursesAndSourcesWhole) {
   EXPECT_EQ(old.removed().size(), 1);
 }
 
+// And this one by release 0.4.0, which edited the first lecture and removed the third.
+TEST_F(DiskLibraryTest, OpensLecturesOfRelease040Whole) {
+  fs::copy(fs::path(FORMAT_2_FOLDER).replace_filename("folder-0.4.0"), scratch / "media",
+           fs::copy_options::recursive);
+  const auto listed = nlohmann::json::parse(read_file(scratch / "media" / "lectures.json"));
+  ASSERT_TRUE(eventually([&] { return library.catalogue()->lectures.size() == 2; }));
+  for (const nlohmann::json& expected : listed.at("lectures")) {
+    const Lecture old = folder.describe(expected.at("id"));
+    folder.change(old.id, Storage::Draft(folder), [](Lecture&) {});
+    for (const Lecture& lecture : {old, folder.describe(old.id)}) {
+      for (const auto& [name, value] : expected.items()) EXPECT_EQ(describe(lecture)[name], value);
+      EXPECT_EQ(lecture.sources.size(), 1);
+      EXPECT_EQ(lecture.former_courses, old.former_courses);
+      EXPECT_FALSE(block(lecture, 0).empty());
+    }
+  }
+  EXPECT_TRUE(folder.confirms_removal(100'002));
+}
+
+TEST_F(DiskLibraryTest, AnEdgeKnowsNoLectureUntilItHasHeardWhichAreClosed) {
+  const LectureId closed = publish(1);
+  const LectureId open = publish(1);
+  const EditionNumber number = folder.describe(closed).edition.number + 1;
+  DiskLibrary edge(scratch / "media", SyntheticLibrary(), 1h);
+  edge.await_cluster();
+  EXPECT_TRUE(edge.unsure_of(closed) && edge.unsure_of(open) && edge.obstacle());
+  edge.learn({.lectures = {{closed, {number, number}}}}, 7);
+  ASSERT_TRUE(eventually([&] { return edge.learned() == 7; }));
+  EXPECT_TRUE(edge.unsure_of(closed));
+  EXPECT_TRUE(edge.find(open));
+  EXPECT_FALSE(edge.obstacle());
+  EXPECT_EQ(edge.editions()->lectures.at(open), folder.describe(open).edition);
+}
+
 using CatalogueScannerTest = ScratchTest;
 
 // The last scan of five seconds.
@@ -259,6 +293,28 @@ TEST_F(CatalogueScannerTest, SeesADescriptionThatIsCopiedIn) {
   lecture.release = 1LL << 34;
   write_file(folder.path_of(id) / "lecture.json", encode(lecture));
   EXPECT_FALSE(soon(scanner)->find(id)->released());
+}
+
+TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
+  const std::array ids{publish(1), publish(1)};
+  fs::copy(scratch / "media", scratch / "backup", fs::copy_options::recursive);
+  CatalogueScanner scanner(folder);
+  scanner.scan();
+  folder.change(ids[0], Storage::Draft(folder),
+                [](Lecture& lecture) { lecture.release = 1LL << 34; });
+  folder.remove(ids[1]);
+  const LectureId later = publish(1);
+  soon(scanner);
+  fs::remove_all(scratch / "media");
+  fs::rename(scratch / "backup", scratch / "media");
+  EXPECT_FALSE(soon(scanner)->lectures.at(ids[0])->released());
+  EXPECT_EQ(scanner.scan()->lectures.size(), 1);
+  EXPECT_EQ(scanner.scan()->behind, (std::set{ids[0], ids[1], later}));
+  folder.begin_generation(0);
+  const auto restored = scanner.scan();
+  EXPECT_TRUE(restored->lectures.at(ids[0])->released());
+  EXPECT_TRUE(restored->find(ids[1]));
+  EXPECT_FALSE(restored->unsure_of(later) || restored->complaint());
 }
 
 TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {

@@ -1,6 +1,6 @@
 // The scanner against a store whose every answer the test chooses.
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include <atomic>
 #include <limits>
@@ -13,11 +13,16 @@
 namespace convoy::media {
 namespace {
 
+using ::testing::HasSubstr;
+using ::testing::Optional;
+
 constexpr LectureId kId = kFirstIngestedLecture;
 constexpr int kAMinute = 30;  // In scans.
 
 // A description is the number of its edits, which is its title and stamp too.
 using Versions = std::map<LectureId, std::uint32_t>;
+
+EditionNumber number_of(std::uint32_t version) { return EditionNumber{100} * (version + 1); }
 
 class ScriptedStore : public Bucket {
  public:
@@ -38,18 +43,26 @@ class ScriptedStore : public Bucket {
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override {
     if (away || allowance-- <= 0) throw s3::Unavailable("no answer");
     if (!given.contains(id)) throw NoSuchLecture(id, name());
-    Lecture lecture{.id = id, .title = std::to_string(given.at(id))};
-    if (closed == given.at(id)) lecture.release = std::numeric_limits<std::int32_t>::max();
+    const std::uint32_t version = given.at(id);
+    Lecture lecture{.id = id, .title = std::to_string(version), .edition = edition_of(version)};
+    if (closed == version) lecture.release = std::numeric_limits<std::int32_t>::max();
     if (damaged) throw Damaged("a bad block", lecture.title);
-    for (std::uint32_t edit = 0; edit < given.at(id); ++edit) {
-      if (given.at(id) - edit <= kEditsKept) lecture.edits.push_back(edit);
+    for (std::uint32_t edit = 0; edit <= version; ++edit) {
+      if (version - edit < kEditsKept) lecture.edits.push_back(number_of(edit));
     }
     return {lecture, lecture.title};
   }
 
+  Edition edition_of(std::uint32_t version) const {
+    if (unnumbered.contains(version)) return {};
+    return {.number = number_of(version),
+            .closed = closed && *closed <= version ? number_of(*closed) : 0,
+            .removed = removal == version};
+  }
+
   void write(LectureId id, std::uint32_t version) {
     listed[id] = given[id] = version;
-    log.finish(1, id, closed == version ? std::optional(version - 1) : std::nullopt);
+    log.finish(1, id, edition_of(version));
   }
 
   ChangeLog log;
@@ -57,6 +70,8 @@ class ScriptedStore : public Bucket {
   Versions given;
   std::set<LectureId> gone;
   std::optional<std::uint32_t> closed;  // The version that is not released.
+  std::optional<std::uint32_t> removal;
+  std::set<std::uint32_t> unnumbered;  // Written by release 0.4.0.
   mutable std::atomic<int> allowance = std::numeric_limits<int>::max();  // Of reads.
   bool away = false;
   bool damaged = false;
@@ -85,26 +100,33 @@ class LaggingStoreTest : public ScratchTest {
   CatalogueScanner scanner{store};
 };
 
-TEST_F(LaggingStoreTest, AnOlderAnswerUndoesNoChangeUnlessItLasts) {
+TEST_F(LaggingStoreTest, AnOlderAnswerUndoesNoChangeHoweverLongItLasts) {
   scanner.scan();
   store.write(kId, 1);
   ASSERT_EQ(title_after(1), "1");
+  store.log.begin(2, kId);  // So that it is read at every scan.
   store.given[kId] = 0;
-  for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "1");
+  for (int scan = 0; scan < kAMinute; ++scan) EXPECT_EQ(title_after(1), "1");
   store.given.erase(kId);
-  for (int scan = 0; scan < 5; ++scan) EXPECT_EQ(title_after(1), "1");
-  store.given[kId] = 0;
-  EXPECT_EQ(title_after(kAMinute), "0") << "it was restored by hand";
+  for (int scan = 0; scan < kAMinute; ++scan) EXPECT_EQ(title_after(1), "1");
+  EXPECT_THAT(scanner.scan()->complaint(), Optional(HasSubstr("convoy lectures restored")));
+  store.given[kId] = 1;
+  EXPECT_FALSE(scanner.scan()->complaint());
 }
 
-TEST_F(LaggingStoreTest, ARestoreKeepsALectureOpenIfBothDescriptionsDo) {
+TEST_F(LaggingStoreTest, ARestoreKeepsALectureOpenAndCountsFromItsNewGeneration) {
   const ChangeLog backup = store.log;
   store.write(kId, 1);
+  store.write(kId + 2, 1);
   ASSERT_EQ(title_after(kAMinute), "1");
   store.log = backup;
-  store.listed[kId] = store.given[kId] = 0;
-  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_NE(title_after(1), "none");
+  store.listed = store.given = {{kId, 0}, {kId + 1, 0}};
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_EQ(title_after(1), "1");
+  EXPECT_FALSE(scanner.scan()->find(kId + 2)) << "neither a listing nor a read has it";
+  store.log.generation = number_of(2);
   EXPECT_EQ(title_after(1), "0");
+  EXPECT_FALSE(scanner.scan()->unsure_of(kId + 2));
+  EXPECT_FALSE(scanner.scan()->complaint());
 }
 
 TEST_F(LaggingStoreTest, ARestoreOfAClosedDescriptionClosesTheLectureAtOnce) {
@@ -112,8 +134,22 @@ TEST_F(LaggingStoreTest, ARestoreOfAClosedDescriptionClosesTheLectureAtOnce) {
   store.write(kId, 1);
   ASSERT_EQ(title_after(kAMinute), "1");
   store.listed[kId] = store.given[kId] = 0;
+  scanner.learn({.generation = number_of(2)});
+  EXPECT_FALSE(scanner.scan()->lectures.at(kId)->released());
+}
+
+TEST_F(LaggingStoreTest, ARestoreBringsBackARemovedLectureEvenIfItsGenerationArrivesFirst) {
+  scanner.scan();
+  store.removal = 2;
+  store.write(kId, 2);
+  store.write(kId + 1, 1);
+  ASSERT_EQ(title_after(1), "none");
+  scanner.learn({.generation = number_of(3)});
+  scanner.scan();
+  store.listed = store.given = {{kId, 0}, {kId + 1, 0}};
   scanner.distrust_mark();
-  EXPECT_EQ(title_after(1), "none");
+  EXPECT_EQ(title_after(1), "0");
+  EXPECT_EQ(scanner.scan()->lectures.at(kId + 1)->title, "0");
 }
 
 TEST_F(LaggingStoreTest, AReadThatLagsByTwoEditsOpensNoLectureThatTheSecondClosed) {
@@ -129,27 +165,24 @@ TEST_F(LaggingStoreTest, AReadThatLagsByTwoEditsOpensNoLectureThatTheSecondClose
   EXPECT_EQ(title_after(1), "2");
 }
 
-using KnownBugOfALaggingStore = LaggingStoreTest;
-
-// The node gets the same answers as in the test above.
-TEST_F(KnownBugOfALaggingStore, AReadThatLagsByTwoHarmlessEditsClosesTheLecture) {
+TEST_F(LaggingStoreTest, AReadThatLagsByTwoHarmlessEditsLeavesTheLectureOpen) {
   store.write(kId, 1);
   ASSERT_EQ(title_after(kAMinute), "1");
   store.write(kId, 2);
   store.listed[kId] = store.given[kId] = 0;
-  const std::string title = title_after(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, "1"), "none");
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_EQ(title_after(1), "1");
+  store.given[kId] = 2;
+  EXPECT_EQ(title_after(1), "2");
 }
 
-TEST_F(KnownBugOfALaggingStore, AClosingEditThatIsLoggedAfterItWasPushedOutClosesTheLecture) {
+TEST_F(LaggingStoreTest, AClosingEditThatIsLoggedAfterManyOthersLeavesTheLectureOpen) {
   ASSERT_EQ(title_after(kAMinute), "0");
+  store.closed = 1;
   for (std::uint32_t version = 2; version <= kEditsKept + 1; ++version) store.write(kId, version);
   const std::string latest = std::to_string(kEditsKept + 1);
   ASSERT_EQ(title_after(kAMinute), latest);
-  store.log.finish(1, kId, 0U);  // The edit that made version 1.
-  const std::string title = title_after(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(title, latest), "none");
-  EXPECT_EQ(title_after(kAMinute), latest);
+  store.log.finish(1, kId, store.edition_of(1));
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_EQ(title_after(1), latest);
 }
 
 TEST_F(LaggingStoreTest, ALectureIsRefusedWhileReadsLagBehindTheEditThatClosedIt) {
@@ -157,7 +190,7 @@ TEST_F(LaggingStoreTest, ALectureIsRefusedWhileReadsLagBehindTheEditThatClosedIt
   store.closed = 1;
   store.write(kId, 1);
   store.given[kId] = 0;
-  for (int scan = 0; scan < 10; ++scan) ASSERT_EQ(title_after(1), "none");
+  for (int scan = 0; scan < kAMinute; ++scan) ASSERT_EQ(title_after(1), "none");
   store.given[kId] = 1;
   EXPECT_EQ(title_after(1), "1");
   store.write(kId, 2);
@@ -176,21 +209,113 @@ TEST_F(LaggingStoreTest, AClosingEditIsNotAwaitedOnceLaterOnesHavePushedItOut) {
   EXPECT_EQ(title_after(1), "none") << "this one lags";
 }
 
-TEST_F(KnownBugOfALaggingStore, ALectureStaysOpenWhileTheLogLagsBehindTheEditThatClosedIt) {
+// The store gives the very answers of one with no edit, so the word must come from the cluster.
+TEST_F(LaggingStoreTest, ALectureClosesWhileTheLogLagsBehindTheEditThatClosedIt) {
   ASSERT_EQ(title_after(kAMinute), "0");
   const ChangeLog before = store.log;
   store.closed = 1;
   store.write(kId, 1);
   store.log = before;
-  const auto lecture = scanner.scan()->find(kId);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lecture && lecture->released()), "released");
+  store.listed[kId] = store.given[kId] = 0;
+  CatalogueScanner started(store);
+  for (CatalogueScanner* node : {&scanner, &started}) {
+    node->learn({.lectures = {{kId, store.edition_of(1)}}});
+    for (int scan = 0; scan < kAMinute; ++scan) ASSERT_TRUE(node->scan()->unsure_of(kId));
+  }
+  store.given[kId] = 1;
+  EXPECT_FALSE(scanner.scan()->lectures.at(kId)->released());
+}
+
+TEST_F(LaggingStoreTest, AClosingCountsWhileTheStoreIsAway) {
+  scanner.scan();
+  store.away = store.damaged = true;
+  store.closed = 1;
+  scanner.learn({.lectures = {{kId, store.edition_of(1)}}});
+  EXPECT_EQ(title_after(1), "none");
+  EXPECT_TRUE(scanner.scan()->find(kId + 1));
+}
+
+TEST_F(LaggingStoreTest, AnEditByTheLastReleaseFollowsTheNumberedOneBeforeIt) {
+  store.unnumbered = {0, 2};
+  store.closed = 1;
+  store.write(kId, 1);
+  ASSERT_EQ(title_after(1), "1");
+  store.write(kId, 2);
+  EXPECT_EQ(title_after(1), "2");
+  CatalogueScanner started(store);
+  EXPECT_TRUE(started.scan()->find(kId));
+  store.log.begin(2, kId);
+  for (const std::uint32_t older : {0, 1}) {
+    store.given[kId] = older;
+    EXPECT_EQ(title_after(1), "2");
+  }
+  store.write(kId, 3);
+  EXPECT_EQ(title_after(1), "3");
+}
+
+TEST_F(LaggingStoreTest, ALectureWithNoNumberOutlastsReadsThatLackIt) {
+  store.unnumbered = {0};
+  scanner.scan();
+  store.write(kId + 2, 0);
+  store.given.erase(kId + 2);
+  EXPECT_TRUE(scanner.scan()->unsure_of(kId + 2));
+  store.given[kId + 2] = 0;
+  EXPECT_TRUE(scanner.scan()->find(kId + 2));
+  store.log.begin(2, kId + 2);
+  store.given.erase(kId + 2);
+  EXPECT_TRUE(scanner.scan()->find(kId + 2));
+}
+
+TEST_F(LaggingStoreTest, UnderAnyLagNoNodeGoesBackOrServesWhatItKnowsToBeClosed) {
+  constexpr std::uint32_t kLast = 12;
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    ScriptedStore lagging(scratch);
+    lagging.closed = 1 + random() % (kLast - 1);
+    if (seed % 2 == 0) lagging.removal = kLast;
+    CatalogueScanner node(lagging);
+    std::vector<ChangeLog> logs;
+    int served = -1;
+    for (std::uint32_t version = 0; version <= kLast; ++version) {
+      if (!logs.empty()) lagging.log = logs.back();
+      lagging.write(kId, version);
+      logs.push_back(lagging.log);
+      if (lagging.closed == version || lagging.removal == version) {
+        node.learn({.lectures = {{kId, lagging.edition_of(version)}}});
+      }
+      for (int scan = 0; scan < 3; ++scan) {
+        const auto any = [&] { return static_cast<std::uint32_t>(random() % (version + 1)); };
+        lagging.log = logs[any()];
+        lagging.listed[kId] = any();
+        lagging.given[kId] = any();
+        if (random() % 5 == 0) lagging.given.clear();
+        const auto lecture = node.scan()->find(kId);
+        if (!lecture) continue;
+        const int now = std::stoi(lecture->title);
+        ASSERT_GE(now, std::exchange(served, now)) << seed;
+        ASSERT_TRUE(version < lagging.closed || now >= lagging.closed) << seed;
+        ASSERT_NE(version, lagging.removal) << seed;
+      }
+    }
+    lagging.log = logs.back();
+    lagging.listed[kId] = lagging.given[kId] = kLast;
+    const auto settled = node.scan();
+    EXPECT_FALSE(settled->complaint()) << seed;
+    EXPECT_EQ(settled->find(kId) ? settled->find(kId)->title : "", lagging.removal ? "" : "12");
+  }
 }
 
 TEST_F(LaggingStoreTest, ThrottledRereadsAreNoOutageAndComeToAnEnd) {
   constexpr int kAllowance = 50;
-  for (LectureId id = kId; id < kId + 200; ++id) store.write(id, 0);
-  scanner.scan();
-  store.given[kId + 199] = 1;
+  Editions told;
+  for (LectureId id = kId; id < kId + 200; ++id) {
+    store.write(id, 0);
+    store.listed[id] = 1;
+    told.lectures[id] = store.edition_of(1);
+  }
+  scanner.learn(told);
+  ASSERT_EQ(scanner.scan()->behind.size(), 200);
+  store.given = store.listed;
   for (int scan = 0; scan < kAMinute; ++scan) {
     store.allowance = kAllowance;
     ASSERT_FALSE(scanner.scan()->trouble);
@@ -206,6 +331,7 @@ TEST_F(LaggingStoreTest, AnOlderAnswerBringsNoRemovedLectureBack) {
   store.listed.erase(kId);
   store.gone.insert(kId);
   ASSERT_EQ(title_after(1), "none");
+  store.log.begin(2, kId);  // So that it is read at every scan.
   CatalogueScanner started(store);
   started.scan();
   store.given[kId] = 0;
@@ -215,10 +341,10 @@ TEST_F(LaggingStoreTest, AnOlderAnswerBringsNoRemovedLectureBack) {
 }
 
 TEST_F(LaggingStoreTest, AStartDuringALongLagOfReadsAndListingsHidesNoEdit) {
-  store.log.finish(1, kId);
+  store.log.finish(1, kId, store.edition_of(1));
   ASSERT_EQ(title_after(kAMinute), "0");
   store.given[kId] = 1;
-  EXPECT_EQ(title_after(kAMinute), "1");
+  EXPECT_EQ(title_after(1), "1");
 }
 
 TEST_F(LaggingStoreTest, AReadThatLagsBehindAListingIsRepeatedWithoutALog) {

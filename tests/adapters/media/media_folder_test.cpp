@@ -54,6 +54,33 @@ TEST_F(MediaFolderTest, ConcurrentEditsLoseNothing) {
   EXPECT_EQ(folder.describe(id).title, std::string(12, 'x'));
 }
 
+TEST_F(MediaFolderTest, NumbersEachChangeAndMarksThoseThatShutSomebodyOut) {
+  const LectureId id = publish(1, {.courses = {"A", "B"}, .release = 100});
+  const Storage::Draft draft(folder);
+  // No clock has come so far.
+  const EditionNumber generation = folder.begin_generation(EditionNumber{1} << 63);
+  const std::vector<std::pair<Storage::Edit, bool>> edits{
+      {[](Lecture& lecture) { lecture.title = "Another"; }, false},
+      {[](Lecture& lecture) { lecture.release = 200; }, true},
+      {[](Lecture& lecture) { lecture.release = 0; }, false},
+      {[](Lecture& lecture) {
+         lecture.courses = {"B", "C"};
+       },
+       true},
+      {[](Lecture& lecture) { lecture.courses.emplace_back("A"); }, false},
+      {[&](Lecture& lecture) { lecture.recording = make_up(draft, 2); }, true}};
+  Edition last = folder.describe(id).edition;
+  EXPECT_GT(last.number, 0);
+  for (const auto& [edit, closes] : edits) {
+    const Edition next = folder.change(id, draft, edit).edition;
+    EXPECT_GT(next.number, std::max(last.number, generation));
+    EXPECT_EQ(next.closed, closes ? next.number : last.closed);
+    EXPECT_EQ(folder.describe(id).edition, next);
+    last = next;
+  }
+  EXPECT_GT(folder.remove(id).closed, last.number);
+}
+
 TEST_F(MediaFolderTest, ClearsAbandonedDraftsButNotLiveOnes) {
   const fs::path abandoned = scratch / "media" / "drafts" / "killed";
   fs::create_directories(abandoned);

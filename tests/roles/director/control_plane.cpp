@@ -54,8 +54,12 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
     }
     return moved;
   };
-  node.member = std::make_unique<Member>(
-      host, config, LoadSource{load, streams, [&node] { return node.store_reached; }});
+  node.member =
+      std::make_unique<Member>(host, config,
+                               LoadSource{.load = load,
+                                          .streams = streams,
+                                          .store_reached = [&node] { return node.store_reached; },
+                                          .library = &node.library});
   host.add_actor(*node.member);
 }
 

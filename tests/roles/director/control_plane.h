@@ -8,6 +8,30 @@
 
 namespace convoy::testing {
 
+// Goes by what it is told at once, unless it is stuck.
+struct MadeUpLibrary : EditionFollower {
+  void learn(const Editions& editions, std::uint64_t its_receipt) override {
+    if (stuck) return;
+    told += editions.lectures.size();
+    if (!first_lesson) first_lesson = editions;
+    read(editions);
+    receipt = its_receipt;
+  }
+  void read(const Editions& editions) {
+    Editions next = *known;
+    next.merge(editions);
+    known = std::make_shared<const Editions>(std::move(next));
+  }
+  std::uint64_t learned() const override { return receipt; }
+  std::shared_ptr<const Editions> editions() const override { return known; }
+
+  std::shared_ptr<const Editions> known = std::make_shared<const Editions>();
+  std::optional<Editions> first_lesson;
+  std::uint64_t receipt = 0;
+  std::size_t told = 0;
+  bool stuck = false;
+};
+
 // Directors "d0", "d1"... and members with made-up load, in a simulated world. A node's name is its
 // address, and its first letter gives its role: d, e, s, or r for a replica.
 class ControlPlane {
@@ -19,6 +43,7 @@ class ControlPlane {
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.
     std::optional<Time> store_reached;
+    MadeUpLibrary library;
     std::unique_ptr<Member> member;
     std::unique_ptr<SimulatedEtcd::Client> etcd;
     std::unique_ptr<Director> director;

@@ -1,0 +1,58 @@
+# One order for a lecture's edits
+
+## The problem
+
+Descriptions had no order, so a node guessed whether an answer of the store was old: from the last 16 random numbers in `edits`, from a log of closings,
+and by believing any answer that lasted 17 scans. Nine bug files came of those guesses, and four stayed open. One had no cure inside the store: if the log lags
+as well, a node gets the very answers of a store with no edit.
+
+## The number
+
+| Design | Verdict |
+|---|---|
+| Count 1, 2, 3 | After a restore that nobody announces, the next edit is 4 again, and nodes that hold 5 ignore it, although it may close the lecture. A damaged description, or an edit by 0.4.0, starts the count again |
+| The clock alone | A slow clock goes back |
+| **Above the last number, the generation and the clock, by a random step** | The conditional write makes the order. The clock only keeps numbers apart where the chain is broken. The low bits are the token by which a writer finds an edit whose answer was lost |
+
+A description also carries the number of its last closing. So a node that cannot read the newest edition knows whether the one in hand will do.
+
+0.4.0 drops fields that it does not know, but keeps `edits`. A description with no number that has a known number's token is placed just after it. That
+fails after 16 such edits in a row, or after a 0.5.0 `copy`. The node then keeps to what it had, or refuses, and says so. Format 3 would have stopped 0.4.0's commands, but its nodes too.
+
+## A removal
+
+It was three writes, and the first could not be taken back. Now it is one conditional write of an edition that says "removed". Leaving that in place for good would
+have deleted more code, but 0.4.0 nodes take it for damage, and let streams run on. So the mark, the files and the description are cleared away afterwards. Another `remove` finishes that.
+
+A folder's conditional write is a rename under `edits.lock`, as before. A removal there moves the lecture's folder.
+
+## The cluster
+
+| Design | Verdict |
+|---|---|
+| Every lecture's number in the map or the reports | 100,000 lectures at 25 bytes are 2.5 MB for each of 1,000 nodes |
+| The command calls each edge | It tells nothing to an edge that starts later, and needs a way to every edge |
+| Numbers in etcd | etcd holds only what can be rebuilt, and edges do not read it |
+| **The last 500 changes and 500 closings, merged by maximum through the director** | At most 25 kB for a node that joins, then only news. A node confirms with one number. Every edge, stream server and director has a copy, so none needs to survive |
+
+Two lists, because a bulk ingest would push the closings out of one. A node applies news after a scan and not before it. Otherwise taking a lecture out of one course would refuse it to the
+others for as long as a read takes.
+
+Left: an edge that starts with a library more than 500 closings old can serve the older ones. So can one that was down at a closing, and starts with an old library and no director.
+A node that is given another cluster's library spreads its numbers, and may close lectures of the same ids until `lectures restored`.
+
+## A restore
+
+| Design | Verdict |
+|---|---|
+| Believe an older answer that lasts | The guess that this replaces |
+| Renumber every description | 100,000 writes, and as many reads on each node |
+| Forget everything once, at a new generation | A copied folder gets `generation` before `lectures/`. A node would read the old newer edition again, and hold on to it |
+| **Numbers below the generation have no order** | One write. Until its next edit, a lecture is whatever was read last |
+
+## Conditions
+
+0.4.0 tried `If-None-Match` when it added a lecture, and never tried `If-Match`. A command now tries both, and `If-Match` on a missing key, before its first conditional write: seven requests.
+A store that checks a condition and then writes, with a gap between, would pass. Eight racing editors found no such gap in SeaweedFS 4.18.
+
+Only the designs in bold were built.

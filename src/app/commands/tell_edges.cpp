@@ -1,0 +1,102 @@
+#include "app/commands/tell_edges.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <thread>
+
+#include "adapters/media/in_parallel.h"
+#include "adapters/net/http.h"
+#include "app/commands/admin_client.h"
+
+namespace convoy {
+namespace {
+
+// An edge that has lost its director, or whose store is silent, takes a few seconds.
+constexpr Duration kPatience = 10s;
+
+using AdminAddresses = std::map<std::string, Address>;  // By the nodes' names.
+
+// Only a machine that refuses the connection shows that the node does not run.
+bool may_be_running(const Address& admin) {
+  const net::HttpResult result =
+      net::fetch_blocking({.url = fmt::format("http://{}/healthz", admin), .timeout = 2s});
+  return !result.error.ends_with(std::strerror(ECONNREFUSED));
+}
+
+bool has_director(const Config& config) {
+  return std::ranges::any_of(configured_directors(config), may_be_running);
+}
+
+std::vector<std::string> running(const AdminAddresses& nodes) {
+  std::vector<std::string> names;
+  for (const auto& [name, address] : nodes) names.push_back(name);
+  media::in_parallel(names.size(), [&](std::size_t at) {
+    if (!may_be_running(nodes.at(names[at]))) names[at].clear();
+  });
+  std::erase(names, "");
+  return names;
+}
+
+AdminAddresses configured_edges(const Config& config) {
+  AdminAddresses edges;
+  for (const std::string& name : nodes_with_role(config, "edge")) {
+    edges[name] = admin_address(config.nodes.at(name));
+  }
+  return edges;
+}
+
+// Repeats the order, as the director may change. Returns the edges that have not confirmed it.
+AdminAddresses give_order(const Config& config, const std::string& order) {
+  AdminClient client(config);
+  for (const auto deadline = std::chrono::steady_clock::now() + kPatience;;) {
+    const nlohmann::json answer = client.call("PUT", "/v1/admin/editions/" + order);
+    AdminAddresses unaware;
+    bool all_down = true;
+    for (const nlohmann::json& edge : answer.at("unaware")) {
+      unaware[edge.at("name")] = edge.at("admin_address");
+      all_down = all_down && edge.at("state") == "down";
+    }
+    if (all_down || std::chrono::steady_clock::now() >= deadline) return unaware;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+bool tell_edges(const Config& config, const std::string& order) {
+  std::vector<std::string> unaware;
+  try {
+    const bool directed = has_director(config);
+    unaware = running(directed ? give_order(config, order) : configured_edges(config));
+    if (!directed && !configured_directors(config).empty()) {
+      fmt::print(stderr, "No director is running, so no edge was told.\n");
+    }
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "The change is made, but the director could not pass it on: {}\n",
+               error.what());
+    return false;
+  }
+  if (unaware.empty()) return true;
+  fmt::print(stderr,
+             "The change is made, but these edges have not confirmed it, and may serve as before "
+             "until they read it: {}\n",
+             fmt::join(unaware, ", "));
+  return false;
+}
+
+}  // namespace
+
+bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition) {
+  const char* effect = edition.removed ? "removes" : "closes";
+  return tell_edges(config, fmt::format("{}/{}/{}", edition.closed, effect, id));
+}
+
+bool tell_edges_of_generation(const Config& config, EditionNumber generation) {
+  return tell_edges(config, fmt::format("{}/generation", generation));
+}
+
+EditionNumber highest_edition_in_cluster(const Config& config) {
+  if (!has_director(config)) return 0;
+  return AdminClient(config).call("GET", "/v1/admin/editions").at("highest");
+}
+
+}  // namespace convoy

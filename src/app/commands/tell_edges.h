@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "base/config/config.h"
+#include "base/core/editions.h"
+
+// How a command makes sure that a change which shuts students out is in force.
+
+namespace convoy {
+
+// Each waits until every running edge goes by that edition. Otherwise it names the others on
+// standard error, and returns false.
+bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition);
+bool tell_edges_of_generation(const Config& config, EditionNumber generation);
+
+// 0 if no director runs.
+EditionNumber highest_edition_in_cluster(const Config& config);
+
+}  // namespace convoy

@@ -1,0 +1,68 @@
+#include "base/core/editions.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace convoy {
+namespace {
+
+// Requires more than kKept. The id settles a tie, so that every node keeps the same.
+auto lowest_kept(const Editions& editions, EditionNumber Edition::*field) {
+  std::vector<std::pair<EditionNumber, LectureId>> ranks;
+  ranks.reserve(editions.lectures.size());
+  for (const auto& [id, edition] : editions.lectures) ranks.emplace_back(edition.*field, id);
+  const auto last = ranks.begin() + Editions::kKept - 1;
+  std::ranges::nth_element(ranks, last, std::greater());
+  return *last;
+}
+
+}  // namespace
+
+bool Edition::merge(const Edition& other, EditionNumber generation) {
+  const Edition before = *this;
+  if (std::tie(other.number, other.removed) > std::tie(number, removed)) {
+    number = other.number;
+    removed = other.removed;
+  }
+  closed = std::max(closed, other.closed);
+  if (closed < generation) closed = 0;
+  if (number == 0 || number < generation) *this = {};
+  return *this != before;
+}
+
+Editions Editions::merge(const Editions& other) {
+  Editions news;
+  if (other.generation > generation) {
+    news.generation = generation = other.generation;
+    for (auto& [id, edition] : lectures) edition.merge({}, generation);
+  }
+  for (const auto& [id, edition] : other.lectures) {
+    if (Edition& own = lectures[id]; own.merge(edition, generation)) news.lectures[id] = own;
+  }
+  trim();
+  std::erase_if(news.lectures, [&](const auto& entry) { return !lectures.contains(entry.first); });
+  return news;
+}
+
+void Editions::trim() {
+  std::erase_if(lectures, [](const auto& entry) { return entry.second.number == 0; });
+  if (lectures.size() <= kKept) return;
+  const auto changed = lowest_kept(*this, &Edition::number);
+  const auto closed = lowest_kept(*this, &Edition::closed);
+  std::erase_if(lectures, [&](const auto& entry) {
+    const auto& [id, edition] = entry;
+    return std::pair(edition.number, id) < changed &&
+           (edition.closed == 0 || std::pair(edition.closed, id) < closed);
+  });
+}
+
+EditionNumber Editions::highest() const {
+  EditionNumber number = generation;
+  for (const auto& [id, edition] : lectures) number = std::max(number, edition.number);
+  return number;
+}
+
+}  // namespace convoy

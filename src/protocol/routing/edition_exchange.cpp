@@ -1,0 +1,41 @@
+#include "protocol/routing/edition_exchange.h"
+
+#include <utility>
+
+#include "protocol/routing/control_link.h"
+
+namespace convoy {
+
+void EditionExchange::begin_link() { unsent_.reset(); }
+
+bool EditionExchange::hear(const control::ToMember& message) {
+  Editions heard = control::decode(message.editions());
+  if (message.has_editions()) {
+    known_.merge(heard);
+    receipt_ = message.editions().receipt();
+    if (library_ != nullptr && !waiting_) library_->learn(heard, receipt_);
+  }
+  if (message.has_standing()) stop_waiting();
+  if (!unsent_) unsent_ = heard.merge(known_);
+  return !unsent_->empty();
+}
+
+void EditionExchange::stop_waiting() {
+  if (std::exchange(waiting_, false) && library_ != nullptr) library_->learn(known_, receipt_);
+}
+
+void EditionExchange::add_to(control::ToDirector& message) {
+  if (library_ != nullptr) {
+    message.set_learned(library_->learned());
+    if (auto latest = library_->editions(); latest != librarys_) {
+      librarys_ = std::move(latest);
+      const Editions news = known_.merge(*librarys_);
+      if (unsent_) unsent_->merge(news);
+    }
+  }
+  if (unsent_ && !unsent_->empty()) {
+    *message.mutable_editions() = control::encode(std::exchange(*unsent_, {}));
+  }
+}
+
+}  // namespace convoy

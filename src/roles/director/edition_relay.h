@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/core/editions.h"
+#include "base/core/network.h"
+
+namespace convoy {
+
+// The lectures' newest editions, as the elected director gathers them and passes them on. A member
+// says how far it has come with one number, so nothing here grows with nodes times lectures.
+class EditionRelay {
+ public:
+  using Broadcast = std::function<void(const Bytes&)>;
+
+  // No other director may have used receipts from `first_receipt` on.
+  EditionRelay(std::uint64_t first_receipt, Broadcast broadcast)
+      : broadcast_(std::move(broadcast)), receipt_(first_receipt) {}
+
+  const Editions& known() const { return known_; }
+  // For a member that has said hello. Null if there are none.
+  const Bytes& all();
+  void take(const Editions& editions);
+
+  // A command's word, which it may repeat. Returns the receipt of those who have heard it. Nothing
+  // if the cluster knows an edition that cannot have come from this one, as after a restore.
+  std::optional<std::uint64_t> announce(LectureId id, const Edition& closing);
+  std::uint64_t announce_generation(EditionNumber generation);
+  bool covers(std::uint64_t learned, std::uint64_t receipt) const {
+    return learned >= receipt && learned <= receipt_;
+  }
+
+ private:
+  std::uint64_t announce(const Editions& editions);
+  Bytes encode(const Editions& editions) const;
+  void pass_on(const Editions& news);
+
+  Broadcast broadcast_;
+  Editions known_;
+  Bytes all_;  // Null when out of date.
+  std::uint64_t receipt_;
+  std::map<EditionNumber, std::uint64_t> announced_;  // The latest, with their receipts.
+};
+
+}  // namespace convoy

@@ -1,0 +1,108 @@
+// How the lectures' newest editions spread between nodes.
+
+#include <gmock/gmock.h>
+
+#include "control_plane.h"
+
+namespace convoy::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr LectureId kLecture = 100'000;
+constexpr Edition kClosing{.number = 50, .closed = 50};
+
+class EditionsTest : public ::testing::Test {
+ protected:
+  EditionsTest() { plane.settle(); }
+
+  std::vector<std::string> unaware(const std::string& order = "50/closes/100000") {
+    const auto answer = nlohmann::json::parse(plane.admin("PUT", "editions/" + order).body);
+    std::vector<std::string> names;
+    for (const auto& edge : answer.at("unaware")) names.push_back(edge.at("name"));
+    return names;
+  }
+  void wait(Duration time) {
+    plane.run_until([] { return false; }, time);
+  }
+  // What the edge knew when it first could serve.
+  Edition known_at_start_of(const NodeName& edge) {
+    plane.start(edge);
+    const MadeUpLibrary& library = plane.node(edge).library;
+    plane.run_until([&] { return library.first_lesson.has_value(); });
+    return library.first_lesson.value_or(Editions()).lectures[kLecture];
+  }
+
+  ControlPlane plane{2, 3, 1};
+};
+
+TEST_F(EditionsTest, AnEdgeIsNamedUntilItsLibraryGoesByTheClosing) {
+  plane.node("e1").library.stuck = true;
+  EXPECT_THAT(unaware(), ElementsAre("e0", "e1", "e2"));
+  wait(1s);
+  EXPECT_THAT(unaware(), ElementsAre("e1"));
+  EXPECT_EQ(plane.node("e0").library.known->lectures.at(kLecture), kClosing);
+  plane.kill("e1");
+  wait(5s);
+  EXPECT_THAT(unaware(), ElementsAre("e1")) << "it may only be cut off";
+  EXPECT_EQ(known_at_start_of("e1"), kClosing);
+  wait(1s);
+  EXPECT_THAT(unaware(), IsEmpty());
+}
+
+TEST_F(EditionsTest, AReceiptOfTheLastDirectorProvesNothingToTheNext) {
+  unaware("10/closes/100001");
+  wait(1s);
+  plane.node("e1").library.stuck = true;
+  plane.kill(plane.leaders().front());
+  plane.settle();
+  unaware();
+  wait(1s);
+  EXPECT_THAT(unaware(), ElementsAre("e1"));
+}
+
+TEST_F(EditionsTest, WhatOneEdgeHasReadOutlastsEveryDirector) {
+  plane.node("e0").library.read({.lectures = {{kLecture, kClosing}}});
+  wait(1s);
+  for (const char* director : {"d0", "d1"}) {
+    plane.kill(director);
+    plane.start(director);
+  }
+  EXPECT_EQ(known_at_start_of("e3"), kClosing);
+}
+
+TEST_F(EditionsTest, AnEdgeThatRestartsWithNoDirectorGoesByItsDisk) {
+  unaware();
+  wait(1s);
+  for (const char* node : {"d0", "d1", "e0"}) plane.kill(node);
+  EXPECT_EQ(known_at_start_of("e0"), kClosing);
+  EXPECT_EQ(known_at_start_of("e3"), Edition());
+  EXPECT_TRUE(plane.node("e3").library.first_lesson) << "it does not wait for ever";
+}
+
+TEST_F(EditionsTest, AClosingFromARestoredLibraryIsRefusedUntilANewGeneration) {
+  plane.node("e0").library.read({.lectures = {{kLecture, {.number = 90}}}});
+  wait(1s);
+  EXPECT_EQ(plane.admin("PUT", "editions/50/closes/100000").status, 409);
+  EXPECT_EQ(plane.get("editions").at("highest"), 90);
+  unaware("91/generation");
+  wait(1s);
+  EXPECT_THAT(unaware("91/generation"), IsEmpty());
+  EXPECT_EQ(*plane.node("e2").library.known, Editions{.generation = 91});
+  EXPECT_EQ(plane.admin("PUT", "editions/50/closes/100000").status, 409);
+  EXPECT_EQ(plane.admin("PUT", "editions/92/removes/100000").status, 200);
+}
+
+TEST_F(EditionsTest, ALargeLibraryCostsANodeABoundedListOnceAndPushesNoClosingOut) {
+  unaware();
+  Editions large;
+  for (LectureId id = kLecture + 1; id < kLecture + 100'000; ++id) large.lectures[id] = {id};
+  for (const char* edge : {"e0", "e1", "e2"}) plane.node(edge).library.read(large);
+  wait(10s);
+  EXPECT_EQ(plane.node("s0").library.told, Editions::kKept + 1);
+  EXPECT_EQ(known_at_start_of("e3"), kClosing);
+}
+
+}  // namespace
+}  // namespace convoy::testing
