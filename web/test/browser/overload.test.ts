@@ -1,4 +1,7 @@
 import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Status } from "../../dashboard/api.js";
@@ -81,4 +84,21 @@ test("with every stream server dead, neither a viewer nor a newcomer reads of a 
   for (const end = Date.now() + PATIENCE_MS; (await unfed()) < first + 3; await sleep(200))
     assert(Date.now() < end);
   for (const each of [viewer, newcomer]) await each.close();
+});
+
+test("a new cluster says that it has no recordings, on the shelf and in a player", async (t) => {
+  // `convoy up` marks its own folder as a library, which a new installation's is not yet.
+  const empty = await mkdtemp(join(tmpdir(), "convoy-library-"));
+  t.after(() => rm(empty, { recursive: true }));
+  const cluster = await Cluster.startEdited((text) =>
+    text.replace(/^folder = ".*library"$/m, `folder = "${empty}"`),
+  );
+  t.after(() => cluster.stop());
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const token = await cluster.convoy("token", "ana");
+  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=100000#token=${token}`);
+  for (const part of ["#message", "convoy-player"])
+    await viewer.page.locator(part).getByText("no recordings here at the moment").waitFor();
+  await viewer.close();
 });
