@@ -87,4 +87,5 @@ nl -n rz <<<"$work" | xargs -L 1 -P "$(nproc)" bash -o pipefail -c 'simulate "$@
 query() { cat "$results"/*.json | jq -rs -L "$here" "include \"tables\"; $1"; }
 query tables
 query curves >"$results/curves.dat"
-gnuplot -c "$here/plot.gp" "$results/curves.dat" >"$here/../../docs/merging.svg"
+gnuplot -c "$here/plot.gp" "$results/curves.dat" >"$results/plot.svg"
+cp "$results/plot.svg" "$here/../../docs/merging.svg"
