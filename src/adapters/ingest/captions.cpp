@@ -190,9 +190,11 @@ std::string with_stand_ins(std::string text) {
   for (const auto& [sign, stand_in] : std::span(kStandIns).first(3)) {
     boost::replace_all(text, sign, stand_in);
   }
-  replace("<(?![A-Za-z/!?])", "\uFDD4");
+  replace("<(?![A-Za-z/!?])|<(?=[^<>!]*<)", "\uFDD4");
   // In SAMI, this clears the screen whatever follows it.
   replace(R"(>\s*(?:&nbsp;\s*)++(?=[^<]|<(?i:[biu]>|font)))", ">");
+  // SCC, whose last words show only once they are cleared.
+  if (text.starts_with("Scenarist_SCC")) return text + "\n\n24:00:00:00\t942c\n";
   if (!has(R"(^\[\d+:\d+[.\d]*\])")) return text;
   // LRC, in which a line lasts until the next.
   replace(R"((?<=\])\[(?!\d+:\d+[.\d]*\]))", "\uFDD3");
@@ -287,6 +289,7 @@ Cues convert_captions(Arguments arguments, const fs::path& scratch, const std::s
 
 Cues read_captions(const fs::path& file, const fs::path& scratch) {
   const std::string text = read_text(file, kMaxCaptionBytes);
+  if (boost::all(text, boost::is_space())) throw std::runtime_error("it is empty");
   if (is_ttml(text)) return made_strict(parse_ttml(text));
   // The others have no line that begins with a time and goes on with an arrow or a comma alone.
   static const regex read_here(
@@ -299,6 +302,7 @@ Cues read_captions(const fs::path& file, const fs::path& scratch) {
   try {
     return convert_captions(input_arguments(scratch / "captions.txt", kOtherFormats), scratch);
   } catch (const std::runtime_error&) {
+    if (boost::contains(text, "-->") && !boost::contains(text, "<!--")) return parse_captions(text);
     throw std::runtime_error(
         "it is not WebVTT, SubRip, SBV, TTML or another caption format that FFmpeg reads");
   }

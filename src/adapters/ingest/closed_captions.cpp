@@ -17,44 +17,78 @@ Arguments captions_input(const fs::path& pictures) {
   static const boost::regex special(R"([\\':,;\[\]=\s])");
   std::string name = output_name(pictures);
   for (int level = 0; level < 2; ++level) name = boost::regex_replace(name, special, R"(\\$&)");
-  return {"-copyts", "-f", "lavfi", "-i", fmt::format("movie={}[out0+subcc]", name)};
+  return {"-f", "lavfi", "-i", fmt::format("movie={}[out0+subcc]", name)};
 }
+
+// Sorts CEA-608 into its four channels, each as a file in the format SCC. FFmpeg would mix two of
+// them, and lose the words that are still on the screen at the end.
+class Channels {
+ public:
+  struct Channel {
+    std::string text = "Scenarist_SCC V1.0\n";
+    bool has_words = false;  // Many cameras and encoders send only padding.
+
+    void add(double seconds, unsigned first, unsigned second) {
+      const auto frames = static_cast<std::int64_t>(std::max(seconds, 0.0) * 30);
+      text += fmt::format("\n{:02}:{:02}:{:02}:{:02}\t{:02x}{:02x}\n", frames / 108'000,
+                          frames / 1800 % 60, frames / 30 % 60, frames % 30, first, second);
+    }
+  };
+
+  // A byte tells whether the next two are valid, and of which field, or of CEA-708.
+  void add(double seconds, std::string_view triple) {
+    const auto byte = [&](int at) -> unsigned { return static_cast<unsigned char>(triple[at]); };
+    const unsigned field = byte(0) & 3U;
+    const unsigned code = byte(1) & 0x7FU;  // Less its parity.
+    if ((byte(0) & 4U) == 0 || code == 0) return;
+    has_708 |= field == 2 && code >= 'A';
+    if (field >= 2) return;
+    // An order names its channel, and words follow the last. Lower codes begin a programme's
+    // details.
+    const bool order = code < ' ';
+    const bool second_channel = order && (code & 8U) != 0;
+    Channel*& channel = current_.at(field);
+    if (order) channel = code < 0x10 ? nullptr : &all.at(2 * field + (second_channel ? 1 : 0));
+    if (channel == nullptr) return;
+    channel->has_words |= !order;
+    channel->add(seconds, second_channel ? byte(1) ^ 0x88U : byte(1), byte(2));
+  }
+
+  std::array<Channel, 4> all;
+  bool has_708 = false;
+
+ private:
+  std::array<Channel*, 2> current_{};
+};
 
 }  // namespace
 
-std::vector<CaptionService> find_closed_captions(const fs::path& pictures) {
+std::vector<CaptionService> find_closed_captions(const fs::path& pictures, Frame frames) {
   if (read_file(pictures).find("GA94") == std::string::npos) return {};
-  const fs::path data = pictures.parent_path() / "closed-captions.data";
-  Arguments arguments = captions_input(pictures);
-  append(arguments, {"-map", "0:1", "-c", "copy", "-f", "data", output_name(data)});
-  ffmpeg(arguments);
-
-  // A byte tells the kind of the next two: of CEA-608's two fields, or of CEA-708. Many cameras and
-  // encoders send only padding, and the second field may hold a programme's details.
-  constexpr unsigned kValid = 4;
-  std::array<bool, 2> in_captions{};
-  std::array<bool, 4> has_words{};
-  const std::string bytes = read_file(data);
-  for (std::size_t at = 0; at + 3 <= bytes.size(); at += 3) {
-    const auto byte = [&](int which) { return static_cast<unsigned char>(bytes[at + which]); };
-    if ((byte(0) & kValid) == 0) continue;
-    const unsigned kind = byte(0) & 3U;
-    const unsigned first = byte(1) & 0x7FU;
-    if (kind < 2 && first != 0 && first < ' ') in_captions.at(kind) = first >= 0x10;
-    has_words.at(kind) |= first >= 'A' && (kind >= 2 || in_captions.at(kind));
+  const fs::path folder = pictures.parent_path();
+  const auto packets = copy_packets(captions_input(pictures), 1, folder / "samples").packets;
+  const std::string bytes = read_file(folder / "samples");
+  Channels channels;
+  for (std::size_t begin = 0; const ListedPacket& packet : packets) {
+    for (std::size_t at = 0; at + 3 <= packet.bytes; at += 3) {
+      channels.add(packet.shown_at, bytes.substr(begin + at, 3));
+    }
+    begin += packet.bytes;
   }
-
   std::vector<CaptionService> services;
-  for (const int field : {0, 1}) {
-    if (!has_words.at(field)) continue;
-    Arguments input{"-data_field", std::to_string(field)};
-    append(input, captions_input(pictures));
-    append(input, {"-map", "0:1"});
-    services.push_back({fmt::format("the closed caption channel CC{}", 2 * field + 1),
-                        [=] { return convert_captions(input, pictures.parent_path()); }});
+  for (int number = 1; Channels::Channel & channel : channels.all) {
+    const std::string name = fmt::format("the closed caption channel CC{}", number++);
+    if (!channel.has_words) continue;
+    channel.add(static_cast<double>(frames) / kFramesPerSecond, 0x94, 0x2C);  // Clears the screen.
+    services.push_back({name, [folder, text = channel.text] {
+                          write_file(folder / "captions.scc", text);
+                          Arguments input = input_arguments(folder / "captions.scc", "scc");
+                          input.insert(input.begin(), "-copyts");
+                          return convert_captions(input, folder);
+                        }});
   }
   // It is nearly always a copy of the others.
-  if (services.empty() && has_words[2]) {
+  if (services.empty() && channels.has_708) {
     services.push_back({"its closed caption service",
                         []() -> Cues { throw std::runtime_error("FFmpeg cannot read CEA-708"); }});
   }

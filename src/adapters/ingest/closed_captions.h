@@ -12,6 +12,7 @@ struct CaptionService {
 };
 
 // Those that have words, in the pictures of a file that transcode() made. It works beside the file.
-std::vector<CaptionService> find_closed_captions(const std::filesystem::path& pictures);
+std::vector<CaptionService> find_closed_captions(const std::filesystem::path& pictures,
+                                                 Frame frames);
 
 }  // namespace convoy::media

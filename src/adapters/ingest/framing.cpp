@@ -221,7 +221,12 @@ Framing read_framing(const fs::path& file, const std::string& format, std::uint6
   if (steps.contains(name)) return Walk(file).run(steps.at(name));
   // FFmpeg itself complains of zeros there.
   if (name == "matroska") return {.stated_bytes = stated_matroska_bytes(file)};
-  return {.zeros = has_block_of_zeros(file, first_packet)};
+  const auto made_of = [size = fs::file_size(file)](std::uint64_t unit) {
+    return size % unit == 0;
+  };
+  const bool torn = (name == "mpegts" && !made_of(188) && !made_of(192) && !made_of(204)) ||
+                    (name == "dv" && !made_of(120'000) && !made_of(144'000));
+  return {.torn = torn, .zeros = has_block_of_zeros(file, first_packet)};
 }
 
 // By a search, as a take may break off within a page.

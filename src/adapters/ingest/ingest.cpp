@@ -54,7 +54,8 @@ class Changes {
     recording_ = make_recording(source, request_.key_interval.value_or(usual_key_interval),
                                 draft_.path(), part_of(progress, 0, kConvertingShare), warnings_);
     if (source.picture) {
-      for (const auto& service : find_closed_captions(draft_.path() / kClosedCaptionsFile)) {
+      for (const auto& service :
+           find_closed_captions(draft_.path() / kClosedCaptionsFile, source.frames)) {
         extract(service.name, "und", source.frames, service.read);
       }
     }

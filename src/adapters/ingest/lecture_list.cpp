@@ -87,7 +87,8 @@ void check_headings(const std::string& text, char delimiter, const fs::path& fol
 // Either may be meant, as a code such as 6.00 or a lecture for no course, so neither stops the
 // list.
 void warn_of_courses(std::vector<ListRow>& rows) {
-  static const boost::regex reformatted(R"(\d+[.,]0+|\d[.,]\d+[Ee]\+\d+)");
+  static const boost::regex reformatted(
+      R"(\d+[.,]0+|\d[.,]\d+[Ee]\+\d+|#[A-Z/0]+[!?]|#N/A|(?i:nan)|(?:\xEF\xBC[\x90-\x99])+)");
   const auto has_course = [](const ListRow& row) { return row.request.courses.has_value(); };
   const bool some_have = std::ranges::any_of(rows, has_course);
   for (ListRow& row : rows) {
@@ -96,10 +97,10 @@ void warn_of_courses(std::vector<ListRow>& rows) {
     }
     for (const std::string& course : row.request.courses.value_or(std::vector<std::string>())) {
       if (!boost::regex_match(course, reformatted)) continue;
-      row.warnings.push_back(fmt::format(
-          "its course {:?} looks like a number that a spreadsheet rewrote, and only a course of "
-          "exactly that code shows it; format the column as text",
-          course));
+      row.warnings.push_back(
+          fmt::format("its course {:?} looks as if a spreadsheet rewrote it, and only a course of "
+                      "exactly that code shows it; format the column as text",
+                      course));
     }
   }
 }

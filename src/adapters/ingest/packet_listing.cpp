@@ -30,4 +30,19 @@ std::optional<ListedPacket> PacketListing::read_line(std::string_view line) {
                       .discarded = (flags & kDiscarded) != 0};
 }
 
+CopiedPackets copy_packets(Arguments input, int stream, const std::filesystem::path& file) {
+  for (const auto& [format, output] :
+       {std::pair("data", output_name(file)), std::pair("framecrc", std::string("-"))}) {
+    append(input,
+           {"-copyts", "-map", "0:" + std::to_string(stream), "-c", "copy", "-f", format, output});
+  }
+  PacketListing listing;
+  CopiedPackets copied;
+  copied.messages = ffmpeg(input, [&](std::string_view line) {
+                      if (const auto packet = listing.read_line(line))
+                        copied.packets.push_back(*packet);
+                    }).messages;
+  return copied;
+}
+
 }  // namespace convoy::media

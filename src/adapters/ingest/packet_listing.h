@@ -1,8 +1,11 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace convoy::media {
 
@@ -26,5 +29,14 @@ class PacketListing {
  private:
   std::map<int, double> seconds_per_tick_;  // By stream.
 };
+
+struct CopiedPackets {
+  std::vector<ListedPacket> packets;  // With the input's own times.
+  std::string messages;
+};
+
+// Writes a stream's packets to a file, one after another. `input` are FFmpeg's arguments for it.
+CopiedPackets copy_packets(std::vector<std::string> input, int stream,
+                           const std::filesystem::path& file);
 
 }  // namespace convoy::media

@@ -287,6 +287,9 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
   if (const auto takes = join_takes(file, headers, raw.places, scratch)) {
     Source whole = survey(takes->file, choice, scratch, warnings);
+    if (!headers.subtitles.empty() || !headers.chapters.empty()) {
+      warnings.emplace_back("its takes are joined without their subtitle tracks and chapters");
+    }
     whole.damaged |= takes->damaged || framing.zeros;
     return whole;
   }

@@ -87,20 +87,13 @@ std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
   std::vector<ListedPacket> packets;
   const auto copy = [&](Arguments arguments) {
     append(arguments, source.input());
-    for (const auto& [format, output] :
-         {std::pair("data", output_name(samples)), std::pair("framecrc", std::string("-"))}) {
-      append(arguments, {"-copyts", "-map", fmt::format("0:{}", track.stream), "-c", "copy", "-f",
-                         format, output});
-    }
-    PacketListing listing;
-    packets.clear();
-    return ffmpeg(arguments, [&](std::string_view line) {
-      if (const auto packet = listing.read_line(line)) packets.push_back(*packet);
-    });
+    CopiedPackets copied = copy_packets(std::move(arguments), track.stream, samples);
+    packets = std::move(copied.packets);
+    return copied.messages;
   };
   // FFmpeg's usual reading begins an edit at the next sample, which may be minutes later. Its
   // simple one is exact, but knows only one edit.
-  if (copy({"-advanced_editlist", "0"}).messages.find("multiple edit list") != std::string::npos) {
+  if (copy({"-advanced_editlist", "0"}).find("multiple edit list") != std::string::npos) {
     copy({});
     warnings.push_back(fmt::format(
         "it was cut in several places, so subtitle track {} may be out of step", track.number));

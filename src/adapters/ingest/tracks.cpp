@@ -127,9 +127,9 @@ Headers read_headers(const fs::path& file) {
       headers.format == "mpegts" || headers.format == "mpeg" || headers.format == "ogg";
   headers.start_seconds = number_after(format.value("start_time", ""), "").value_or(0);
   const auto seconds = number_after(format.value("duration", ""), "");
-  // An AVI file that was never closed has a made-up length.
-  if (seconds && !headers.clock_may_jump && headers.format != "avi" && !is_mp4_in_fragments(file) &&
-      !boost::contains(result.messages, "Estimating dur")) {
+  // An AVI file that was never closed has a made-up length, and DV's is counted from its size.
+  if (seconds > 0 && !headers.clock_may_jump && headers.format != "avi" && headers.format != "dv" &&
+      !is_mp4_in_fragments(file) && !boost::contains(result.messages, "Estimating dur")) {
     // Some containers count their length from 0, not from their first packet.
     headers.seconds = *seconds - std::max(headers.start_seconds, 0.0);
   }

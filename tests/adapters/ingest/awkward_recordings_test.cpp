@@ -125,7 +125,7 @@ TEST_F(AwkwardRecordingTest, AVoiceOnAnyChannelIsHeardOrSaidToBeFaint) {
 }
 
 TEST_F(AwkwardRecordingTest, SoundAboveFullScaleIsBroughtDownAndOtherSoundKeepsItsLevel) {
-  // Of the first second's tone: its height, and its mean square as a share of a sine's.
+  // The height of the first second's tone, which must still be a sine.
   const auto heard = [&](const std::string& name, const std::string& height) {
     convert(make(name, "-f lavfi -i aevalsrc='" + height + "*sin(2*PI*300*t)':s=48000:d=24 -c:a " +
                            (name.ends_with("wav") ? "pcm_f32le" : "libvorbis")));

@@ -148,7 +148,7 @@ TEST_F(CaptionsTest, EveryFormatKeepsBracketsAndArrows) {
   const std::string ass =
       "[Script Info]\nScriptType: v4.00+\n\n[Events]\nFormat: Layer, Start, End, Style, Name, "
       "MarginL, MarginR, MarginV, Effect, Text\nDialogue: 0,0:00:01.00,0:00:03.00,,,0,0,0,,@\n";
-  const std::vector<std::string> lines{"[Applause]", "[Ana] Is x < 3?", "[1] says 1 -> 2",
+  const std::vector<std::string> lines{"[Applause]", "[Ana] Is x < 3?", "[1] says 1 -> 2, x<y",
                                        "1.5 --> 2.5", "10:30 -> 11:00 is the break"};
   for (const std::string& form :
        {"0:00:01.000,0:00:03.000\n@\n"s, "1\n00:00:01,000 --> 00:00:03,000\n@\n"s, ass,
@@ -163,6 +163,10 @@ TEST_F(CaptionsTest, EveryFormatKeepsBracketsAndArrows) {
       EXPECT_GE(cues[0].end_ms, 3000) << form;
     }
   }
+}
+
+TEST_F(CaptionsTest, TheLastLineOfAnSccFileIsKept) {
+  EXPECT_THAT(stored("Scenarist_SCC V1.0\n\n00:00:01:00\t9425 9470 c1c2\n"), HasSubstr("\nAB\n"));
 }
 
 TEST_F(CaptionsTest, TtmlKeepsItsWordsLinesAndFaces) {
@@ -222,6 +226,8 @@ TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
            {ttml("", "<p begin='2s' end='1s'>A</p>"), "line 2: the cue ends before"},
            {ttml("", "<p begin='2s'>R & D</p>"), "line 2: its XML is faulty"},
            {ttml("", "<div xml:lang='en'/><div xml:lang='es'/>"), "give each a file"},
+           {"1 00:00:01,000 --> 00:00:02,000\nOne\n", "line 1: write a cue's times"},
+           {"\n", "it is empty"},
            {"WEBVTT\n\nNothing is timed.\n", "no cue"}}) {
     const std::string& given = text;
     EXPECT_THAT([&] { stored(given); }, ThrowsMessage<std::exception>(HasSubstr(message))) << text;

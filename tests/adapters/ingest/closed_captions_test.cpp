@@ -50,6 +50,15 @@ TEST_F(ClosedCaptionsTest, BecomeCaptionsInStep) {
   }
 }
 
+TEST_F(ClosedCaptionsTest, ChannelsDoNotMixAndTheLastWordsAreKept) {
+  // Lines that roll up, in the first channel and the second, and are never cleared.
+  const Lecture lecture = add_warned(
+      captioned('\xFC', "\x14\x25\x14\x70Good\x1C\x25\x1C\x70Hola\x14\x25 day"), "CC2 is left out");
+  const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
+  EXPECT_EQ(cues.back().text, "Good day");
+  EXPECT_NEAR(cues.back().end_ms, 4000, 70);
+}
+
 TEST_F(ClosedCaptionsTest, PaddingIsNoneAndWhatCannotBeReadIsNamed) {
   EXPECT_TRUE(add(captioned('\xFC', "")).captions.empty());
   add_warned(captioned('\xFE', words), "CEA-708");

@@ -112,6 +112,18 @@ TEST_F(IngestTest, AFileThatIsALittleShorterThanItSaysIsRefused) {
   }
 }
 
+TEST_F(IngestTest, ACutWithinAPacketOfAFileThatStatesNoLengthIsDamage) {
+  for (const auto& [name, options] :
+       {std::pair("a.ts", ""), std::pair("a.ogv", ""), std::pair("a.dv", "-t 0.2 -target pal-dv "),
+        std::pair("a.flv", "-seekable 0 -flvflags no_duration_filesize "),
+        std::pair("a.mxf", "-r 25 -ar 48000 -seekable 0 ")}) {
+    const fs::path file = ordinary(name, options);
+    fs::resize_file(file, fs::file_size(file) * 9 / 10 + 1);
+    Warnings warnings;
+    EXPECT_TRUE(survey(file, {}, scratch, warnings).damaged) << name;
+  }
+}
+
 TEST_F(IngestTest, ASizeThatARecorderMadeUpIsNoCut) {
   std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=1"));
   // As arecord, SoX and GStreamer leave it.

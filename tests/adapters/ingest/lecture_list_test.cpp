@@ -261,8 +261,9 @@ TEST_F(OlderLecture, IsNotSharedOnAWordIfItHasHadSeveralRecordings) {
 
 TEST_F(LectureListTest, ACourseThatASpreadsheetRewroteOrLeftEmptyIsPointedOut) {
   write_file(scratch / "a", "");
-  const auto rows = read("file;course\na;17.0\na;17,00\na;1.2E+11\na;\na;17\na;6.001");
-  for (const int row : {0, 1, 2}) {
+  const auto rows =
+      read("file;course\na;17.0\na;17,00\na;1.2E+11\na;\na;17\na;6.001\na;#N/A\na;１７");
+  for (const int row : {0, 1, 2, 6, 7}) {
     EXPECT_THAT(rows.at(row).warnings, ElementsAre(HasSubstr("spreadsheet"))) << row;
   }
   EXPECT_THAT(rows.at(3).warnings, ElementsAre(HasSubstr("no course")));
