@@ -1,6 +1,6 @@
 # A distant shard is reported out of reach while it saves
 
-**State:** open
+**State:** fixed
 **Cost:** `convoy status` can say that places are not being saved while they are
 
 An independent tester (a model) saw it once, with round trips of 450 to 800 ms from every edge to the store. It is the price of [dating a probe by its question](seed-807981.md).
@@ -8,6 +8,6 @@ An independent tester (a model) saw it once, with round trips of 450 to 800 ms f
 **Cause.** An edge reports a shard as reached if a quorum answered probes that were asked within the last second. It asks every half second, and not while a probe is out.
 So with a round trip of about half a second, the last answered question is at times too old.
 
-**No fix was tried,** as it was found after the code was frozen.
+**Fix.** [Roll calls](../stranded-edges.md#reporting-a-quorum), which overlap.
 
-**Test.** `KnownBug.ADistantShardIsReportedOutOfReachWhileItSaves` shows the edge's report at a round trip of 600 ms, between saves that all succeed. `OneFault.AShardThatAnswersSlowlyStaysInReachAndSavesEveryVictim` shows that 400 ms does no harm.
+**Test.** `DistantShard.IsReportedInReachWhileItSaves`, at a round trip of 600 ms.

@@ -1,6 +1,6 @@
 # Recovery is late when two replicas that serve in turn pass for a quorum
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 Seed 917191 found it at e8b29033. One recovery took 3.03 s. With the faults at other times, a scenario took 3.2 s. It is a second cause of [K21](K21.md).
@@ -9,6 +9,6 @@ Seed 917191 found it at e8b29033. One recovery took 3.03 s. With the faults at o
 
 `StoreClient::last_quorum` takes the second newest of the replicas' last answers, however far apart they are. The first edge to hear the returning replica therefore reported a quorum 0.3 s old. The successor had not heard that replica yet, and sent the victim away to be saved elsewhere. The next edge waited 0.8 s for the store before it sent them back to their acknowledged place.
 
-**Fix.** None was tried, as the product was frozen. An answer could count towards a quorum only if the replica has answered since the other's return. That would delay all news of a real quorum, on which draining depends too.
+**Fix.** [Roll calls](../stranded-edges.md#reporting-a-quorum).
 
-**Test.** `KnownBug.TwoReplicasThatServeInTurnPassForAQuorumAndDelayARecovery` is expected to fail. Without the second replica's return, the same faults break no promise. It runs only in the build with GCC.
+**Test.** `Coincidences.TwoReplicasThatServeInTurnAreNoQuorumAndDelayNoRecovery`.

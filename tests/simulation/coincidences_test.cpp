@@ -121,16 +121,9 @@ std::vector<std::string> broken_as_the_last_replica_dies(bool another_returns) {
   return simulation.broken_promises(audience);
 }
 
-TEST(KnownBug, TwoReplicasThatServeInTurnPassForAQuorumAndDelayARecovery) {
-#ifdef __clang__
-  GTEST_SKIP() << "This run is known only with GCC, and another compiler may draw another.";
-#endif
-  using ::testing::HasSubstr;
-  using ::testing::IsEmpty;
-  EXPECT_THAT(broken_as_the_last_replica_dies(/*another_returns=*/false), IsEmpty());
-  const auto broken = broken_as_the_last_replica_dies(/*another_returns=*/true);
-  EXPECT_THAT(broken, ::testing::Each(HasSubstr("no frame for 3.")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(broken, IsEmpty()), "resume at");
+TEST(Coincidences, TwoReplicasThatServeInTurnAreNoQuorumAndDelayNoRecovery) {
+  EXPECT_THAT(broken_as_the_last_replica_dies(/*another_returns=*/false), ::testing::IsEmpty());
+  EXPECT_THAT(broken_as_the_last_replica_dies(/*another_returns=*/true), ::testing::IsEmpty());
 }
 
 }  // namespace

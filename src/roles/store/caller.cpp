@@ -77,22 +77,23 @@ void Caller::greet(Time now, const Address& address) {
   if (lines_[address].waiting.empty()) call(now, address, encode({}), [](Time, const auto*) {});
 }
 
-void Caller::probe(Time now, const Address& address) {
+void Caller::probe(Time now, const Address& address, Serving serving) {
   Line& line = lines_[address];
-  if (line.probing) return;
-  const auto note = [&line, asked = now, stale = now + patience_](Time then,
-                                                                  const pb::Reply* reply) {
-    line.probing = false;
+  if (line.probes > 0 && !serving) return;
+  const auto note = [&line, serving = std::move(serving), store = layout_.store,
+                     stale = now + patience_](Time then, const pb::Reply* reply) {
+    --line.probes;
     if (then > stale) return;  // It waited unread while this process was frozen.
     if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
     if (const std::uint64_t clock = std::min(reply->status().clock(), kLatestEpoch); clock != 0) {
       line.clock_offset = static_cast<std::int64_t>(clock) * 1us - then.time_since_epoch();
     }
     if (line.relayed()) return;
-    line.last_serving = {.asked = asked, .heard = then};
+    line.last_serving = then;
     line.store_served = reply->store();
+    if (serving && line.store_served == store) serving(then);
   };
-  line.probing = call(now, address, encode({}), note);
+  if (call(now, address, encode({}), note)) ++line.probes;
 }
 
 std::optional<Duration> Caller::clock_offset(const Address& address) const {
@@ -100,10 +101,10 @@ std::optional<Duration> Caller::clock_offset(const Address& address) const {
   return line != lines_.end() ? line->second.clock_offset : std::nullopt;
 }
 
-Caller::Sighting Caller::last_serving(const Address& address, std::uint64_t store) const {
+Time Caller::last_serving(const Address& address, std::uint64_t store) const {
   const auto line = lines_.find(address);
   const bool served = line != lines_.end() && line->second.store_served == store;
-  return served ? line->second.last_serving : Sighting();
+  return served ? line->second.last_serving : Time::min();
 }
 
 bool Caller::is_linked(const Address& address) const {

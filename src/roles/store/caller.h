@@ -21,6 +21,7 @@ class Caller final : public LinkHandler, public Actor {
  public:
   // `reply` is null if the link failed or fell silent.
   using Done = std::function<void(Time, const pb::Reply* reply)>;
+  using Serving = std::function<void(Time)>;
   using Replies = std::map<Address, pb::Reply>;
   using OnLayout = std::function<void(Time, const Layout&)>;
 
@@ -30,12 +31,6 @@ class Caller final : public LinkHandler, public Actor {
   struct Message {
     std::uint64_t id = 0;
     Bytes bytes;
-  };
-
-  // The replica answered between these two times. A network can hold an answer for seconds.
-  struct Sighting {
-    Time asked = Time::min();
-    Time heard = Time::min();
   };
 
   // `layout` is the owner's, and must outlive this.
@@ -57,9 +52,11 @@ class Caller final : public LinkHandler, public Actor {
   // Trades layouts, unless a call to that replica is under way and will do so.
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
-  void probe(Time now, const Address& address);
-  // The last probe that found it serving that store, with no relay between.
-  Sighting last_serving(const Address& address, std::uint64_t store) const;
+  // `serving` is called if it does, with no relay between. Without that, a probe under way is
+  // enough.
+  void probe(Time now, const Address& address, Serving serving = nullptr);
+  // When a probe last found it serving that store, with no relay between, or Time::min().
+  Time last_serving(const Address& address, std::uint64_t store) const;
   // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
   std::optional<Duration> clock_offset(const Address& address) const;
   // The store that it named in its last answer, or kNoStore if its disk was new.
@@ -90,10 +87,10 @@ class Caller final : public LinkHandler, public Actor {
     Time heard{};  // Or when the wait began.
     Time next_dial{};
     Time next_share{};
-    Sighting last_serving;
+    Time last_serving = Time::min();
     std::uint64_t store_served = 0;
     std::optional<Duration> clock_offset;
-    bool probing = false;
+    int probes = 0;  // Under way.
     std::optional<std::uint64_t> store;
     bool tried = false;
     std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.

@@ -17,16 +17,8 @@ constexpr std::size_t kBurstOperations = 1024;
 constexpr Duration kRetryPeriod = 20ms;
 // Operations whose deadlines are this close fail together, so that reviews come no oftener.
 constexpr Duration kDeadlineGrain = 4ms;
-// Keeps the links warm and the layout fresh, and shows which replicas are in reach.
-constexpr Duration kGreetingPeriod = 500ms;
-constexpr Duration kOutOfReach = 2 * kGreetingPeriod;
 constexpr Duration kLongWait = 100ms;
 constexpr Duration kPatience = 2s;
-
-// What others are told must hold however long an answer was on its way. The client's own waits go
-// by its arrival, or a slow shard would get less time than a fast one.
-constexpr auto kByQuestion = &Caller::Sighting::asked;
-constexpr auto kByArrival = &Caller::Sighting::heard;
 
 // A replica stops itself before it gives an answer that fails this. Should one come all the same,
 // it is no vote, and no reason to stop an edge.
@@ -70,9 +62,9 @@ void StoreClient::write_in_haste(Time now, const PositionKey& key, const Positio
 Time StoreClient::hasty_deadline(Time now, const PositionKey& key) const {
   const Time latest = now + kWriteDeadline;
   if (!layout_.known() || key.student.size() > kMaxStudentBytes) return latest;
-  const Shard& shard = layout_.shards[layout_.route(slot_of(encode_key(key))).source];
-  const Time reached = std::max(last_quorum(shard, kByArrival), last_without_layout_);
-  const Duration missed_for = network_.read_until(now) - (reached + kGreetingPeriod);
+  const std::size_t shard = layout_.route(slot_of(encode_key(key))).source;
+  const Time reached = std::max(reach_.completed(shard), last_without_layout_);
+  const Duration missed_for = network_.read_until(now) - (reached + Reach::kRollPeriod);
   return std::clamp(latest - missed_for, now + promise::kLongestAnswer, latest);
 }
 
@@ -91,6 +83,7 @@ Time StoreClient::poll(Time now) {
   caller_.poll(now);
   if (!layout_.known() || now >= next_greeting_) choose_store(now);
   if (now >= next_greeting_) greet(now);
+  reach_.poll(now);
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
   const auto send_time = [this] {
@@ -107,17 +100,15 @@ std::uint64_t StoreClient::shards_reached(Time now) const {
   static_assert(kMaxShards <= 64);
   std::uint64_t reached = 0;
   for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
-    if (reaches(now, layout_.shards[shard], kByQuestion)) {
-      reached |= std::uint64_t{1} << shard;
-    }
+    if (reaches(now, shard)) reached |= std::uint64_t{1} << shard;
   }
   return reached;
 }
 
 std::optional<Time> StoreClient::last_reached() const {
   Time reached = layout_.known() ? kNever : Time::min();
-  for (const Shard& shard : layout_.shards) {
-    reached = std::min(reached, last_quorum(shard, kByQuestion));
+  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
+    reached = std::min(reached, reach_.asked(shard));
   }
   return reached == Time::min() ? std::nullopt : std::optional(reached);
 }
@@ -134,27 +125,15 @@ std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::u
   return clocks[1] == 0 ? own : std::clamp(own, clocks[1], clocks[0]);
 }
 
-bool StoreClient::reaches(Time now, const Shard& shard, Dating date) const {
-  return last_quorum(shard, date) >= network_.read_until(now) - kOutOfReach;
+bool StoreClient::reaches(Time now, std::size_t shard) const {
+  return reach_.reaches(network_.read_until(now), shard);
 }
 
-Time StoreClient::last_quorum(const Shard& shard, Dating date) const {
-  std::vector<std::pair<Time, std::size_t>> sightings;
-  for (const Member& member : shard) {
-    sightings.emplace_back(caller_.last_serving(member.address, layout_.store).*date,
-                           sightings.size());
-  }
-  std::ranges::sort(sightings, std::greater());
-  Seats seen;
-  for (const auto& [time, seat] : sightings) {
-    if (is_quorum(shard, seen.set(seat))) return time;
-  }
-  return Time::min();
-}
-
+// Keeps the links warm and the layout fresh, too.
 void StoreClient::greet(Time now) {
   if (!layout_.known()) last_without_layout_ = now;
-  next_greeting_ = now + (layout_.known() ? kGreetingPeriod : 5 * kRetryPeriod);
+  next_greeting_ = now + (layout_.known() ? Reach::kRollPeriod : 5 * kRetryPeriod);
+  reach_.call_rolls(now);
   for (const auto& addresses : {layout_.addresses(), seeds_}) {
     for (const Address& address : addresses) caller_.probe(now, address);
   }
@@ -165,9 +144,9 @@ void StoreClient::greet(Time now) {
 void StoreClient::try_detours(Time now) {
   caller_.end_detours(now);
   if (!layout_.known()) caller_.try_detours(now, seeds_, relays_());
-  for (const Shard& shard : layout_.shards) {
-    if (reaches(now, shard, kByArrival)) continue;
-    caller_.try_detours(now, addresses_of(shard), relays_());
+  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
+    if (!reaches(now, shard))
+      caller_.try_detours(now, addresses_of(layout_.shards[shard]), relays_());
   }
 }
 
@@ -179,9 +158,7 @@ void StoreClient::hear(Time now, const Layout& layout) {
 // The seeds may have left the store long ago. So once the client is bound, only the store's own
 // members can say that it is lost, and a shard that is silent may still hold its positions.
 void StoreClient::choose_store(Time now) {
-  bound_ = bound_ || std::ranges::any_of(layout_.shards, [&](const Shard& shard) {
-             return reaches(now, shard, kByArrival);
-           });
+  bound_ = bound_ || shards_reached(now) != 0;
   const std::size_t left = bound_ ? choice_.shards_left(layout_) : 0;
   const bool news = std::exchange(shards_left_, left) < left;
   if (bound_ && left < layout_.shards.size()) {
@@ -207,8 +184,9 @@ void StoreClient::keep_to(const Layout& layout) {
 }
 
 void StoreClient::adopt(const Layout& layout) {
+  if (layout.store != layout_.store) reach_.forget();
   layout_ = layout;
-  next_send_ = {};
+  next_send_ = next_greeting_ = {};
   for (auto& [id, batch] : std::exchange(batches_, {})) {
     for (Operation& operation : batch.operations) {
       if (operation.done) queued_.push_back(std::move(operation));
@@ -275,7 +253,7 @@ void StoreClient::ask(Time now, Batch& batch) {
 void StoreClient::insist(Time now, const Batch& batch) {
   for (const ShardVotes& voted : batch.shards) {
     const Shard& shard = layout_.shards[voted.shard];
-    if (reaches(now, shard, kByArrival) && now - batch.started < kLongWait) continue;
+    if (reaches(now, voted.shard) && now - batch.started < kLongWait) continue;
     for (const Member& member : shard) caller_.insist(now, member.address);
   }
 }

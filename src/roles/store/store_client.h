@@ -7,6 +7,7 @@
 #include "protocol/positions/position_store.h"
 #include "roles/store/caller.h"
 #include "roles/store/quorum.h"
+#include "roles/store/reach.h"
 #include "roles/store/store_choice.h"
 
 namespace convoy::store {
@@ -47,9 +48,9 @@ class StoreClient final : public PositionStore, public Actor {
   // For a shard that is out of reach, it tries the nodes that `relays` names. Each runs a Relay.
   void use_relays(std::function<std::vector<Address>()> relays) { relays_ = std::move(relays); }
 
-  // A bit for each shard of which a quorum has lately said that it serves, with no relay.
+  // A bit for each shard that it can save to with no relay.
   std::uint64_t shards_reached(Time now) const;
-  // A quorum of every shard has said at that time or later that it serves.
+  // It could save to every shard in that way at that time or later.
   std::optional<Time> last_reached() const;
   // The time as an epoch: the median of `own` and the clocks of the key's two fastest replicas, so
   // that no one wrong clock counts. It is `own` until two have told theirs.
@@ -62,8 +63,6 @@ class StoreClient final : public PositionStore, public Actor {
   const ClientStats& stats() const { return stats_; }
 
  private:
-  using Dating = Time Caller::Sighting::*;
-
   struct Operation {
     std::string key;
     Value value = kAbsent;
@@ -100,8 +99,7 @@ class StoreClient final : public PositionStore, public Actor {
   void start_batch(Time now, Route route, std::vector<Operation> operations);
   void ask(Time now, Batch& batch);
   void count_reply(Time now, std::uint64_t id, Seat seat, const pb::Reply* reply);
-  Time last_quorum(const Shard& shard, Dating date) const;
-  bool reaches(Time now, const Shard& shard, Dating date) const;
+  bool reaches(Time now, std::size_t shard) const;
   void insist(Time now, const Batch& batch);
   void wake_one(Time now, std::size_t shard);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
@@ -115,6 +113,7 @@ class StoreClient final : public PositionStore, public Actor {
   std::function<std::vector<Address>()> relays_;
   Layout layout_;
   Caller caller_;
+  Reach reach_{caller_, layout_};
   StoreChoice choice_{caller_};
   bool bound_ = false;  // To the store of `layout_`.
   std::size_t shards_left_ = 0;

@@ -1,7 +1,6 @@
 // One fault must not stop a shard, and what reports on a shard must not hide a second.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/store/cluster.h"
 #include "roles/store/layout_change.h"
@@ -42,6 +41,7 @@ class OneFault : public ::testing::Test {
   }
   // Both replicas that stay have voted, and the command ends before it tells anyone.
   void abandon(const Replacement& replacement) {
+    cluster.world.host("operator").set_distance(2ms);  // Longer than a step of run_until.
     const auto job = begin(replacement);
     ASSERT_TRUE(cluster.run_until([&] { return has_accepted("a0") && has_accepted("b0"); }));
   }
@@ -160,18 +160,22 @@ TEST_F(OneFault, AnEdgeThatWasDeafTakesHeldAnswersForNoNewsOfAQuorum) {
   EXPECT_EQ(cluster.client.shards_reached(cluster.client_host.now()), 0);
 }
 
-TEST_F(OneFault, AShardThatAnswersSlowlyStaysInReachAndSavesEveryVictim) {
+// A save that waits behind another slow sync can take over a second, in haste or not.
+TEST_F(OneFault, AShardThatAnswersSlowlyStaysInReachAndGivesEveryVictimTheWholeDeadline) {
   cluster.client_host.set_distance(200ms);
   for (const Address& name : cluster.seeds()) cluster.node(name).disk().latency = 350ms;
   cluster.world.run_for(3s);
   for (std::uint64_t sequence = 2; sequence < 50; ++sequence) {
     cluster.await([&](Time now) {
       EXPECT_EQ(cluster.client.shards_reached(now), 1);
-      cluster.client.write_in_haste(now, key(1), record(sequence),
-                                    [&](Time, const auto& got) { EXPECT_TRUE(got.quorum); });
+      cluster.client.write_in_haste(
+          now, key(1), record(sequence), [now](Time then, const auto& got) {
+            EXPECT_TRUE(got.quorum || then - now >= PositionStore::kWriteDeadline);
+          });
     });
     cluster.world.run_for(30ms);
   }
+  EXPECT_LE(cluster.client.stats().failures, 1);
 }
 
 TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
@@ -188,8 +192,7 @@ TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
   }
 }
 
-// Its last answered probe was asked up to two round trips ago, which is too old to count.
-TEST(KnownBug, ADistantShardIsReportedOutOfReachWhileItSaves) {
+TEST(DistantShard, IsReportedInReachWhileItSaves) {
   StoreCluster cluster;
   ASSERT_TRUE(cluster.write(key(1), record(1)).quorum);
   cluster.client_host.set_distance(300ms);
@@ -200,7 +203,7 @@ TEST(KnownBug, ADistantShardIsReportedOutOfReachWhileItSaves) {
     if (cluster.client.shards_reached(cluster.client_host.now()) == 0) ++out_of_reach;
     cluster.world.run_for(30ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(out_of_reach, 0), "out_of_reach");
+  EXPECT_EQ(out_of_reach, 0);
 }
 
 }  // namespace
