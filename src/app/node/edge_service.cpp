@@ -14,6 +14,7 @@
 #include "app/site/lecture_site.h"
 #include "roles/edge/edge.h"
 #include "roles/store/issuer_store.h"
+#include "roles/store/relay.h"
 #include "roles/store/store_client.h"
 
 namespace convoy::node {
@@ -77,7 +78,8 @@ class EdgeService final : public Service {
                  .streams = [this](Time now) { return edge_.sample_streams(now); },
                  .store_reached = [this] { return store_.last_reached(); },
                  .probe_store = [this] { store_.probe_soon(); },
-                 .shards_reached = [this](Time now) { return store_.shards_reached(now); }}),
+                 .shards_reached = [this](Time now) { return store_.shards_reached(now); },
+                 .library = &library_}),
         gauges_(make_gauges(context, context.config.edge.link_mbit_s)),
         multicast_(make_multicast(context.config.multicast, loop_)),
         edge_(loop_, positions_, member_, library_,
@@ -90,6 +92,7 @@ class EdgeService final : public Service {
         lti_(context.config, context.tokens, platform_keys_),
         proxy_(loop_, context.config, context.name),
         tls_(make_viewer_tls(context.config, context.addresses)) {
+    library_.await_cluster();
     loop_.listen_viewers(
         {.address = context.addresses.listen,
          .check_token = std::bind_front(judge_for_socket, context.tokens),
@@ -97,7 +100,8 @@ class EdgeService final : public Service {
                         const net::HttpReply& reply) { serve_viewer(request, reply); },
          .tls = tls_},
         edge_);
-    store_.use_relays([this] { return member_.stream_server_addresses(); });
+    store_.use_relays([this] { return member_.relays(); });
+    loop_.add(relay_);
     loop_.add(member_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);
@@ -129,6 +133,8 @@ class EdgeService final : public Service {
   }
 
   std::uint64_t load() override { return edge_.viewers(); }
+
+  LinkHandler* admin_links() override { return &relay_; }
 
   bool begin_drain() override {
     member_.drain_self();
@@ -204,6 +210,7 @@ class EdgeService final : public Service {
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;
+  store::Relay relay_{loop_};
   store::IssuerStore positions_;
   Member member_;
   machine::MachineGauges gauges_;
