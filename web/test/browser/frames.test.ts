@@ -196,7 +196,8 @@ for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox:
         for (const each of [view, fresh]) await each.evaluate(`player.style.width = "${width}px"`);
         assert.deepEqual(await readableButtons(view), [...offers.slice(0, 3), "Dismiss"]);
         assert.deepEqual(await readableButtons(fresh), ["Play from 0:50", ...offers, "Dismiss"]);
-        assert((await boxOf(view, "fullscreen")).right <= width, "the bar is too long");
+        const overflow = (bar: Element): number => bar.scrollWidth - bar.clientWidth;
+        assert.equal(await view.locator("#buttons").evaluate(overflow), 0);
       }
     });
 
