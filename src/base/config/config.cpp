@@ -104,6 +104,7 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("multicast", "port", config.multicast.port, Range{1, 65'535});
   setting("multicast", "hops", config.multicast.hops, Range{0, 255});
   setting("store", "shards", config.store.shards, check_address);
+  setting("store", "ledger", config.store.ledger);
   setting("store", "retention_days", config.store.retention_days, Range{1, 36'500});
 }
 

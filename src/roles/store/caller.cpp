@@ -22,7 +22,12 @@ constexpr std::size_t kMaxBacklogBytes = 8 << 20;
 
 }  // namespace
 
+std::string name_of_version(std::uint32_t version) {
+  return version == 0 ? "Convoy 0.4.0 or earlier" : fmt::format("store protocol {}", version);
+}
+
 Caller::Message Caller::encode(pb::Request request) {
+  request.set_version(kStoreVersion);
   request.set_id(++last_id_);
   request.set_store(layout_.store);
   request.set_layout_number(layout_.number);
@@ -257,7 +262,13 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return;
   }
   pb::Reply reply;
-  const bool parsed = reply.ParseFromArray(message.data(), message.size());
+  bool parsed = reply.ParseFromArray(message.data(), message.size());
+  if (parsed && std::exchange(line.version, reply.version()) != reply.version() &&
+      reply.version() != kStoreVersion) {
+    spdlog::error("store: {} is refused, as it runs {}: upgrade every replica, edge and command",
+                  address, name_of_version(reply.version()));
+  }
+  parsed = parsed && reply.version() == kStoreVersion;
   line.tried = true;
   if (parsed) line.store = reply.layout_number() != 0 ? reply.store() : kNoStore;
   if (parsed && reply.has_newer_layout()) {

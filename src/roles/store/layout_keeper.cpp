@@ -130,6 +130,11 @@ void LayoutKeeper::recover_votes(const pb::Reply& peer) {
   save();
 }
 
+void LayoutKeeper::discard_positions(Disk::Saved done) {
+  disk_.save_state(state_.SerializeAsString(), {{slot_boundary(0), slot_boundary(kSlots)}},
+                   std::move(done));
+}
+
 void LayoutKeeper::save(std::function<void(bool)> done) {
   if (!loaded_) return done ? done(false) : void();
   std::vector<KeyRange> discard;

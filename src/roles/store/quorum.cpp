@@ -56,7 +56,9 @@ bool is_enough_to_copy(const Shard& shard, std::size_t own, Seats peers, Seats s
 
 std::optional<Vote> vote_in(const pb::Reply& reply) {
   if (!reply.ok() || !is_shard_size(reply.crash_vector_size())) return std::nullopt;
-  Vote vote{.values = reply.values()};
+  auto values = unpack_values(reply.values());
+  if (!values) return std::nullopt;
+  Vote vote{.values = *std::move(values)};
   std::ranges::copy(reply.crash_vector(), vote.crash_vector.begin());
   return vote;
 }

@@ -6,7 +6,6 @@
 #include "base/core/network.h"
 #include "protocol/positions/disk.h"
 #include "roles/store/caller.h"
-#include "roles/store/erasure_copier.h"
 #include "roles/store/layout_keeper.h"
 #include "roles/store/layout_vote.h"
 #include "roles/store/peer.h"
@@ -55,6 +54,7 @@ class Replica final : public LinkHandler, public Actor {
   };
 
   // Answering: replica_requests.cpp.
+  void refuse_version(Time now, LinkId link, std::uint32_t version);
   void merge(const Ticket& ticket, const std::string& entries);
   void fetch(const Ticket& ticket, pb::Fetch request);
   void follow(const Ticket& ticket, const pb::Follow& request);
@@ -91,10 +91,11 @@ class Replica final : public LinkHandler, public Actor {
   void catch_up(Time now, Seat own);
   Seats peers_where(const std::function<bool(Peer&)>& holds) const;
 
-  // Finding a store with a new disk: replica_joining.cpp.
+  // Finding a store with a new disk, and leaving one: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
   void seek_layout(Time now);
   void join_store(Time now);
+  void empty_once_succeeded(Time now);
 
   Network& network_;
   Disk& disk_;
@@ -115,13 +116,13 @@ class Replica final : public LinkHandler, public Actor {
   std::vector<std::shared_ptr<Peer>> peers_;  // Null at its own seat.
   std::shared_ptr<Pull> scrub_;
   bool files_checked_ = false;  // Since it took the seat.
-  std::shared_ptr<ErasureCopier> copier_;
   bool caught_up_ = false;
   Time seated_at_{};
   Time first_hello_{};  // kNever while another process answers at its address.
 
   std::uint64_t layout_seen_ = 0;
   bool disk_failed_ = false;
+  bool may_hold_positions_ = true;
   bool probing_disk_ = false;
   int chores_ = 0;
   int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
@@ -135,6 +136,7 @@ class Replica final : public LinkHandler, public Actor {
   Time next_contact_{};
   Time next_search_{};
   Time next_complaint_ = kNever;
+  std::map<std::string, Time> next_refusal_logged_;  // By host.
   Time next_scrub_ = kNever;
 };
 

@@ -40,11 +40,13 @@ TEST(Formats, ValuesMergeToTheSameInAnyOrder) {
   Random random(1);
   const auto number = [&] { return std::uint64_t{1} << random_below(random, 3) * 27; };
   const auto any = [&] {
-    const PositionRecord record{{number(), number(), number()},
-                                static_cast<Frame>(number()),
-                                static_cast<PositionRecord::Origin>(random_below(random, 3)),
-                                {number(), number()},
-                                static_cast<std::uint16_t>(random_below(random, 3))};
+    PositionRecord record{.revision = {number(), number(), 1}};
+    record.places.resize(random_below(random, 3));
+    for (Place& place : record.places)
+      place = {number(), number(), static_cast<Frame>(number()), number()};
+    record.reserved = std::max(record.revision, {number(), number(), 1});
+    record.erased = number();
+    record.day = random_below(random, 3);
     EXPECT_EQ(decode_value(encode_value(record)), record);
     return random_below(random, 10) == 0 ? kAbsent : encode_value(record);
   };
@@ -99,6 +101,7 @@ TEST(Formats, GarbledRequestsHarmNoReplica) {
     pb::Request& request = requests[i % requests.size()];
     request.set_store(cluster.client.layout().store);
     request.set_layout_number(1);
+    request.set_version(kStoreVersion);
     std::string bytes = request.SerializeAsString();
     bytes[random_below(random, bytes.size())] = static_cast<char>(random_below(random, 256));
     host.send(host.dial_node("a0", sender), Encoding::kBinary, make_bytes(bytes));
@@ -108,6 +111,33 @@ TEST(Formats, GarbledRequestsHarmNoReplica) {
   EXPECT_GT(sender.closes, 0);
   cluster.node("b0").stop();
   EXPECT_EQ(cluster.read(key(100)).record, record(1));
+}
+
+TEST(Formats, AReplicaDoesNothingForAnotherVersion) {
+  struct Sender final : LinkHandler {
+    void on_message(Time, LinkId, Encoding, std::string_view message) override {
+      replies.emplace_back().ParseFromString(std::string(message));
+    }
+    void on_close(Time, LinkId) override {}
+    std::vector<pb::Reply> replies;
+  } sender;
+  StoreCluster cluster;
+  cluster.read(key(0));
+  Host& host = cluster.world.host("sender");
+  for (const std::uint32_t version : {0U, kStoreVersion + 1, kStoreVersion}) {
+    pb::Request request;
+    request.set_version(version);
+    request.set_store(cluster.client.layout().store);
+    request.set_layout_number(1);
+    request.set_merge(some_entries(0));
+    host.send(host.dial_node("a0", sender), Encoding::kBinary,
+              make_bytes(request.SerializeAsString()));
+    cluster.world.run_for(100ms);
+    EXPECT_EQ(cluster.node("a0").disk().contents.entries.empty(), version != kStoreVersion);
+  }
+  ASSERT_EQ(sender.replies.size(), 2);
+  EXPECT_EQ(sender.replies[0].version(), kStoreVersion);
+  EXPECT_FALSE(sender.replies[0].ok());
 }
 
 class BackupFile : public ::testing::Test {
@@ -146,7 +176,7 @@ TEST_F(BackupFile, EveryCutAndEveryChangedByteIsRefused) {
     EXPECT_THROW(open(changed), std::runtime_error) << i;
   }
   EXPECT_THROW(open(content + content), std::runtime_error);
-  EXPECT_THAT([&] { open("convoy-positions-backup 3\n"); },
+  EXPECT_THAT([&] { open("convoy-positions-backup 4\n"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("this version cannot read")));
 }
 
