@@ -1,7 +1,7 @@
 # Back signed a student out where the browser denies storage
 
-**State:** fixed, and then undone on purpose
-**Cost:** Where storage is denied, Back signs the student out.
+**State:** fixed where [a cookie](../one-time-links.md) can be kept
+**Cost:** Where storage and cookies are denied, Back signs the student out.
 
 Found by an independent tester (a model). [The check of a restored page](back-restores-last-student.md) brought it.
 
@@ -10,4 +10,4 @@ Found by an independent tester (a model). [The check of a restored page](back-re
 **What failed.** The page reloaded only if storage named another token. That [showed one student's page to the next](back-without-storage-shows-last-student.md), which is worse.
 A page with no storage cannot tell the two cases apart.
 
-**Test.** "Back leaves a student signed in whom storage still names" in `web/test/browser/tabs.test.ts` has what remains.
+**Test.** "Back leaves a student signed in who is still the latest" in `web/test/browser/tabs.test.ts` has what remains.

@@ -11,4 +11,4 @@ Known from reading, and reproduced in Chromium by the test. Ada and then Bob sig
 
 **What was considered.** A `BroadcastChannel` is denied with storage in Firefox. The length of the history says that other pages came, but not whose they were.
 
-**Test.** "nor where storage is denied, and the page cannot know who signed in last" in `web/test/browser/tabs.test.ts` failed before the fix.
+**Test.** "nor where all is denied, and the page cannot know who signed in last" in `web/test/browser/tabs.test.ts` failed before the fix.

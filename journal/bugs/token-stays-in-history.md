@@ -1,6 +1,6 @@
 # A launch's token stayed in the browser's history
 
-**State:** fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md)
+**State:** fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too
 **Cost:** A launch in a tab loads one more small page and its script.
 
 Found by an independent tester (a model). Ada was launched in a tab, and quit the browser. An entry of its history signed the next person in as her, and they saved over her place.

@@ -108,6 +108,8 @@ async function run(token: string, launched: boolean): Promise<void> {
 
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
-const { token, launched } = await findSignIn();
+const say = (text: string): void => void (part("#message").textContent = text);
+const { token, launched, refusal } = await findSignIn(say);
+const advice = token ? "" : keepLink();
+say(refusal ?? advice);
 if (token) await run(token, launched);
-else part("#message").textContent = keepLink();

@@ -1,3 +1,4 @@
+import { delay } from "../player/api.js";
 import { expiryOf, permitTheSame } from "../player/claims.js";
 import { openChannel } from "../player/storage.js";
 import { isLatest, makeLatest } from "./latest-student.js";
@@ -7,6 +8,7 @@ const NEWEST = "convoy.token";
 const CHANNEL = "convoy.tabs";
 // A tab in the background may be slow to wake.
 const ASK_TABS_MS = 2000;
+const RETRY_MS = 1000;
 
 /** Between the site's open pages. With neither field, it says that somebody has signed in. */
 interface Word {
@@ -58,6 +60,42 @@ function askTabs(question: string): Promise<string | undefined> {
   });
 }
 
+/** The link's sign-in, which an edge gives once. It throws the reason if it is refused. */
+async function exchange(link: string, say: (text: string) => void): Promise<string> {
+  // An answer may be lost. Only this page can then ask again.
+  const body = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+  const headers = { Authorization: `Bearer ${encodeURIComponent(link)}` };
+  for (; ; await delay(RETRY_MS * (1 + Math.random()))) {
+    const signal = AbortSignal.timeout(5 * RETRY_MS);
+    const [response, text] = await fetch("v1/sign-in", { method: "POST", headers, body, signal })
+      .then(async (answer) => [answer, await answer.text()] as const)
+      .catch(() => []);
+    if (response?.ok) return text!;
+    if (response?.status === 401 || response?.status === 431) {
+      const used = response.headers.get("WWW-Authenticate")?.includes("used_link");
+      const ofOpenPage = used && (await askTabs(link));
+      if (ofOpenPage) return ofOpenPage;
+      throw new Error(text);
+    }
+    say("The video service can’t check this link yet. Trying again soon…");
+  }
+}
+
+function cameFrom(link: string, token: string): boolean {
+  return token.startsWith(`${link}~`);
+}
+
+async function openLink(link: string, say: (text: string) => void): Promise<string> {
+  const kept = keptToken();
+  if (kept && cameFrom(link, kept)) return kept;
+  // Even if the link is refused, somebody else is at the browser.
+  if (!isLatest(link)) {
+    makeLatest();
+    tell({});
+  }
+  return exchange(link, say);
+}
+
 /** Puts this page's name into a link that may be about to open in another tab. */
 function markLinks(name: string): void {
   const mark = (event: MouseEvent): void => {
@@ -85,8 +123,9 @@ function watchOver(token: string): void {
   document.addEventListener("visibilitychange", () => isLatest(token) === false && leave());
   if (!channel) return;
   channel.onmessage = ({ data }: MessageEvent<Word>) => {
-    if (isLatest(token) === false) leave();
-    else if (data.question === name) tell({ question: name, token });
+    const { question = "" } = data;
+    if (isLatest(token) === false) return leave();
+    if (!data.token && (question === name || cameFrom(question, token))) tell({ question, token });
   };
 }
 
@@ -94,23 +133,30 @@ export interface SignIn {
   token?: string;
   /** It has just come from the course. */
   launched: boolean;
+  /** Why the link signed nobody in. */
+  refusal?: string;
 }
 
 /**
  * The token of the student who signed in last at this browser, if this tab has one. A launch hands
- * it over, or a link has "#token=…", which browsers send to no server. A new tab gets it from the
- * page whose link opened it.
+ * it over, or a link's "#token=…" is exchanged for it. A new tab gets it from the open page whose
+ * link it follows, or which the same link opened. `say` tells the student of a wait.
  */
-export async function findSignIn(): Promise<SignIn> {
+export async function findSignIn(say: (text: string) => void): Promise<SignIn> {
   const fragment = new URLSearchParams(location.hash.slice(1));
   if (location.hash) history.replaceState(null, "", location.pathname + location.search);
-  const launch = takeLaunch(fragment);
-  const fromCourse = fragment.get("token") ?? launch;
-  const opener = fragment.get("tab");
-  const arrived = fromCourse ?? (opener && (await askTabs(opener)));
+  const [launch, link, opener] = [takeLaunch(fragment), fragment.get("token"), fragment.get("tab")];
+  let arrived: string | null | undefined;
+  try {
+    arrived = link
+      ? await openLink(link.trim(), say)
+      : (launch ?? (opener && (await askTabs(opener))));
+  } catch (error) {
+    return { launched: false, refusal: (error as Error).message };
+  }
   if (arrived) signIn(arrived);
   const token = arrived || keptToken();
   history.replaceState(token ?? null, "");
   if (token) watchOver(token);
-  return { token, launched: fromCourse !== undefined };
+  return { token, launched: Boolean(link ?? launch) };
 }

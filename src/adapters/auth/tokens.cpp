@@ -61,10 +61,7 @@ std::string sign(const Keys& keys, Audience audience, const std::string& name, W
   const TokenKey* key = signing_key(keys, audience);
   if (key == nullptr)
     throw std::runtime_error("no key signs such tokens: run `convoy keys create`");
-  if (!is_valid_name(name)) {
-    throw std::invalid_argument(
-        fmt::format("a name needs 1 to {} bytes and no control character", kMaxStudentBytes));
-  }
+  check_name(name);
   json header{{"alg", "HS256"}, {"typ", "JWT"}, {"kid", key->id}};
   claims.update({{"aud", name_of(audience)},
                  {"sub", name},
@@ -139,6 +136,12 @@ json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys
 }
 
 }  // namespace
+
+void check_name(std::string_view name) {
+  if (is_valid_name(name)) return;
+  throw std::invalid_argument(
+      fmt::format("a name needs 1 to {} bytes and no control character", kMaxStudentBytes));
+}
 
 TokenKeys TokenKeys::load(const std::filesystem::path& file) {
   return TokenKeys(read_token_keys(file));

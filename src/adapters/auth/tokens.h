@@ -31,6 +31,9 @@ struct TokenKey {
   bool operator==(const TokenKey&) const = default;
 };
 
+// Throws std::invalid_argument for one that no token can have.
+void check_name(std::string_view name);
+
 // Issues and verifies tokens (JWT). A copyable value, whose const methods any thread may call.
 class TokenKeys {
  public:

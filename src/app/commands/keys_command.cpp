@@ -3,6 +3,7 @@
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
+#include "app/cli/catalogue_link.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "base/core/ownership.h"
@@ -12,9 +13,9 @@ namespace {
 
 constexpr double kLongestOperatorHours = 31 * 24;
 
-std::function<KeyFolder()> add_folder_options(CLI::App& app) {
+std::function<KeyFolder()> add_folder_options(CLI::App& app,
+                                              const std::function<Config()>& config) {
   auto folder = std::make_shared<std::string>();
-  auto config = add_config_option(app);
   app.add_option("--keys", *folder, "The key folder. Default: the one in the cluster's settings");
   return [folder, config] {
     return KeyFolder{folder->empty() ? config().keys.folder : std::filesystem::path(*folder)};
@@ -27,6 +28,7 @@ Command::Action define_token(CLI::App& app) {
     std::vector<LectureId> lectures;
     std::vector<std::string> courses;
     bool preview = false;
+    bool link = false;
     bool admin = false;
     bool monitor = false;
     double hours = 12;
@@ -44,13 +46,16 @@ Command::Action define_token(CLI::App& app) {
   auto* preview =
       app.add_flag("--preview", options->preview,
                    "For a teacher: to watch the permitted lectures before their release");
-  admin->excludes(lectures, courses, preview);
+  auto* link = app.add_flag("--link", options->link,
+                            "Prints an address of the catalogue, which signs in once");
+  admin->excludes(lectures, courses, preview, link);
   app.add_flag("--monitor", options->monitor, "Only to read metrics, status and the dashboard")
-      ->excludes(lectures, courses, preview, admin);
+      ->excludes(lectures, courses, preview, link, admin);
   app.add_option("--hours", options->hours, "How long it is valid")
       ->check(CLI::Range(0.001, 24.0 * 366))
       ->capture_default_str();
-  return [options, folder = add_folder_options(app)] {
+  const auto config = add_config_option(app);
+  return [options, config, folder = add_folder_options(app, config)] {
     if (std::isnan(options->hours)) throw std::runtime_error("--hours takes a number");
     if (options->admin && options->hours > kLongestOperatorHours) {
       throw std::runtime_error(
@@ -61,10 +66,10 @@ Command::Action define_token(CLI::App& app) {
     Grant grant{options->name, options->lectures, options->courses, options->preview};
     if (options->lectures.empty() && options->courses.empty()) grant.lectures.reset();
     const Scope scope = options->admin ? Scope::kOperate : Scope::kMonitor;
-    std::cout << (options->admin || options->monitor
-                      ? keys.issue_admin(options->name, expiry, scope)
-                      : keys.issue_viewer(grant, expiry))
-              << '\n';
+    const std::string token = options->admin || options->monitor
+                                  ? keys.issue_admin(options->name, expiry, scope)
+                                  : keys.issue_viewer(grant, expiry);
+    std::cout << (options->link ? catalogue_link(config(), token) : token) << '\n';
     return 0;
   };
 }
@@ -79,7 +84,8 @@ Command::Action define_keys(CLI::App& app) {
   auto* rotate = app.add_subcommand("rotate", "Add a token key, which signs from now on");
   const auto* admin =
       rotate->add_flag("--admin")->description("For operators' tokens instead of students'");
-  auto* retire = app.add_subcommand("retire", "Remove a token key: its tokens stop working");
+  auto* retire =
+      app.add_subcommand("retire", "Remove a token key: its tokens and their connections end");
   retire->add_option("id", *id, "As `convoy keys list` shows it")->required();
   app.add_subcommand("list", "Show the token keys' ids");
   auto* authority = app.add_subcommand(
@@ -87,7 +93,7 @@ Command::Action define_keys(CLI::App& app) {
   auto* issue = app.add_subcommand(
       "issue", "Print a key and a certificate from that authority, for a member of etcd");
   issue->add_option("host", *hosts, "The names and addresses that it is for")->required();
-  return [=, find_folder = add_folder_options(app)] {
+  return [=, find_folder = add_folder_options(app, add_config_option(app))] {
     const KeyFolder folder = find_folder();
     if (authority->parsed()) {
       std::cout << folder.authority().certificate();

@@ -3,6 +3,7 @@
 #include <iostream>
 #include <random>
 
+#include "adapters/auth/sign_in.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/commands/layout_commands.h"
@@ -12,6 +13,7 @@
 #include "roles/store/backup_file.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/restore.h"
+#include "roles/store/sign_in_records.h"
 #include "roles/store/student_data.h"
 
 namespace convoy::store {
@@ -95,9 +97,14 @@ std::string show_position(Console& console, const PositionKey& key) {
   return console.run();
 }
 
-std::string export_student(Console& console, const Student& student) {
-  const StudentData job(console.session(), StudentData::Action::kExport, student.stored_id,
-                        student.options);
+std::string export_student(Console& console, Student student) {
+  std::optional<StudentData> job;
+  share_sign_outs(console.session(), {}, [&](Time /*now*/, const SignInRecords::SignOuts& all) {
+    const auto own = all.find(auth::name_of_student(without_prefix(student.stored_id)));
+    if (own != all.end()) student.options.signed_out = own->second;
+    job.emplace(console.session(), StudentData::Action::kExport, student.stored_id,
+                student.options);
+  });
   return console.run();
 }
 

@@ -5,6 +5,7 @@
 #include "adapters/crypto/crypto.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/multicast/udp_sender.h"
+#include "app/node/doorkeeper.h"
 #include "app/node/lti_tool.h"
 #include "app/node/node_identity.h"
 #include "app/node/planner_settings.h"
@@ -85,22 +86,27 @@ class EdgeService final : public Service {
               {context.capacity(), planner_settings(context.config), &gauges_,
                pass_signer(context.config), multicast_.get()},
               std::random_device()()),
-        api_(context.tokens, member_, library_, positions_),
-        site_(library_, context.tokens, [this](auto work) { loop_.post_errand(std::move(work)); }),
+        door_(context, store_, edge_),
+        api_(std::bind_front(&Doorkeeper::judge, &door_), member_, library_, positions_),
+        site_(library_, std::bind_front(&Doorkeeper::judge, &door_),
+              [this](auto work) { loop_.post_errand(std::move(work)); }),
         platform_keys_(loop_, context.config.platform, context.tokens),
         lti_(context.config, context.tokens, platform_keys_),
         proxy_(loop_, context.config, context.name),
         tls_(make_viewer_tls(context.config, context.addresses)) {
-    loop_.listen_viewers(
-        {.address = context.addresses.listen,
-         .check_token = std::bind_front(judge_for_socket, context.tokens),
-         .http = [this](const net::HttpRequest& request,
-                        const net::HttpReply& reply) { serve_viewer(request, reply); },
-         .tls = tls_},
-        edge_);
+    loop_.listen_viewers({.address = context.addresses.listen,
+                          .check_token = std::bind_front(judge_for_socket, context.tokens),
+                          .http =
+                              [this](const net::HttpRequest& request, const net::HttpReply& reply) {
+                                door_.serve(request, reply,
+                                            std::bind_front(&EdgeService::serve_viewer, this));
+                              },
+                          .tls = tls_},
+                         door_);
     store_.use_relays([this] { return member_.relays(); });
     loop_.add(relay_);
     loop_.add(member_);
+    loop_.add(door_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);
     loop_.add(positions_);
@@ -214,6 +220,7 @@ class EdgeService final : public Service {
   machine::MachineGauges gauges_;
   std::unique_ptr<multicast::UdpSender> multicast_;
   Edge edge_;
+  Doorkeeper door_;
   ViewerApi api_;
   LectureSite site_;
   PlatformKeyFollower platform_keys_;

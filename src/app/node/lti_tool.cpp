@@ -279,7 +279,8 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
   const std::string catalogue = "../" + query_for(launch);
   const std::string set_cookie = cookie(returned.state, "", 0s);
   if (!returned.in_browser) return redirect(catalogue + "#token=" + token, set_cookie);
-  net::HttpResponse page = errand_page(returned.state, {{"token", token}, {"next", catalogue}});
+  net::HttpResponse page =
+      errand_page(returned.state, {{"token", tokens_.seal(token)}, {"next", catalogue}});
   page.headers["Set-Cookie"] = set_cookie;
   return page;
 } catch (const std::exception& error) {

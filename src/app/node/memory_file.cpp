@@ -11,15 +11,20 @@ namespace convoy::node {
 
 MemberMemory MemoryFile::read() const {
   try {
-    if (std::filesystem::exists(path_)) return MemberMemory::decode(read_file(path_));
+    if (const auto bytes = file_.read()) return MemberMemory::decode(*bytes);
   } catch (const std::exception& error) {
     spdlog::warn("this node cannot serve before it hears a director: {}", error.what());
   }
   return {};
 }
 
-void MemoryFile::write(const MemberMemory& memory) {
-  boost::asio::post(writer_, [this, bytes = memory.encode()] {
+std::optional<std::string> KeptFile::read() const {
+  return std::filesystem::exists(path_) ? std::optional(read_file(path_)) : std::nullopt;
+}
+
+void KeptFile::write(std::string bytes) {
+  if (path_.empty()) return;
+  boost::asio::post(writer_, [this, bytes = std::move(bytes)] {
     try {
       std::filesystem::create_directories(path_.parent_path());
       const std::filesystem::path draft = path_.string() + ".new";
@@ -29,7 +34,7 @@ void MemoryFile::write(const MemberMemory& memory) {
       std::filesystem::rename(draft, path_);
       File(path_.parent_path(), O_RDONLY).sync();
     } catch (const std::exception& error) {
-      spdlog::warn("a restart will not remember the director's last word: {}", error.what());
+      spdlog::warn("a restart will not remember {}: {}", what_, error.what());
     }
   });
 }

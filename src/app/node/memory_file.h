@@ -2,24 +2,41 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
+#include <optional>
 
 #include "protocol/routing/member_memory.h"
 
 namespace convoy::node {
 
-// A member's memory in its data folder. A disk that fails costs only that memory, and one that is
-// slow delays no frame.
-class MemoryFile {
+// Something that a node remembers in its data folder, if it has one. A disk that fails costs only
+// that memory, and one that is slow delays no frame.
+class KeptFile {
  public:
-  explicit MemoryFile(const std::filesystem::path& folder) : path_(folder / "last-heard") {}
-  ~MemoryFile() { writer_.join(); }
+  // `what` is for the log.
+  KeptFile(const std::filesystem::path& folder, const char* name, const char* what)
+      : path_(folder.empty() ? folder : folder / name), what_(what) {}
+  ~KeptFile() { writer_.join(); }
 
-  MemberMemory read() const;
-  void write(const MemberMemory& memory);
+  // Throws if it is there and cannot be read.
+  std::optional<std::string> read() const;
+  void write(std::string bytes);
 
  private:
   std::filesystem::path path_;
+  const char* what_;
   boost::asio::thread_pool writer_{1};
+};
+
+class MemoryFile {
+ public:
+  explicit MemoryFile(const std::filesystem::path& folder)
+      : file_(folder, "last-heard", "the director's last word") {}
+
+  MemberMemory read() const;
+  void write(const MemberMemory& memory) { file_.write(memory.encode()); }
+
+ private:
+  KeptFile file_;
 };
 
 }  // namespace convoy::node

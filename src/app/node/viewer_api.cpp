@@ -41,7 +41,7 @@ bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::Htt
     response.allow_any_origin = true;
     reply(std::move(response));
   };
-  const TokenVerdict verdict = tokens_.judge_viewer(request.bearer_token());
+  const TokenVerdict verdict = judge_(request.bearer_token());
   const Grant* grant = std::get_if<Grant>(&verdict);
   if (request.method != "GET") {
     answer(net::text_response(405, "use GET"));

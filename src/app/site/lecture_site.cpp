@@ -248,9 +248,9 @@ class LectureSite::Worker {
   boost::asio::thread_pool threads_;
 };
 
-LectureSite::LectureSite(const DiskLibrary& library, auth::TokenKeyFile& tokens, Post post)
+LectureSite::LectureSite(const DiskLibrary& library, net::TokenCheck judge, Post post)
     : library_(library),
-      tokens_(tokens),
+      judge_(std::move(judge)),
       files_([&library](LectureId id, const std::string& file) {
         return library.storage().read(id, file);
       }),
@@ -274,7 +274,7 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
   const auto target = parse_target(request.path);
   if (!target) return false;
 
-  const TokenVerdict verdict = tokens_.judge_viewer(request.bearer_token());
+  const TokenVerdict verdict = judge_(request.bearer_token());
   const Grant* grant = std::get_if<Grant>(&verdict);
   if (grant == nullptr) {
     send(refuse_token(std::get<TokenFault>(verdict)));

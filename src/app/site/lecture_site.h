@@ -3,11 +3,11 @@
 #include <functional>
 #include <memory>
 
-#include "adapters/auth/token_key_file.h"
 #include "adapters/media/disk_library.h"
 #include "adapters/media/search.h"
 #include "adapters/media/small_files.h"
 #include "adapters/net/http.h"
+#include "adapters/net/viewer_link.h"
 #include "app/site/shared_bodies.h"
 
 namespace convoy {
@@ -21,8 +21,8 @@ class LectureSite {
   // Runs a function on the thread that calls handle(). Called from another thread.
   using Post = std::function<void(std::function<void()>)>;
 
-  // The library, the keys and whatever `post` reaches must outlive this.
-  LectureSite(const media::DiskLibrary& library, auth::TokenKeyFile& tokens, Post post);
+  // The library, and whatever `judge` and `post` reach, must outlive this.
+  LectureSite(const media::DiskLibrary& library, net::TokenCheck judge, Post post);
   ~LectureSite();
 
   // False, with no reply, if the path is not one of the site's.
@@ -32,7 +32,7 @@ class LectureSite {
   class Worker;
 
   const media::DiskLibrary& library_;
-  auth::TokenKeyFile& tokens_;
+  net::TokenCheck judge_;
   media::SearchForms forms_;  // For the lister's thread alone.
   media::SmallFiles files_;
   SharedBodies bodies_;

@@ -19,11 +19,15 @@ Json date_of(Day day) {
   return fmt::format("{:%F}", fmt::gmtime(std::chrono::seconds(std::chrono::days(day)).count()));
 }
 
+Json text_of(WallTime time) {
+  const auto seconds = static_cast<std::time_t>(time / 1'000'000);
+  return seconds == 0 ? Json() : Json(fmt::format("{:%FT%TZ}", fmt::gmtime(seconds)));
+}
+
 Json row_of(const Place& place) {
-  const auto seconds = static_cast<std::time_t>(place.time / 1'000'000);
   return {{"frame", place.frame},
           {"seconds", place.frame / double{kFramesPerSecond}},
-          {"time", seconds == 0 ? Json() : Json(fmt::format("{:%FT%TZ}", fmt::gmtime(seconds)))}};
+          {"time", text_of(place.time)}};
 }
 
 }  // namespace
@@ -129,6 +133,7 @@ std::string StudentData::describe() const {
     if (key.student != student_) row["unused"] = true;
     report[record.place() ? "positions" : "opened"].push_back(row);
   }
+  if (options_.signed_out != 0) report["signed_out"] = text_of(options_.signed_out);
   return report.dump(2, ' ', false, Json::error_handler_t::replace);
 }
 

@@ -20,6 +20,7 @@ class StudentData {
     std::optional<StudentId> unused_id;
     Ledger* ledger = nullptr;  // An erasure needs one.
     bool new_ledger = false;   // It takes the place of the store's, which is lost.
+    WallTime signed_out = 0;   // For an export, if the student ever was.
   };
 
   // It starts at the session's next poll. An export's message is its JSON.

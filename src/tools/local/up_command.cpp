@@ -6,6 +6,7 @@
 
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
+#include "app/cli/catalogue_link.h"
 #include "app/cli/command.h"
 #include "tools/local/audience.h"
 #include "tools/local/interruption.h"
@@ -38,11 +39,6 @@ Trace make_rush(std::size_t viewers) {
   return trace;
 }
 
-std::string site_of(const Config& config) {
-  if (!config.proxy.url.empty()) return "https://" + proxy_address(config);
-  return (config.tls.certificate.empty() ? "http://" : "https://") + config.cluster.edges.at(0);
-}
-
 void print_links(LocalCluster& cluster, const UpOptions& options) {
   const Config& config = cluster.config();
   const std::string viewer_token =
@@ -51,9 +47,12 @@ void print_links(LocalCluster& cluster, const UpOptions& options) {
   const NodeConfig& director = config.nodes.at(cluster.probe().busiest("director"));
   std::cout << fmt::format(
                    "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"
-                   "Catalogue  {}/#token={}\n\nDashboard  http://{}/#token={}\n\nLogs       {}\n"
+                   "Catalogue  {}\n"
+                   "           Once its tabs are closed, make another: convoy token local-student "
+                   "--link\n\n"
+                   "Dashboard  http://{}/#token={}\n\nLogs       {}\n"
                    "Other commands, such as `convoy status` and `convoy ingest`, {}.\n\n",
-                   cluster.probe().names().size(), site_of(config), viewer_token,
+                   cluster.probe().names().size(), catalogue_link(config, viewer_token),
                    admin_address(director), issue_admin_token(config, kLinkLifetime),
                    cluster.log_of("NAME").string(),
                    options.folder == kLocalFolder

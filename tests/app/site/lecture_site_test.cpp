@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/auth/token_key_file.h"
 #include "adapters/media/scratch.h"
 
 namespace convoy {
@@ -21,7 +22,8 @@ class LectureSiteTest : public media::ScratchTest {
     keys.create_missing();
     tokens_ = std::make_unique<auth::TokenKeyFile>(keys.token_keys());
     library_ = std::make_unique<media::DiskLibrary>(scratch / "media");
-    site_ = std::make_unique<LectureSite>(*library_, *tokens_, [this](const auto& work) {
+    const auto judge = std::bind_front(&auth::TokenKeyFile::judge_viewer, *tokens_);
+    site_ = std::make_unique<LectureSite>(*library_, judge, [this](const auto& work) {
       held.wait();
       work();
     });

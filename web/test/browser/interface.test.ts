@@ -261,7 +261,7 @@ test("so does Back from a link that differed only by its token", async (t) => {
   ]);
   await viewer.until(() => window.onpopstate !== null);
   await page.evaluate(() => history.go(-2));
-  await page.locator(`convoy-player[token="${first}"]`).waitFor();
+  await page.locator(`convoy-player[token^="${first}"]`).waitFor();
 });
 
 test("a `start` that is set after the load and before the play applies", async (t) => {

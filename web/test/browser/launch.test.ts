@@ -354,8 +354,8 @@ test("a frame offers a link only if the browser lets it work", async (t) => {
 });
 
 test("a copied link works in the frame of a course page on the same site", async () => {
-  const token = await cluster.convoy("token", "yara", "--course", "17");
   const inFrame = async ({ page }: Viewer, query = ""): Promise<Frame> => {
+    const token = await cluster.convoy("token", "yara", "--course", "17");
     const body = `<iframe name=tool width=1000 height=750 src="${site}/${query}#token=${token}">`;
     await page.route(`${site}/course`, (route) =>
       route.fulfill({ contentType: "text/html", body }),

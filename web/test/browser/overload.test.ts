@@ -10,11 +10,11 @@ test("a student who is refused is told so, and starts when a slot is free", asyn
   t.after(() => cluster.stop());
   const browser = await launchBrowser();
   t.after(() => browser.close());
-  const token = await cluster.convoy("token", "ana");
 
   const playing: Viewer[] = [];
   for (;;) {
     assert(playing.length < 20, "nobody was refused");
+    const token = await cluster.convoy("token", "ana");
     const link = `${cluster.origin}/?lecture=${playing.length}#token=${token}`;
     const viewer = await Viewer.open(browser, link, { width: 400 });
     await viewer.page.locator("#start").click();

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { after, before, describe, test, type TestContext } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { BrowserContext, Page } from "playwright-core";
 import { studentOf } from "../../player/claims.js";
 import { Cluster } from "./cluster.js";
 import { CachingTab } from "./history.js";
-import { launchBrowser, PATIENCE_MS } from "./viewer.js";
+import { chromiumOnly, launchBrowser, PATIENCE_MS } from "./viewer.js";
 
 const SIGNED_OUT = /^(Open this page from your course|This link leads to)/;
 
@@ -153,22 +153,56 @@ test("Back leaves a student signed in who is still the latest", async (t) => {
   assert(await page.locator("#synthetic a").first().isVisible());
 });
 
-describe("KnownBug", () => {
-  test("a plain link leaves an address that signs the next person in", async (t) => {
-    const browser = await launchBrowser();
-    t.after(() => browser.close());
-    const token = await cluster.convoy("token", "ada");
-    const ada = await browser.newPage();
-    // The browser's history lists each address as it was before any script could change it.
-    await ada.addInitScript("window.visited = location.href");
-    await ada.goto(`${cluster.origin}/#token=${token}`);
-    await ada.locator("#synthetic a").first().waitFor();
-    const visited = await ada.evaluate<string>("visited");
-    await ada.close();
+test("a plain link in the history signs nobody in, and its token is spent", async (t) => {
+  const device = await newDevice(t);
+  const link = await linkFor("ada");
+  const ada = await openTab(device, link);
+  await expectStudent(ada, "ada");
+  await ada.reload();
+  await expectStudent(ada, "ada");
+  await ada.close();
 
-    const next = await browser.newPage();
-    await next.goto(visited);
-    await next.locator("#synthetic a").first().click();
-    assert.equal(await next.locator("convoy-player").getAttribute("token"), token);
+  const next = await openTab(device, link);
+  await expectNobody(next, /^This link has been used/);
+  await next.reload();
+  await expectNobody(next);
+  const token = link.split("#token=")[1]!;
+  await expectNobody(await openTab(device, `${cluster.origin}/#launch=${token}`));
+  const headers = { Authorization: `Bearer ${token}` };
+  assert.equal((await fetch(`${cluster.origin}/v1/lectures`, { headers })).status, 401);
+});
+
+test("one link opens in two tabs, until the next student signs in", async (t) => {
+  const device = await newDevice(t);
+  const link = (await cluster.convoy("token", "ada", "--link")).replace("#", "?lecture=3#");
+  const tabs = await Promise.all([openTab(device, link), openTab(device, link)]);
+  for (const tab of [...tabs, await openTab(device, link)]) await expectStudent(tab, "ada");
+  await expectStudent(await openTab(device, await linkFor("bob")), "bob");
+  await expectNobody(await openTab(device, link), /^This link has been used/);
+});
+
+test("a link that is refused does not leave its student signed in as the last", async (t) => {
+  const page = await openTab(await newDevice(t), await linkFor("ada"));
+  await expectStudent(page, "ada");
+  await page.goto(`${await linkFor("bob", "?lecture=4")}damaged`);
+  await expectNobody(page, /^Your sign-in has the wrong signature/);
+  await page.reload();
+  await expectNobody(page);
+});
+
+test("a link opens although its first answer is lost", chromiumOnly("routes"), async (t) => {
+  const page = await (await newDevice(t)).newPage();
+  await page.route("**/v1/sign-in", (route) => route.fetch().then(() => route.abort()), {
+    times: 1,
   });
+  await page.goto(await linkFor("ada"));
+  await expectStudent(page, "ada");
+});
+
+test("a student who is signed out while watching is told so", async (t) => {
+  const page = await openTab(await newDevice(t), await linkFor("zoe"));
+  await page.locator("#start").click();
+  await page.getByText("yours alone").waitFor();
+  await cluster.convoy("sign-out", "zoe");
+  await page.locator("convoy-player").getByText("You have been signed out").first().waitFor();
 });

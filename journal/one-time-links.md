@@ -1,0 +1,54 @@
+# Links that open once, and sign-ins that end
+
+## The problem
+
+A `/#token=` link stayed in the browser's history, and signed in whoever opened it. An operator could void a token only by
+retiring its key, which closed no connection. And in Chromium, Back could give the next student the last one's page.
+
+The limits: no start may wait for another read of the store, nothing may poll for each viewer, launches must work with no quorum and no cookies,
+and a token that a page gives to its own player must work as before.
+
+## Who is at the browser
+
+Three earlier fixes compared a page's token with the tab's `sessionStorage`. With real launches from another site, in Chromium with its
+back-forward cache on, that storage was an old copy on every page that was reached by Back, and stayed so through reloads and Forward.
+On 0.4.0 the last student came back in 2 runs of 2 with a page between, and Forward gave the other course's token in 4 of 4.
+
+| Option | Outcome |
+|---|---|
+| A cookie that holds the token | Not built. Edges answer any origin, and a frame may get none |
+| A cookie for each tab | Not built. Its name would have to come from the same storage, and a platform that opens a new window for each launch leaves the last student's behind |
+| A cookie that names the latest student, with tokens in `sessionStorage` | The first plan. The trace showed that it mends Back only: after Forward the old copy lacks the newer token |
+| That cookie, and each entry's token in its `history.state` | **Chosen.** That state belongs to one entry, so no copy of it is old |
+
+The cookie is set twice, once partitioned. Where neither sticks, `localStorage` stands in. It ends with the browser's session, so a restored tab is signed out.
+The cost is that one browser profile has one student at a time.
+
+A launch hands its token over in `window.name`, which needs no storage. A frame's name belongs to its course page, so there it is a fragment
+that a script sets and only a frame accepts. Reloading the launch's page with the token in its state was dropped untried, as a browser may post the launch again.
+
+## Used links
+
+| Option | Why not, or why |
+|---|---|
+| Only the catalogue refuses a second exchange | The token could still be copied from the history into any player |
+| A kind of token that is only a link | Every existing link would break, or else stay as it was |
+| Every edge holds all used links | A platform that links 400,000 students a day needs a log that edges follow, with holes and restores |
+| The edge asks about a bare token while it serves it | **Chosen.** One read for each connection or request, in the batch with its other reads. Sealed tokens need none |
+
+The exchange returns the same JWT with a seal, and not a new token. So its expiry, key and issuer stay what they were, and a link that was
+forged with a leaked key dies with that key. The record is a set of attempts, and an attempt wins if it finds itself alone. There are never two winners, but two
+that meet at different edges within a round trip can both lose.
+
+What remains: an edge that has not met a spent token serves it until the store answers, and for the whole connection if there is no quorum. The question
+leaves before the read of the student's place, but may go to another shard.
+
+The README's trial opens one link in two tabs. The second tab is refused, and asks the open pages. That gives nobody more than the first tab shows.
+
+## Sign-outs
+
+They are few, so they are one table that each edge reads once a second, and keeps on its disk. A read for each connection was the other option. It would have served
+the student at each new edge for a moment, and throughout an outage. The table only grows, and edges write back what the store lacks, so
+no restore or erasure takes from it.
+
+A token with no `iat` cannot show that it is newer than a sign-out, and is refused. Its expiry tells nothing, as lifetimes differ.

@@ -1,0 +1,148 @@
+#include "app/node/doorkeeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "adapters/auth/key_folder.h"
+#include "adapters/auth/sign_in.h"
+#include "adapters/crypto/crypto.h"
+#include "app/node/numbers.h"
+#include "app/site/token_refusal.h"
+
+namespace convoy::node {
+namespace {
+
+constexpr std::string_view kExchangePath = "/v1/sign-in";
+// No start needs it, so it can wait until the store has said whether its token is spent.
+constexpr std::string_view kListPath = "/v1/lectures";
+constexpr Duration kLookEvery = 1s;
+
+net::HttpResponse cannot_exchange() {
+  return net::text_response(503,
+                            "The video service cannot check this link yet. Trying again soon…");
+}
+
+}  // namespace
+
+Doorkeeper::Doorkeeper(const Context& context, PositionStore& store, Edge& edge)
+    : tokens_(context.tokens),
+      records_(store),
+      edge_(edge),
+      file_(context.addresses.data, "sign-outs", "who was signed out") {
+  const auth::KeyFolder keys{context.config.keys.folder};
+  tokens_.seal_with(
+      crypto::hmac_sha256(auth::read_cluster_secret(keys.cluster_secret()), "sign-ins"));
+  try {
+    if (const auto kept = file_.read()) sign_outs_ = nlohmann::json::parse(*kept);
+  } catch (const std::exception& error) {
+    spdlog::warn("only the store can say who was signed out: {}", error.what());
+  }
+  tokens_.note_sign_outs(sign_outs_);
+}
+
+void Doorkeeper::serve(const net::HttpRequest& request, const net::HttpReply& reply,
+                       const net::HttpHandler& next) {
+  if (request.path == kExchangePath) return exchange(request, reply);
+  if (request.bearer_token().empty()) return next(request, reply);
+  next(request, [this, reply, link = auth::name_of_link(request.bearer_token()),
+                 waits = request.path == kListPath](net::HttpResponse response) {
+    auto send = [this, reply, link, response = std::move(response)]() mutable {
+      if (response.status != 401 && tokens_.knows_used(link)) {
+        response = refuse_token(auth::fault::kUsedLink);
+        response.allow_any_origin = true;
+      }
+      reply(std::move(response));
+    };
+    const auto lookup = looking_up_.find(link);
+    waits&& lookup != looking_up_.end() ? lookup->second.push_back(std::move(send)) : send();
+  });
+}
+
+TokenVerdict Doorkeeper::judge(std::string_view token) {
+  TokenVerdict verdict = tokens_.judge_viewer(token);
+  if (const auto* grant = std::get_if<Grant>(&verdict))
+    look_up(net::EventLoop::now(), grant->proof);
+  return verdict;
+}
+
+void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply& reply) {
+  if (request.method != "POST") return reply(net::text_response(405, "use POST"));
+  const TokenVerdict verdict = tokens_.judge_link(request.bearer_token());
+  const auto* grant = std::get_if<Grant>(&verdict);
+  if (grant == nullptr) return reply(refuse_token(std::get<TokenFault>(verdict)));
+  const auto attempt = parse_number<std::uint64_t>(request.body);
+  if (!attempt) {
+    return reply(net::text_response(400, "the body must be a random number, the same in a retry"));
+  }
+  const std::uint64_t link = grant->proof.link;
+  // Two that reach the store together could both lose.
+  if (!exchanging_.insert(link).second) return reply(cannot_exchange());
+  records_.use_link(
+      net::EventLoop::now(), link, grant->proof.expiry_s, *attempt,
+      [this, reply, link, token = std::string(request.bearer_token())](std::optional<bool> first) {
+        exchanging_.erase(link);
+        if (!first) return reply(cannot_exchange());
+        tokens_.note_used_link(link);
+        if (*first) {
+          return reply({.content_type = "text/plain",
+                        .body = tokens_.seal(token),
+                        .headers = {{"Cache-Control", "no-store"}}});
+        }
+        tokens_.note_refusal(auth::fault::kUsedLink, "a link", token);
+        reply(refuse_token(auth::fault::kUsedLink));
+      });
+}
+
+// The question leaves before any that the request itself puts to the store.
+void Doorkeeper::look_up(Time now, const Proof& proof) {
+  if (proof.link == 0 || !looking_up_.try_emplace(proof.link).second) return;
+  records_.find_link(now, proof.link, [this, link = proof.link](Time then, bool used) {
+    if (used) {
+      tokens_.note_used_link(link);
+      close_withdrawn(then);
+    }
+    const auto waiting = looking_up_.extract(link);
+    for (const auto& send : waiting.mapped()) send();
+  });
+}
+
+void Doorkeeper::on_viewer(Time now, LinkId link, const Grant& grant) {
+  // Another thread judged it, perhaps before the last review.
+  if (tokens_.withdrawal(grant.proof)) reviewed_.reset();
+  look_up(now, grant.proof);
+  edge_.on_viewer(now, link, grant);
+}
+
+void Doorkeeper::learn(auth::SignOuts sign_outs) {
+  if (sign_outs == sign_outs_) return;
+  sign_outs_ = std::move(sign_outs);
+  tokens_.note_sign_outs(sign_outs_);
+  file_.write(nlohmann::json(sign_outs_).dump());
+  reviewed_.reset();
+}
+
+void Doorkeeper::close_withdrawn(Time now) {
+  reviewed_ = tokens_.revision();
+  edge_.close_withdrawn(now,
+                        [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); });
+}
+
+Time Doorkeeper::poll(Time now) {
+  if (now >= next_look_) {
+    next_look_ = now + kLookEvery;
+    tokens_.keys(now);
+    if (reviewed_ != tokens_.revision()) reviewed_.reset();
+    if (!std::exchange(asking_, true)) {
+      records_.share_sign_outs(now, sign_outs_,
+                               [this](Time /*now*/, std::optional<auth::SignOuts> all) {
+                                 asking_ = false;
+                                 if (all) learn(*std::move(all));
+                               });
+    }
+  }
+  if (!reviewed_) close_withdrawn(now);
+  return next_look_;
+}
+
+}  // namespace convoy::node

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "app/node/memory_file.h"
+#include "app/node/service.h"
+#include "roles/edge/edge.h"
+#include "roles/store/sign_in_records.h"
+
+namespace convoy::node {
+
+// Stands between viewers and an edge (docs/security.md). It exchanges a link for a sign-in, once,
+// and closes the connections whose key, link or sign-in has been withdrawn.
+//
+// Every token is judged at once, by what the edge knows. The edge holds all sign-outs. Used links
+// are too many for that, so it asks the store about a bare token while it already serves it.
+class Doorkeeper final : public ViewerLinkHandler, public Actor {
+ public:
+  // Add it as an actor before the store's client.
+  Doorkeeper(const Context& context, PositionStore& store, Edge& edge);
+
+  // Answers an exchange itself. Other requests go to `next`, which must judge with `judge`.
+  void serve(const net::HttpRequest& request, const net::HttpReply& reply,
+             const net::HttpHandler& next);
+  TokenVerdict judge(std::string_view token);
+
+  void on_viewer(Time now, LinkId link, const Grant& grant) override;
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override {
+    edge_.on_message(now, link, encoding, message);
+  }
+  void on_close(Time now, LinkId link) override { edge_.on_close(now, link); }
+  Time poll(Time now) override;
+
+ private:
+  void exchange(const net::HttpRequest& request, const net::HttpReply& reply);
+  void look_up(Time now, const Proof& proof);
+  void learn(auth::SignOuts sign_outs);
+  void close_withdrawn(Time now);
+
+  auth::TokenKeyFile tokens_;
+  store::SignInRecords records_;
+  Edge& edge_;
+  KeptFile file_;
+  auth::SignOuts sign_outs_;
+  // By link: what waits for the store's answer.
+  std::map<std::uint64_t, std::vector<std::function<void()>>> looking_up_;
+  std::set<std::uint64_t> exchanging_;
+  std::optional<std::uint64_t> reviewed_;  // The tokens' revision that all connections satisfy.
+  bool asking_ = false;
+  Time next_look_{};
+};
+
+}  // namespace convoy::node
