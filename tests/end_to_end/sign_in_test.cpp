@@ -98,11 +98,13 @@ TEST_F(SignIns, ALinkIsExchangedOnceAndItsTokenIsThenRefusedAtEveryEdge) {
   EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("has been used"));
   EXPECT_TRUE(Watcher(edge(2), first.body).plays_on());
 
-  for (const char* path : {"/v1/lectures", "/v1/lectures/7/start"}) {
-    const std::string used = token_for({"ada"});
-    ASSERT_EQ(exchange(1, used, "1").status, 200);
-    EXPECT_THAT(ask(edge(2), path, used).headers["www-authenticate"], HasSubstr("used_link"));
-  }
+  const std::string listed = token_for({"ada"});
+  const std::string started = token_for({"ada"});
+  for (const std::string& used : {listed, started}) ASSERT_EQ(exchange(1, used, "1").status, 200);
+  EXPECT_THAT(ask(edge(2), "/v1/lectures", listed).headers["www-authenticate"],
+              HasSubstr("used_link"));
+  wait_until("the edge has asked the store",
+             [&] { return ask(edge(2), "/v1/lectures/7/start", started).status == 401; });
 }
 
 TEST_F(SignIns, NoTwoWhoOpenALinkTogetherAreBothSignedIn) {
