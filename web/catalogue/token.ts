@@ -70,7 +70,7 @@ async function exchange(link: string, say: (text: string) => void): Promise<stri
     const [response, text] = await fetch("v1/sign-in", { method: "POST", headers, body, signal })
       .then(async (answer) => [answer, await answer.text()] as const)
       .catch(() => []);
-    if (response?.ok) return text!;
+    if (response?.ok) return text;
     if (response?.status === 401 || response?.status === 431) {
       const used = response.headers.get("WWW-Authenticate")?.includes("used_link");
       const ofOpenPage = used && (await askTabs(link));

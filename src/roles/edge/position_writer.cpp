@@ -56,8 +56,11 @@ void PositionWriter::begin_next(Time now) {
   busy_ = waiting_.has_value();
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
-  // These nearly always change the list, so an update would be a round wasted.
-  if (began_at_ || (overtakes_ && in_hand_.epoch == offer_)) return revise_list(now);
+  // These nearly always change the list, so an update would be a round wasted. Others must not
+  // write an erased student's id again.
+  const bool changes_list =
+      in_hand_.claim && (began_at_ || (overtakes_ && in_hand_.epoch == offer_));
+  if (changes_list) return revise_list(now);
   const auto write = in_haste_ ? &PositionStore::write_in_haste : &PositionStore::write;
   (store_.*write)(now, key_, PlaceUpdate{place_to_save(now)}, then(&PositionWriter::judge_update));
 }
@@ -149,7 +152,7 @@ void PositionWriter::answer(Time now) {
   const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
   const bool kept = own != stored.end();
   if (kept) began_at_.reset();
-  overtakes_.reset();
+  if (in_hand_.epoch == offer_) overtakes_.reset();
   std::vector<wire::KeptPlace> others = places_for_players(record, viewing_);
   const auto epoch = [&](WallTime least) {
     return std::min(std::max({in_hand_.epoch, record.erased, least}), wire::kLargestInteger);
@@ -166,7 +169,7 @@ void PositionWriter::answer(Time now) {
   }
   // The claim may have been delayed, and only the player knows whether it is still playing.
   offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
-  if (!stored.empty()) overtakes_ = stored.front();
+  overtakes_ = stored.empty() ? std::nullopt : std::optional(stored.front());
   finish(now, wire::Ticket{in_hand_.sequence, offer_, record.place(), std::move(others)});
 }
 

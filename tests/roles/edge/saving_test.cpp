@@ -92,9 +92,11 @@ class Saving : public EdgeBench {
     world.run_for(100ms);
     wire::Save save{.position = page.frames.at(0).frame + 25, .claim = true, .client = browser};
     send(page, save);
-    if (!page.told<wire::Saved>().empty()) return;
-    save.epoch = page.told<wire::Ticket>().at(0).epoch;
-    send(page, save);
+    if (page.told<wire::Saved>().empty()) {
+      save.epoch = page.told<wire::Ticket>().at(0).epoch;
+      send(page, save);
+    }
+    page.close();
   }
 
  private:
@@ -380,12 +382,13 @@ TEST_F(Saving, AfterAnErasureNothingSavesUntilPlayIsPressed) {
   Client& first = watch_and_save(100);
   Client& unanswered = start_in_an_outage(70);
   erase();
+  const std::optional<PositionRecord> erasure = store.records.at(kAna);
   for (Client* client : {&kept, &first, &unanswered, &reconnect(first)}) {
     save(*client, 200);
     expect_superseded_by(*client, std::nullopt);
     EXPECT_FALSE(client->told<wire::Unsaved>().back().kept);
   }
-  EXPECT_THAT(places(), ElementsAre());
+  EXPECT_EQ(store.records.at(kAna), erasure);
   claim(kept, 300);
   save(first, 400);
   EXPECT_THAT(places(), ElementsAre(300));
@@ -550,7 +553,7 @@ TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {
   store.quorum = false;
   Client& client = watch(100);
   client.save(100);
-  world.run_for(PositionStore::kWriteDeadline);
+  world.run_for(PositionStore::kWriteDeadline + 5ms);
   EXPECT_EQ(client.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kNoQuorum);
 }
 

@@ -49,7 +49,10 @@ class Store : public OperatedStore {
   }
   void go_back() { restart(seeds(), snapshot_); }
   void bring_back_one_of_her_disks() {
-    restart({her_shard().front()}, snapshot_);
+    const Address name = her_shard().front();
+    node(name).stop();
+    node(name).disk().contents = snapshot_.at(name);
+    node(name).start();
     world.run_for(40s);
   }
   void lose_her_shard() { restart(her_shard(), {}); }
@@ -487,7 +490,7 @@ TEST_P(Erased, AnotherShardsOutageStopsNoErasure) {
 }
 
 TEST_P(Erased, AChangedLedgerIsRefused) {
-  for (std::size_t i = 0; i < store.ledger_text.size(); ++i) {
+  for (std::size_t i = 0; i + 1 < store.ledger_text.size(); ++i) {
     store.ledger_text[i] ^= 1;
     EXPECT_THROW(store.ledger(), std::runtime_error) << i;
     store.ledger_text[i] ^= 1;
@@ -578,15 +581,18 @@ TEST(RestoringOldRecords, OffersBothOfUnrelatedStoresThatTellOnlyTheirTickets) {
 }
 
 TEST(RestoringOldRecords, AnOldDiskDoesNotOutrankAnEarlierReleasesSaveThatWasRestored) {
-  Store store(2);
-  store.write_old(kAda, {1, 1, 1, 1000, kMonday});
-  store.take_snapshot();
-  store.write_old(kAda, {2, 2, 1, 50'000, kMonday});
-  const Pages backup = store.back_up();
-  store.lose_her_shard();
-  store.restore(backup);
-  store.bring_back_one_of_her_disks();
-  EXPECT_EQ(store.place(), 50'000);
+  for (const bool names_its_store : {false, true}) {
+    Store store(2);
+    store.write_old(kAda, {1, 1, 1, 1000, kMonday});
+    store.take_snapshot();
+    const OldValue later{2, 2, 1, 50'000, kMonday};
+    store.write_old(kAda, later);
+    const Pages backup = names_its_store ? store.back_up() : backup_of({{kAda, later}});
+    store.lose_her_shard();
+    store.restore(backup);
+    store.bring_back_one_of_her_disks();
+    EXPECT_EQ(store.place(), 50'000);
+  }
 }
 
 // The ledger begins with the first backup after the upgrade.

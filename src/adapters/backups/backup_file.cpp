@@ -1,4 +1,4 @@
-#include "roles/store/backup_file.h"
+#include "adapters/backups/backup_file.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
 constexpr std::string_view kVersion = "3\n";  // 1 and 2 differ only in their values.
+constexpr std::uint64_t kFirstSeed = 3;       // It was 0 in those.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {
@@ -42,7 +43,7 @@ void require(bool done, std::string_view action) {
 
 }  // namespace
 
-BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)) {
+BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)), checksum_(kFirstSeed) {
   if (path_ != kStandardStream) {
     partial_path_ =
         fmt::format("{}.{:08x}.partial", require_unused(path_).string(), std::random_device()());
@@ -88,7 +89,8 @@ void BackupFileWriter::finish() {
   File(fs::absolute(path_).parent_path(), O_RDONLY).sync();
 }
 
-BackupFileReader::BackupFileReader(const fs::path& path)
+BackupFileReader::BackupFileReader(const fs::path& path,
+                                   const std::function<void(std::string_view)>& preview)
     : name_(path == kStandardStream ? "standard input" : path.string()),
       file_(path == kStandardStream ? stdin : std::fopen(path.c_str(), "rbe"), std::fclose) {
   require(file_ != nullptr, "open " + name_);
@@ -97,20 +99,20 @@ BackupFileReader::BackupFileReader(const fs::path& path)
     require(copy_ != nullptr, "make a temporary file");
   }
   read_header();
-  while (const std::optional<std::string> entries = next()) summary_.add(*entries);
+  while (const std::optional<std::string> entries = next()) preview(*entries);
   if (copy_) file_ = std::move(copy_);
   require(std::fseek(file_.get(), 0, SEEK_SET) == 0, "read " + name_ + " again");
   read_header();
 }
 
 void BackupFileReader::read_header() {
-  checksum_ = 0;
   for (const char expected : kMagic) {
     if (take(1)[0] != expected) refuse("is not a backup of positions");
   }
   const std::string version = take(kVersion.size());
   if (version != kVersion && version != "1\n" && version != "2\n")
     refuse("has a format that this version cannot read");
+  checksum_ = version == kVersion ? kFirstSeed : 0;
 }
 
 std::optional<std::string> BackupFileReader::next() {
