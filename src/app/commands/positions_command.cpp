@@ -3,15 +3,17 @@
 #include <iostream>
 #include <random>
 
+#include "adapters/auth/sign_in.h"
+#include "adapters/backups/backup_file.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/store_console.h"
 #include "roles/store/backup.h"
-#include "roles/store/backup_file.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/restore.h"
+#include "roles/store/sign_in_records.h"
 #include "roles/store/student_data.h"
 
 namespace convoy::store {
@@ -95,9 +97,14 @@ std::string show_position(Console& console, const PositionKey& key) {
   return console.run();
 }
 
-std::string export_student(Console& console, const Student& student) {
-  const StudentData job(console.session(), StudentData::Action::kExport, student.stored_id,
-                        student.options);
+std::string export_student(Console& console, Student student) {
+  std::optional<StudentData> job;
+  share_sign_outs(console.session(), {}, [&](Time /*now*/, const SignInRecords::SignOuts& all) {
+    const auto own = all.find(auth::name_of_student(without_prefix(student.stored_id)));
+    if (own != all.end()) student.options.signed_out = own->second;
+    job.emplace(console.session(), StudentData::Action::kExport, student.stored_id,
+                student.options);
+  });
   return console.run();
 }
 
@@ -154,9 +161,9 @@ std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
 
 std::string restore(Console& console, const Config& config, const std::string& path,
                     const std::string& issuer, const LedgerOptions& options) {
+  BackupSummary summary;
+  BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
   Ledger ledger = open_ledger(options.path);
-  BackupFileReader file(path);
-  BackupSummary summary = file.summary();
   if (!summary.first_issuer) {
     summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
   } else if (!issuer.empty()) {
