@@ -9,6 +9,6 @@ An independent tester (a model) found it. Of 20 s, 4 or 12 were stored, with exi
 
 **Fix.** A file that ends before its list of packets is stated to end counts as damaged, which gives a warning. The list's size is used and not the whole file's, so that a cut in the index, which loses nothing, gives none. A file that was written to a pipe states no size.
 
-**Left.** It is [not refused](cut-wmv-ingested-silently.md).
+**Since 0.5.0** it is refused.
 
-**Test.** `IngestTest.AnAviFileThatIsCutBetweenTwoChunksDrawsAWarning`, which failed without the fix.
+**Test.** `IngestTest.AnAviFileThatIsCutBetweenTwoChunksIsRefused`.

@@ -1,6 +1,6 @@
 # An unfinished copy of a WMV or WMA file became a short lecture
 
-**State:** fixed for WMV and WMA
+**State:** fixed
 **Cost:** none
 
 An independent tester (a model) found it. Of 20 s, 6 were stored, with exit 0 and no warning. 3915fcf does so too.
@@ -11,4 +11,4 @@ An independent tester (a model) found it. Of 20 s, 6 were stored, with exit 0 an
 
 **Test.** `IngestTest.RefusesTruncatedFiles` failed without the fix, for both kinds.
 
-**Left.** Cut AVI, WAV, W64 and CAF files are kept with a warning, and not refused: `KnownBugOfARecording.AnUnfinishedCopyOfAnAviOrWavFileIsOnlyWarnedOf`. No fix was tried. A recorder that dies can leave a made-up size in such a header, and its file must be kept.
+**Since 0.5.0** cut AVI, WAV, W64 and CAF files are refused too, by [one walk of its parts](../ingest-framing.md). `IngestTest.AFileThatIsALittleShorterThanItSaysIsRefused` tests it.

@@ -12,3 +12,5 @@ An independent tester (a model) found it, in trying an earlier fix. At two pictu
 **What failed.** Before that, I let a first repeat that is no key frame count for nothing. This script passed, and joined slides were halved in silence again. A refusal loses nothing, so that was undone.
 
 **Tests.** `AwkwardRecordingTest.SlowPicturesWithHiddenFramesAreOneTake` and `Timeline.HiddenFramesAmongLongPicturesAreNoSecondTake`. Both failed without the fix.
+
+**Since 0.5.0** [decoded pictures are counted](../ingest-framing.md), so VP8 needs no exception. `AwkwardRecordingTest.PicturesThatShareATimeAreABurstOrAreReported` replaces the tests of `Timeline`.

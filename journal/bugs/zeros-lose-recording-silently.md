@@ -1,6 +1,6 @@
 # Zeros from an unfinished copy lost part of a recording with no warning
 
-**State:** partly fixed
+**State:** fixed
 **Cost:** A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy.
 
 An independent tester (a model) found it, after [a narrower fix](zero-padded-avi-loses-end.md). Of 20 s, 8 to 14 were stored: from an AVI with zeros in its middle, an AVI of sound alone, and a fragmented MP4.
@@ -9,6 +9,6 @@ An independent tester (a model) found it, after [a narrower fix](zero-padded-avi
 
 **Fix.** Ingest walks the file's parts by their sizes (framing.cpp). In an AVI file, 4 KB of zeros where a chunk should begin count as damage. In a fragmented MP4 file, zeros where a part should begin mark the end of what is read, and the usual warning of unread bytes applies. Searching for zeros anywhere would not do, as silence and black are zeros too.
 
-**Left.** Smaller stretches cannot be told from padding: under 4 KB in an AVI file, and under 5% or 8 KB at the end of a fragmented MP4 file. Zeros within one chunk of uncompressed sound are silence to any reader.
+**Test.** `IngestTest.ZerosInPlaceOfAnAviFilesChunksDrawAWarning` and `ZerosInPlaceOfAnMp4FilesFragmentsDrawAWarning` failed without the fix.
 
-**Test.** `IngestTest.ZerosInPlaceOfAnAviFilesChunksDrawAWarning` and `ZerosInPlaceOfAnMp4FilesFragmentsDrawAWarning` failed without the fix. `KnownBugOfARecording.AFewZerosInPlaceOfTheLastFragmentGoUnnoticed` shows what is left.
+**Since 0.5.0** [one walk of its parts](../ingest-framing.md) needs none of those sizes. `IngestTest.AFewZerosInPlaceOfTheLastFragmentDrawAWarning` tests it.

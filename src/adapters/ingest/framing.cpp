@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <map>
 #include <optional>
@@ -151,6 +152,27 @@ class Walk {
     return length;
   }
 
+  Length mpeg() {
+    const std::uint64_t code = big(3, 1);
+    if (!is(0, "\0\0\1"sv) || code < 0xB9) return 0;
+    if (code == 0xB9) return 4;  // A take's end.
+    if (code == 0xBA)
+      return big(4, 1) < 0x40 ? 12 : 14 + big(13, 1) % 8;  // MPEG-1's pack, or MPEG-2's.
+    return 6 + big(4, 2);
+  }
+
+  Length ac3() {
+    constexpr std::array<Length, 19> kKbitS{32,  40,  48,  56,  64,  80,  96,  112, 128, 160,
+                                            192, 224, 256, 320, 384, 448, 512, 576, 640};
+    constexpr std::array<Length, 3> kRates{48'000, 44'100, 32'000};
+    const std::uint64_t rate = big(4, 1) / 64;
+    const std::uint64_t code = big(4, 1) % 64;
+    if (!is(0, "\x0B\x77")) return 0;
+    if (big(5, 1) / 8 > 10) return 2 * (big(2, 2) % 2048 + 1);  // The enhanced form states it.
+    if (rate >= kRates.size() || code / 2 >= kKbitS.size()) return 0;
+    return 2 * (kKbitS.at(code / 2) * 96'000 / kRates.at(rate) + (rate == 1 ? code % 2 : 0));
+  }
+
  private:
   static Length even(Length length) { return length + length % 2; }
 
@@ -221,10 +243,13 @@ Framing read_framing(const fs::path& file, const std::string& format, std::uint6
   if (steps.contains(name)) return Walk(file).run(steps.at(name));
   // FFmpeg itself complains of zeros there.
   if (name == "matroska") return {.stated_bytes = stated_matroska_bytes(file)};
+  // FFmpeg finds its way back into these after any flaw, so the end of a walk tells nothing.
   const auto made_of = [size = fs::file_size(file)](std::uint64_t unit) {
     return size % unit == 0;
   };
-  const bool torn = (name == "mpegts" && !made_of(188) && !made_of(192) && !made_of(204)) ||
+  const bool torn = (name == "mpeg" && Walk(file).run(&Walk::mpeg).torn) ||
+                    (name.ends_with("ac3") && Walk(file).run(&Walk::ac3).torn) ||
+                    (name == "mpegts" && !made_of(188) && !made_of(192) && !made_of(204)) ||
                     (name == "dv" && !made_of(120'000) && !made_of(144'000));
   return {.torn = torn, .zeros = has_block_of_zeros(file, first_packet)};
 }

@@ -114,7 +114,8 @@ TEST_F(IngestTest, AFileThatIsALittleShorterThanItSaysIsRefused) {
 
 TEST_F(IngestTest, ACutWithinAPacketOfAFileThatStatesNoLengthIsDamage) {
   for (const auto& [name, options] :
-       {std::pair("a.ts", ""), std::pair("a.ogv", ""), std::pair("a.dv", "-t 0.2 -target pal-dv "),
+       {std::pair("a.ts", ""), std::pair("a.ogv", ""), std::pair("a.mpg", ""),
+        std::pair("a.vob", ""), std::pair("a.ac3", ""), std::pair("a.dv", "-t 0.2 -target pal-dv "),
         std::pair("a.flv", "-seekable 0 -flvflags no_duration_filesize "),
         std::pair("a.mxf", "-r 25 -ar 48000 -seekable 0 ")}) {
     const fs::path file = ordinary(name, options);
