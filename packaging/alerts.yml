@@ -19,13 +19,14 @@ groups:
         # A dead replica reports nothing, so its shard is remembered for a day.
         expr: >-
           absent(convoy_serving == 1)
-          or count_values("shard", convoy_shard and convoy_serving == 1) < 2
+          or count_values("shard", convoy_shard > 0 and convoy_serving == 1) < 2
+          or count_values("shard", convoy_shard and convoy_serving == 1 and convoy_voters == 5) < 3
           or (count_values("shard", last_over_time(convoy_shard[1d]) > 0)
               unless count_values("shard", convoy_shard and convoy_serving == 1))
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Fewer than two replicas of a shard serve, so places are not saved. Start them.
+          summary: No majority of a shard's replicas serves, so places are not saved. Start them.
       - alert: ConvoyPositionsUnsaved
         expr: rate(convoy_unsaved_total[2m]) > 0
         for: 2m

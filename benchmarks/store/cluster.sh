@@ -37,21 +37,23 @@ await_serving() {
   done
 }
 
-# Shard n has the nodes 3n, 3n + 1 and 3n + 2.
+# start_store SHARDS [REPLICAS]: the first shard has the first nodes, and so on.
 start_store() {
-  local shards=$1 node
+  local shards=$1 replicas=${2:-3} node
   {
     # No director runs, and the store needs none.
     printf '[cluster]\ndirectors = ["%s"]\n' "$(address 99)"
     printf '[keys]\nfolder = "keys"\n[store]\nshards = [\n'
-    for ((node = 0; node < 3 * shards; node += 3)); do
-      echo "[\"$(address $node)\", \"$(address $((node + 1)))\", \"$(address $((node + 2)))\"],"
+    for ((node = 0; node < replicas * shards; node++)); do
+      if ((node % replicas == 0)); then printf '['; fi
+      printf '"%s",' "$(address $node)"
+      if ((node % replicas == replicas - 1)); then echo '],'; fi
     done
     echo ']'
   } >"$CONVOY_CONFIG"
   "$build/convoy" keys create >/dev/null
-  for ((node = 0; node < 3 * shards; node++)); do start_node $node; done
-  for ((node = 0; node < 3 * shards; node++)); do await_serving $node; done
+  for ((node = 0; node < replicas * shards; node++)); do start_node $node; done
+  for ((node = 0; node < replicas * shards; node++)); do await_serving $node; done
 }
 
 load() { "$build/store_load" "$@" --ledger "$folder/ledger"; }

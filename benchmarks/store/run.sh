@@ -20,7 +20,7 @@ fill_and_settle() {
 
 # Each viewer saves every 5 s, and each edge is a client. LOADS lists VIEWERS:EDGES.
 writes() {
-  start_store "${SHARDS:-1}"
+  start_store "${SHARDS:-1}" "${REPLICAS:-5}"
   fill_and_settle
   local each run seconds=${SECONDS_EACH:-20}
   for each in ${LOADS:-90000:32 300000:100}; do

@@ -1,6 +1,6 @@
 # With one replica dead, a second that restarts never serves
 
-**State:** open
+**State:** mended by [five replicas](../five-replicas.md). It stays a limit of three
 **Cost:** availability
 
 Known from the manual. C is dead and B restarts, so the shard saves nothing until C returns or is replaced with `--accept-loss`.
@@ -32,4 +32,4 @@ So no rule mends this for a crash, and keeps 1 and 2.
 
 The last two are new protocols for part of the cases. The last was built and taken out again, as [it lost acknowledged saves](stale-heir-loses-saves.md).
 
-**Test.** `KnownBug.AShardWithADeadReplicaStopsWhenASecondRestarts` is expected to fail.
+**Test.** `FiveReplicas.AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOnlyThree`.

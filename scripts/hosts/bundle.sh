@@ -20,7 +20,7 @@ program=${CONVOY:-$here/../../build/convoy}
 [[ ! -e $bundle || -e $bundle/host.sh ]] || fail "$bundle exists and is not a bundle"
 
 # Prints "NAME ROLE HOST PORT INTERFACE" for each process, which also gets the port after its own.
-# A role's processes are dealt round its hosts, so a shard's three replicas land on different ones.
+# A role's processes are dealt round its hosts, so a shard's replicas land on different ones.
 # A host that is given as an IP address listens on that alone.
 list_processes() {
   awk -v port="${FIRST_PORT:-7400}" '
@@ -39,7 +39,7 @@ list_processes() {
     }
     END {
       if (failed) exit 2
-      if (total["store"] % 3) refuse("store replicas come in threes")
+      if (total["store"] % 5 && total["store"] % 3) refuse("store replicas come in fives, or else in threes")
       roles = split("etcd director store stream edge load", role)
       for (r = 1; r <= roles; r++) {
         if (!total[role[r]]) refuse("no host runs " role[r])
@@ -57,14 +57,15 @@ list_processes() {
 addresses() { awk -v role="$1" '$2 == role { printf "\"%s:%s\", ", $3, $4 }' <<<"$processes"; }
 
 write_config() {
-  local name role host port interface
+  local name role host port interface replicas
+  replicas=$(($(grep -c '^store-' <<<"$processes") % 5 ? 3 : 5))
   echo 'version = 1'
   echo 'keys.folder = "keys"'
   echo 'library.folder = "library"'
   echo "cluster.etcd = [$(addresses etcd)]"
   echo "cluster.directors = [$(addresses director)]"
   echo "cluster.edges = [$(addresses edge)]"
-  echo "store.shards = [$(addresses store | sed -E 's/("[^"]*", ){3}/[&], /g')]"
+  echo "store.shards = [$(addresses store | sed -E 's/("[^"]*", ){'"$replicas"'}/[&], /g')]"
   if [[ ${TLS:-0} == 1 ]]; then
     echo 'tls = { certificate = "keys/tls.crt", private_key = "keys/tls.key", authority = "keys/tls.crt" }'
   fi

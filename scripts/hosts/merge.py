@@ -100,7 +100,9 @@ def judge_players(
 ) -> Json:
     host_of = {p.name: p.host for p in results.processes if p.role == "stream"}
     host_of |= {f"{p.host}:{p.port}": p.host for p in results.processes if p.role == "edge"}
-    layout = verdict.Layout(host_of, results.hosts_of("store"))
+    stores = [p.host for p in results.processes if p.role == "store"]
+    size = 3 if len(stores) % 5 else 5  # As bundle.sh deals them.
+    layout = verdict.Layout(host_of, [stores[i : i + size] for i in range(0, len(stores), size)])
 
     def violations_on(host: str) -> list[Json]:
         examples = report_of(parts[host], [*faults, f"--examples={2**31}"])["examples"]

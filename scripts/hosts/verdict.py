@@ -12,7 +12,7 @@ MOST_TOUCHED = 0.05
 @dataclass(frozen=True)
 class Layout:
     host_of: dict[str, str]  # By an edge's address, or a stream server's name.
-    stores: set[str]
+    shards: list[list[str]]  # The host of each replica.
 
 
 def stalls_on_path(violation: Json, player: str, layout: Layout, probes: Probes) -> list[Stall]:
@@ -33,10 +33,11 @@ def stalls_on_path(violation: Json, player: str, layout: Layout, probes: Probes)
         found += [stall for stall in towards(servers) if stall.length > SENT_AHEAD]
     else:
         found += towards(servers)
-        # Any two replicas can answer, so one that stalls alone makes nobody wait.
+        # Any majority of a shard can answer, so fewer that stall make nobody wait.
         failed = {host for time, host in probes.failures if time <= violation["until"]}
-        if sum(host in failed or bool(towards({host})) for host in layout.stores) >= 2:
-            found += towards(layout.stores)
+        for shard in layout.shards:
+            if sum(host in failed or bool(towards({host})) for host in shard) > len(shard) // 2:
+                found += towards(set(shard))
     return sorted(found, key=lambda stall: -stall.length)
 
 

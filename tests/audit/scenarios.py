@@ -116,6 +116,7 @@ SCENARIOS = {
         check=partial(checks.were_refused, "edge_full"),
     ),
     "store": Scenario(41, scripts.store),
+    "five-replicas": Scenario(41, scripts.five_replicas, partial(reshape, spare_stores=2)),
     "store-cuts": Scenario(42, scripts.store_cuts),
     "full-disk": Scenario(35, scripts.full_disk, prepare=scripts.give_a_small_disk),
     "power": Scenario(25, power.lose_power, prepare=power.give_own_disks),

@@ -6,7 +6,7 @@ from itertools import product
 import awkward
 import machine
 import resuming
-from cluster import Cluster
+from cluster import Cluster, address_of
 from faults import CUTS, GAP, OUTAGE, fail, fail_carrier, kill, restart
 from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START, SETTLED, Row, write_trace
@@ -84,6 +84,34 @@ def store(stage: Stage) -> None:
     stage.history.end = stage.now()
     cluster.kill(*cluster.nodes)
     stage.note("every process killed")
+
+
+def five_replicas(stage: Stage) -> None:
+    """Five outlast all of this, so the judge is told of no span without a quorum."""
+    cluster = stage.cluster
+    stage.at(14)
+    cluster.operate("positions", "grow", *(address_of(f"store-{n}") for n in (1, 4, 5)))
+    stage.note("the shard has five replicas")
+    stage.at(18)
+    cluster.kill("store-1")
+    cluster.reap("store-1")
+    old_disk = cluster.copy_disk("store-1")
+    cluster.kill("store-2")
+    restart(stage, 22, "store-2")
+    cluster.await_ready("store-2")
+    stage.note("store-2 has restarted while store-1 is dead")
+    restart(stage, 24, "store-1")
+    cluster.await_ready("store-1")
+    stage.at(28)
+    cluster.kill("store-1", "store-3")
+    cluster.swap_disk("store-1", old_disk)
+    cluster.swap_disk("store-3", None)
+    restart(stage, 30, "store-1", "store-3")
+    cluster.await_ready("store-1", "store-3")
+    stage.note("an old disk and an empty one have caught up together")
+    # Now every answer needs both of them.
+    cluster.kill("store-2", "store-4")
+    restart(stage, 37, "store-2", "store-4")
 
 
 def store_cuts(stage: Stage) -> None:

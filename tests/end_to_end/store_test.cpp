@@ -12,7 +12,7 @@ namespace {
 class StoreCommands : public ClusterTest {
  protected:
   StoreCommands() {
-    start();
+    start({.replicas = 3});
     save(positions_);
   }
 
@@ -124,6 +124,15 @@ TEST_F(StoreCommands, AnotherIssuersStudentsInheritNoPlaceAndTheFirstOnesKeepThe
   operate({"positions", "erase", "student1", "--issuer", "https://moved.example.edu"});
   EXPECT_EQ(resume({{"student1", 0}}), (Positions{{"student1", 0}}));
   serve("https://moved.example.edu", "none");
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
+TEST_F(StoreCommands, ThreeReplicasGrowToFiveUnderLoadAndThenOutlastTwoLostDisks) {
+  under_load([&] {
+    const Address member = cluster_.probe().address_of("store-1");
+    operate({"positions", "grow", member, start_spare(), start_spare()});
+    for (const char* name : {"store-1", "store-2"}) destroy(name);
+  });
   EXPECT_EQ(resume(positions_), positions_);
 }
 

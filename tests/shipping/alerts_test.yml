@@ -24,6 +24,15 @@ tests:
       - {series: 'convoy_shard{node="d"}', values: 2x20 stale}
       - {series: 'convoy_shard{node="e"}', values: 3x60}
       - {series: 'convoy_shard{node="f"}', values: 3x60}
+      - {series: 'convoy_shard{node="g"}', values: 4x60}
+      - {series: 'convoy_voters{node="g"}', values: 5x60}
+      - {series: 'convoy_serving{node="g"}', values: 1x60}
+      - {series: 'convoy_shard{node="h"}', values: 4x60}
+      - {series: 'convoy_voters{node="h"}', values: 5x60}
+      - {series: 'convoy_serving{node="h"}', values: 1x60}
+      - {series: 'convoy_shard{node="i"}', values: 4x60}
+      - {series: 'convoy_voters{node="i"}', values: 5x60}
+      - {series: 'convoy_serving{node="i"}', values: 1x20 0x40}
       - {series: 'convoy_shard{node="spare"}', values: 0x60}
       - {series: 'convoy_serving{node="a"}', values: 1x60}
       - {series: 'convoy_serving{node="b"}', values: 1x20 0x40}
@@ -53,6 +62,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ConvoyShardWithoutQuorum", shard="1"}', value: 1}
           - {labels: '{alertname="ConvoyShardWithoutQuorum", shard="2"}', value: 1}
+          - {labels: '{alertname="ConvoyShardWithoutQuorum", shard="4"}', value: 1}
           - {labels: '{alertname="ConvoySlowFirstFrames"}', value: 1}
           - {labels: '{alertname="ConvoyCertificateExpires"}', value: 1}
           - {labels: '{alertname="ConvoyClocksDiffer"}', value: 1}

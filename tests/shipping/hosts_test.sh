@@ -9,8 +9,8 @@ cd "$root"
 
 cat >hosts <<'HOSTS'
 127.0.0.1 etcd director store load
-127.0.0.2 store stream=2 edge       # A comment.
-127.0.0.3 store stream edge load
+127.0.0.2 store=2 stream=2 edge     # A comment.
+127.0.0.3 store=2 stream edge load
 HOSTS
 # Stands in for ssh: a folder is the host's home.
 cat >local-shell <<'SHELL'

@@ -14,7 +14,7 @@ eventually() {
 property() { systemctl show --value --property "$2" "$1"; }
 restarted_often() { (($(property convoy-store@store-3 NRestarts) > 6)); }
 has_a_viewer() { convoy stats edge-1 | jq --exit-status '.viewers > 0'; }
-units=(convoy-edge@edge-1 convoy-stream@stream-1 convoy-director@director-1 convoy-store@store-{1,2,3})
+units=(convoy-edge@edge-1 convoy-stream@stream-1 convoy-director@director-1 convoy-store@store-{1..5})
 
 echo "The package starts nothing, and brings no etcd."
 dpkg --install convoy.deb >/dev/null

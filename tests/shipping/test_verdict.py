@@ -11,7 +11,7 @@ from stalls import Machine, Probes
 
 EDGES = {"e1", "e2", "e3"}
 OTHERS = {"p1", "p2", "p3", "far", "s1", "s2", "d1", "d2", "d3"}
-LAYOUT = verdict.Layout({"e1:7400": "e1", "stream-1": "s1"}, {"d1", "d2", "d3"})
+LAYOUT = verdict.Layout({"e1:7400": "e1", "stream-1": "s1"}, [["d1", "d2", "d3", "d4", "d5"]])
 START = 1_800_000_000
 
 
@@ -57,9 +57,9 @@ class Explaining(unittest.TestCase):
     def test_no_stall_explains_a_wrong_frame(self) -> None:
         self.assertFalse(explained(probes([STOPPED]), "order"))
 
-    def test_the_store_needs_two_replicas_in_trouble(self) -> None:
-        stalls = [(host, "stopped", 30, 900, "0") for host in ("d1", "d2")]
-        self.assertFalse(explained(probes(stalls[:1]), "start"))
+    def test_the_store_needs_a_majority_in_trouble(self) -> None:
+        stalls = [(host, "stopped", 30, 900, "0") for host in ("d1", "d2", "d3")]
+        self.assertFalse(explained(probes(stalls[:2]), "start"))
         self.assertTrue(explained(probes(stalls), "start"))
         self.assertFalse(explained(probes(stalls), "rate"))
 

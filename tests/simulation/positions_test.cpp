@@ -197,7 +197,8 @@ TEST_P(PlantedBug, IsCaughtByASeedThatPassesWithoutIt) {
           return problem.find("but the saved position was") != std::string::npos;
         });
   };
-  std::uint32_t seed = 0;
+  // These caught them when last recorded. Any change gives a seed another course.
+  std::uint32_t seed = GetParam() == store::Bug::kSkipCatchUp ? 79 : 29;
   while (seed < kMostSeeds &&
          (weathers_of(seed).front() != Weather::kStoreStorm || !reads_a_lost_position(seed))) {
     ++seed;

@@ -30,6 +30,7 @@ class StoreService final : public Service {
     const store::ReplicaStats stats = replica_.stats();
     condition.shard = stats.shard;
     condition.shards = stats.shards;
+    condition.voters = stats.voters;
   }
 
   // It has nothing to move, and stays only to tell the director why it goes.
@@ -48,6 +49,9 @@ class StoreService final : public Service {
     const store::ReplicaStats stats = replica_.stats();
     out.gauge("serving", replica_.ready() ? 1 : 0, "1 if the replica counts in quorums");
     out.gauge("shard", stats.shard, "The replica's shard, from 1, or 0 if it is in none");
+    out.gauge("voters", stats.voters, "How many replicas vote in that shard");
+    out.gauge("files_checked", stats.files_checked ? 1 : 0,
+              "1 if it has read all its positions since it started");
     out.gauge("layout_number", stats.layout_number, "The shard layout in force");
     out.counter("reads", stats.reads, "Positions read");
     out.counter("writes", stats.writes, "Positions written");

@@ -21,6 +21,7 @@ struct Condition {
   bool keyless = false;    // It cannot check the course platform's tokens, even for victims.
   // Whether its library has an ingested lecture. Absent if it has no library, or does not say.
   std::optional<bool> has_lectures;
+  std::uint32_t voters = 0;  // For a replica: how many its shard has.
 };
 
 }  // namespace convoy

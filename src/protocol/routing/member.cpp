@@ -288,6 +288,7 @@ void Member::send(control::ToDirector& message) {
     if (const auto has = config_.condition->has_lectures) condition.set_has_lectures(*has);
     condition.set_shard(config_.condition->shard);
     condition.set_shards(config_.condition->shards);
+    condition.set_voters(config_.condition->voters);
   }
   network_.send(link_, Encoding::kBinary, make_bytes(message.SerializeAsString()));
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kReportLifetime = 5 * control::kBeatInterval;
 constexpr std::uint32_t kMostShards = 1000;
 constexpr std::uint32_t kShardBits = 64;
-constexpr int kQuorum = 2;
+constexpr std::uint32_t kFewestVoters = 3;
 
 }  // namespace
 
@@ -67,19 +67,21 @@ std::vector<NodeName> Health::unheard_edges(Time now) const {
 
 void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) const {
   std::uint32_t shards = 0;
-  std::map<std::uint32_t, int> serving;
+  std::map<std::uint32_t, std::uint32_t> serving;
+  std::map<std::uint32_t, std::uint32_t> voters;
   std::optional<std::uint64_t> reached;  // By any edge. Absent if none reports.
   for (const auto& [name, node] : roster_.entries()) {
     const Condition* condition = condition_of(now, node);
     if (condition == nullptr) continue;
     shards = std::max(shards, std::min(condition->shards, kMostShards));
+    voters[condition->shard] = std::max(voters[condition->shard], condition->voters);
     if (serves(now, node)) ++serving[condition->shard];
     if (node.info.role == NodeRole::kEdge) reached = reached.value_or(0) | node.shards_reached;
   }
   if (shards == 0)
     troubles.emplace_back("No store replica reports a shard: places may be unsaved.");
   for (std::uint32_t shard = 1; shard <= shards; ++shard) {
-    if (serving[shard] >= kQuorum) {
+    if (serving[shard] > std::max(voters[shard], kFewestVoters) / 2) {
       if (reached && shard <= kShardBits && (*reached >> (shard - 1) & 1) == 0) {
         troubles.push_back(
             fmt::format("No edge reaches shard {}: its places are not being saved.", shard));
@@ -87,7 +89,7 @@ void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) co
       continue;
     }
     troubles.push_back(fmt::format(
-        "Shard {} has no quorum, with {} of 3 replicas serving: its places are not being saved.",
+        "Shard {} has no quorum, with {} of its replicas serving: its places are not being saved.",
         shard, serving[shard]));
   }
 }

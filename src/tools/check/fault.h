@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
 #include "base/core/types.h"
@@ -18,6 +20,16 @@ struct Fault {
   Duration until = Duration::max();  // When it came back.
   // Nobody noted its end, so a student's save that is acknowledged after it ends it for them.
   bool open_ended = false;
+  // For a replica: the addresses of its shard, as `store.shards` has them. Empty if it is in none.
+  std::vector<Address> shard;
 };
+
+inline std::vector<Address> shard_of(const Address& replica,
+                                     const std::vector<std::vector<Address>>& shards) {
+  for (const std::vector<Address>& shard : shards) {
+    if (std::ranges::count(shard, replica) > 0) return shard;
+  }
+  return {};
+}
 
 }  // namespace convoy::check

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 namespace convoy::check {
@@ -9,8 +10,8 @@ namespace {
 
 // The harness may note a failure a little after its first effect, and on another machine's clock.
 constexpr Duration kLateNotice = 250ms;
-// A replica that returns has to catch up before it counts.
-constexpr Duration kCatchUp = 60s;
+// A replica that returns has to be reached, and to catch up, before it counts.
+constexpr Duration kCatchUp = 5s;
 
 // A node may be given viewers for a moment after it fails, as nobody knows yet.
 bool hits(const Fault& fault, const Service& service) {
@@ -33,20 +34,39 @@ std::optional<Duration> latest_failure(std::span<const Fault> faults,
   return latest;
 }
 
-// Two replicas must be down, and one of them since the student's own shard last showed a quorum.
+// A replica can catch up only while a majority of its shard runs beside it.
+Duration able_to_catch_up(const Fault& returning, std::span<const Fault> faults) {
+  for (Duration time = returning.until;;) {
+    std::set<std::string> down;
+    Duration next_return = Duration::max();
+    for (const Fault& fault : faults) {
+      if (fault.shard != returning.shard || fault.node == returning.node) continue;
+      if (fault.at - kCatchUp > time || fault.until <= time) continue;
+      down.insert(fault.node);
+      next_return = std::min(next_return, fault.until);
+    }
+    if (down.empty() || down.size() < returning.shard.size() / 2) return time;
+    time = next_return;
+  }
+}
+
+// A majority of one shard must be out, and one of them since the student's last sign of a quorum.
 bool store_may_lack_quorum(std::span<const Fault> faults, const Violation& violation, Duration from,
                            Duration to) {
   const Duration shown =
       violation.last_quorum <= violation.time ? violation.last_quorum : Duration{};
-  std::set<std::pair<std::string, Address>> down;
-  bool since_shown = false;
+  std::map<std::vector<Address>, std::set<std::string>> out;
+  std::set<std::vector<Address>> since_shown;
   for (const Fault& fault : faults) {
-    if (fault.role == "store" && fault.at - kLateNotice <= to && fault.until >= from - kCatchUp) {
-      down.emplace(fault.node, fault.address);
-      since_shown = since_shown || !fault.open_ended || fault.at + kRecoveryLimit >= shown;
+    if (fault.shard.empty() || fault.at - kLateNotice > to ||
+        able_to_catch_up(fault, faults) < from - kCatchUp) {
+      continue;
     }
+    out[fault.shard].insert(fault.node);
+    if (!fault.open_ended || fault.at + kRecoveryLimit >= shown) since_shown.insert(fault.shard);
   }
-  return down.size() >= 2 && since_shown;
+  return std::ranges::any_of(
+      since_shown, [&](const auto& shard) { return out[shard].size() > shard.size() / 2; });
 }
 
 bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {

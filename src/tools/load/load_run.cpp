@@ -1,4 +1,5 @@
 #include "tools/load/load_run.h"
+#include "tools/check/fault.h"
 
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -68,7 +69,8 @@ class LoadRun final : Actor {
       check_record();
     }
     for (const auto& [name, node] : config.nodes) {
-      result_.nodes[name] = {node.role, with_defaults(node).advertise};
+      const Address address = with_defaults(node).advertise;
+      result_.nodes[name] = {node.role, address, check::shard_of(address, config.store.shards)};
     }
   }
 

@@ -72,7 +72,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, students, connections, handovers_of
 
 namespace convoy::load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address, shard)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, reads, actions, worst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerCounts, servers, servers_heard, streams,
                                    top_lecture_streams, peak_streams, payload_bytes, message_bytes)

@@ -25,6 +25,7 @@ struct ServerCounts {
 struct KnownNode {
   std::string role;
   Address address;
+  std::vector<Address> shard;  // As in check::Fault.
 };
 
 // Everything that one run, or some parts of it, recorded. Nothing in it is judged yet.

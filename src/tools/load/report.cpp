@@ -322,6 +322,7 @@ check::Fault parse_fault(const std::string& text, const Measurement& run) {
   if (const auto known = run.nodes.find(fault.node); known != run.nodes.end()) {
     fault.role = known->second.role;
     fault.address = known->second.address;
+    fault.shard = known->second.shard;
   }
   return fault;
 }

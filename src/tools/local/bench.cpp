@@ -61,12 +61,14 @@ check::Fault inject(LocalCluster& cluster, const PlannedFault& plan, Time start)
   const auto [name, when] =
       cluster.inject_busiest(plan.role, plan.kind == "kill" ? SIGKILL : SIGSTOP);
   spdlog::info("{} {} at {:.2f} s", plan.kind, name, to_seconds(when - start));
-  return {.kind = plan.kind,
-          .role = plan.role,
-          .node = name,
-          .address = cluster.probe().address_of(name),
-          .at = when - start,
-          .open_ended = true};
+  return {
+      .kind = plan.kind,
+      .role = plan.role,
+      .node = name,
+      .address = cluster.probe().address_of(name),
+      .at = when - start,
+      .open_ended = true,
+      .shard = check::shard_of(cluster.probe().address_of(name), cluster.config().store.shards)};
 }
 
 // Returns when the replay is over, with the faults as they happened.

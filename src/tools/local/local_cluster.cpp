@@ -74,7 +74,7 @@ void LocalCluster::grow_to(const ClusterShape& shape) {
     }
   }
   if (config_.store.shards.empty()) {
-    config_.store.shards.resize(shape.shards, std::vector<Address>(3));
+    config_.store.shards.resize(shape.shards, std::vector<Address>(shape.replicas));
     for (std::vector<Address>& shard : config_.store.shards) {
       for (Address& replica : shard) replica = probe_.address_of(add_node("store"));
     }

@@ -28,7 +28,7 @@ class LocalCluster {
   Config& config() { return config_; }
   // With the self-signed certificate. An operator's own certificate stays in use.
   void use_tls(bool on);
-  // Adds nodes to the config until it has at least this shape. Shards and etcd's members are
+  // Adds nodes to the config until it has at least this shape. The store and etcd's members are
   // fixed the first time.
   void grow_to(const ClusterShape& shape);
   std::string add_node(const std::string& role);

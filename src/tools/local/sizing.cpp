@@ -71,7 +71,7 @@ Sizing size_cluster(const Demand& demand, std::size_t cores) {
   shape.stream_servers = demand.stream_servers.value_or(std::min<std::size_t>(
       servers + count_faults(demand, "stream"), demand.total_slots.value_or(UINT32_MAX)));
   shape.shards = std::max<std::size_t>(1, divide_up(demand.viewers, kViewersPerShard));
-  survivors(demand, "store", shape.shards * 3);
+  survivors(demand, "store", shape.shards * shape.replicas);
   shape.directors = 1 + count_faults(demand, "director");
   shape.etcd_members = 1 + 2 * count_faults(demand, "etcd");
 

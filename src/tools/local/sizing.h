@@ -13,6 +13,7 @@ struct ClusterShape {
   std::size_t edges = 2;
   std::size_t stream_servers = 3;
   std::size_t shards = 1;
+  std::size_t replicas = 5;  // In each shard.
   std::size_t directors = 1;
   std::size_t etcd_members = 1;
 };

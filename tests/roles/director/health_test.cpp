@@ -111,6 +111,13 @@ TEST_F(ClusterHealth, AReplicaThatCatchesUpIsNoPartOfAQuorum) {
   EXPECT_THAT(after(1s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 1"));
 }
 
+TEST_F(ClusterHealth, TwoReplicasOfFiveAreNoQuorum) {
+  for (const char* name : {"r3", "r4", "r5"}) plane.node(name).condition.voters = 5;
+  EXPECT_THAT(after(2s, "troubles"), IsEmpty());
+  plane.kill("r4");
+  EXPECT_THAT(after(3s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 2"));
+}
+
 TEST_F(ClusterHealth, AShardThatNoEdgeReachesIsTrouble) {
   plane.node("e0").shards_reached = plane.node("e1").shards_reached = 0b01;
   EXPECT_THAT(after(3s, "troubles"), ElementsAre(HasSubstr("No edge reaches shard 2")));

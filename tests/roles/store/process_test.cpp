@@ -18,7 +18,8 @@ using ::testing::HasSubstr;
 class StoreProcesses : public ::testing::Test {
  protected:
   void SetUp() override {
-    cluster.grow_to({.edges = 0, .stream_servers = 0, .shards = 1, .etcd_members = 0});
+    cluster.grow_to(
+        {.edges = 0, .stream_servers = 0, .shards = 1, .replicas = 3, .etcd_members = 0});
     cluster.config().nodes.erase("director-1");  // The store needs none.
     cluster.start_all();
     ASSERT_THAT(load("fill"), HasSubstr("\"writes\":5000"));

@@ -112,6 +112,21 @@ TEST(Replication, ATrickleOfWritesIsGatheredAndAReadIsNot) {
   EXPECT_LE(cluster.world.now() - start, 5ms);
 }
 
+// As an edge with 3,000 viewers saves.
+TEST(Replication, MoreShardsEachGetFewerBatches) {
+  for (const auto& [shards, batches] : {std::pair(1, 100), {4, 80}, {16, 33}}) {
+    StoreCluster cluster(shards);
+    cluster.read(key(0));
+    for (std::size_t i = 0; i < 600; ++i) {
+      cluster.client_host.post(i * 1000ms / 600, [&, i](Time now) {
+        cluster.client.write(now, key(i), record(1), [](Time, const auto&) {});
+      });
+    }
+    cluster.world.run_for(1020ms);
+    EXPECT_NEAR(cluster.client.stats().batches / shards, batches, 5);
+  }
+}
+
 void expect_no_pause(Duration sync) {
   const std::vector<std::function<void(SimulatedStoreNode&)>> faults{
       [](auto& node) { node.stop(); }, [](auto& node) { node.host().freeze(); },

@@ -24,9 +24,9 @@ Cluster::Cluster(World& world, const Shape& shape)
     : setting_{world, shape, KeyedLibrary(shape), SimulatedEtcd(world),
                names("director", 0, kDirectors)} {
   for (int shard = 0; shard < shape.shards; ++shard) {
-    setting_.shards.push_back(names("store", shard * 3, 3));
+    setting_.shards.push_back(names("store", shard * shape.replicas, shape.replicas));
   }
-  for (const Address& name : names("store", 0, shape.shards * 3)) {
+  for (const Address& name : names("store", 0, shape.shards * shape.replicas)) {
     replicas.emplace_back(setting_, name);
   }
   for (const Address& name : setting_.directors) directors.emplace_back(setting_, name).start();
@@ -60,6 +60,7 @@ void Cluster::blame(Node& node, const std::string& kind) {
   troubled_.insert(node.name());
   faults_.push_back(
       {kind, std::string(role_name(node.role())), node.name(), node.name(), elapsed()});
+  faults_.back().shard = check::shard_of(node.name(), setting_.shards);
 }
 
 void Cluster::kill(Node& node) {

@@ -22,7 +22,7 @@ class Cluster {
 
   std::deque<EdgeNode> edges;
   std::deque<StreamNode> stream_servers;
-  std::deque<StoreNode> replicas;  // Three in a row make a shard.
+  std::deque<StoreNode> replicas;  // Shard after shard.
   std::deque<DirectorNode> directors;
 
   void kill(Node& node);

@@ -78,10 +78,11 @@ Node* Nemesis::spare(std::deque<Role>& role) {
 StoreNode* Nemesis::spare_replica() {
   StoreNode& replica = any(cluster_.replicas);
   if (cluster_.troubled(replica)) return nullptr;
-  const bool all_sound = std::ranges::all_of(cluster_.replicas, [this](const StoreNode& other) {
-    return !cluster_.troubled(other) && other.ready();
+  const auto unsound = std::ranges::count_if(cluster_.replicas, [this](const StoreNode& other) {
+    return cluster_.troubled(other) || !other.ready();
   });
-  return all_sound || weather_ != Weather::kRough ? &replica : nullptr;
+  return unsound < cluster_.shape().replicas / 2 || weather_ != Weather::kRough ? &replica
+                                                                                : nullptr;
 }
 
 void Nemesis::strike() {
@@ -165,8 +166,9 @@ void Nemesis::strike_replica() {
       cluster_.repair(*replica);
     });
   }
-  // The store promises nothing if two replicas lose their disks at once.
-  if (choice > 2 || !lost_disks_.empty()) return strike_node(*replica);
+  // Three replicas outlast one lost disk. Five outlast two, if the second is known to be lost.
+  const bool too_many = std::ssize(lost_disks_) >= cluster_.shape().replicas / 2;
+  if (choice > 2 || too_many || (choice == 1 && !lost_disks_.empty())) return strike_node(*replica);
   note(fmt::format("give {} an {} disk", replica->name(), choice == 1 ? "old" : "empty"));
   cluster_.kill(*replica);
   replica->disk().contents = choice == 1 ? old_disks_[replica->name()] : SimulatedDisk::Contents{};

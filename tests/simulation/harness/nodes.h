@@ -22,6 +22,7 @@ struct Shape {
   std::uint32_t slots = 100;  // Of each server.
   double reserve_nodes = 1;
   int shards = 1;
+  int replicas = 3;  // In each shard. Most random runs have five.
   Frame lecture_frames = kSyntheticFrames;
   std::size_t frame_bytes = 16;
   Frame key_interval = 1;

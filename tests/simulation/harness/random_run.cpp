@@ -28,6 +28,7 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.edges = any_of(random, {2, 3, 4, 5});
   shape.stream_servers = any_of(random, {2, 3, 4, 6});
   shape.shards = any_of(random, {1, 1, 2});
+  shape.replicas = any_of(random, {5, 5, 5, 3});
   shape.lecture_frames = any_of<Frame>(random, {1000, 5000, kSyntheticFrames});
   shape.key_interval = any_of<Frame>(random, {1, 1, 50});
   shape.edge.planner.max_lead = any_of(random, {shape.edge.planner.max_lead, 0us, 200000us});

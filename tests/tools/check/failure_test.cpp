@@ -21,8 +21,9 @@ class Failure : public ScriptedViewer {
 
   Fault server{.kind = "kill", .role = "stream", .node = "stream-1"};
   Fault edge{.kind = "freeze", .role = "edge", .node = "edge-1", .address = "edge:1"};
-  const Fault replica{.kind = "kill", .role = "store", .node = "store-1"};
-  const Fault second_replica{.kind = "kill", .role = "store", .node = "store-2"};
+  const std::vector<Address> shard{"a", "b", "c"};
+  const Fault replica{.kind = "kill", .role = "store", .node = "store-1", .shard = shard};
+  const Fault second_replica{.kind = "kill", .role = "store", .node = "store-2", .shard = shard};
 };
 
 TEST_F(Failure, OfTheServingNodeBreaksTheRun) {

@@ -146,19 +146,47 @@ TEST_F(WaitingForAStream, NobodyElseMaySaveAheadOfTheScreen) {
   EXPECT_THAT(save_ahead(false), Contains(broke("resume", "without a save")));
 }
 
-TEST_F(Resume, OnlyTheLossOfTwoReplicasExcusesAMissingAcknowledgement) {
+// Of a shard that has a replica for each letter.
+Fault replica_down(char letter, std::string_view letters, Duration at = {},
+                   Duration until = Duration::max()) {
+  Fault fault{.role = "store", .node = {letter}, .at = at, .until = until};
+  for (const char each : letters) fault.shard.push_back({each});
+  return fault;
+}
+
+TEST_F(Resume, OnlyTheLossOfAMajorityOfOneShardExcusesAMissingAcknowledgement) {
   acknowledges = false;
   play(0);
   flow(6s);
-  const Fault first{.role = "store", .node = "store-1"};
-  EXPECT_THAT(violations({first}), ElementsAre(broke("resume", "not acknowledged in 5 s")));
-  EXPECT_THAT(violations({first, {.role = "store", .node = "store-2"}}), IsEmpty());
+  const auto late = ElementsAre(broke("resume", "not acknowledged in 5 s"));
+  EXPECT_THAT(violations({replica_down('a', "abc")}), late);
+  EXPECT_THAT(violations({replica_down('a', "abc"), replica_down('b', "abc")}), IsEmpty());
+  EXPECT_THAT(violations({replica_down('a', "abc"), replica_down('x', "xyz")}), late);
+  std::vector<Fault> of_five{replica_down('a', "abcde"), replica_down('b', "abcde")};
+  EXPECT_THAT(violations(of_five), late);
+  of_five.push_back(replica_down('c', "abcde"));
+  EXPECT_THAT(violations(of_five), IsEmpty());
+}
+
+TEST_F(Resume, AReplicaThatIsBackExcusesNothingUnlessItCannotCatchUp) {
+  play(0);
+  flow(20s);
+  acknowledges = false;
+  flow(12s);
+  const auto late = ::testing::Contains(broke("resume", "not acknowledged in 5 s"));
+  const Fault restarted = replica_down('a', "abcde", 1s, 2s);
+  const auto others_die = [&](Duration at) {
+    return violations({restarted, replica_down('b', "abcde"), replica_down('c', "abcde", at)});
+  };
+  EXPECT_THAT(others_die(15s), late);
+  EXPECT_THAT(others_die(0s), IsEmpty());
 }
 
 TEST_F(Resume, FaultsOfReplicasExcuseNothingOnceALaterSaveIsAcknowledged) {
   const auto both = [](Duration at) {
-    return std::vector<Fault>{{.role = "store", .node = "store-1", .open_ended = true},
-                              {.role = "store", .node = "store-2", .at = at, .open_ended = true}};
+    std::vector<Fault> faults{replica_down('a', "abc"), replica_down('b', "abc", at)};
+    for (Fault& fault : faults) fault.open_ended = true;
+    return faults;
   };
   play(0);
   flow(20s);

@@ -90,6 +90,7 @@ test("a phone shows the lecture's streams, and then each failure at the top", as
   const troubles = page.getByRole("alert");
   await cluster.kill("store-1");
   await cluster.kill("store-2", "SIGSTOP");
+  await cluster.kill("store-3");
   await troubles.getByText("Shard 1 has no quorum").waitFor();
   await cluster.kill("edge-1", "SIGSTOP");
   await cluster.kill("edge-2");

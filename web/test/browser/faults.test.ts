@@ -7,7 +7,7 @@ import { Cluster } from "./cluster.js";
 import { launchBrowser, shareStream, Viewer } from "./viewer.js";
 
 const START = 1500;
-const TWO_REPLICAS = ["store-1", "store-2"];
+const MOST_REPLICAS = ["store-1", "store-2", "store-3"];
 
 let cluster: Cluster;
 let browser: Browser;
@@ -50,7 +50,7 @@ async function signalAll(nodes: string[], signal: NodeJS.Signals): Promise<void>
 }
 
 test("with no quorum a student is told, goes back at a failure, and returns with a click", async () => {
-  await signalAll(TWO_REPLICAS, "SIGSTOP");
+  await signalAll(MOST_REPLICAS, "SIGSTOP");
   await viewer.play();
   const status = viewer.page.getByRole("status");
   // On a crowded machine a stall of its own could send a playing viewer back too soon.
@@ -64,7 +64,7 @@ test("with no quorum a student is told, goes back at a failure, and returns with
   const stoodAt = await viewer.page.evaluate(
     () => painted[painted.findIndex(({ frame }) => frame === 0) - 1]!.frame + 1,
   );
-  await signalAll(TWO_REPLICAS, "SIGCONT");
+  await signalAll(MOST_REPLICAS, "SIGCONT");
   await viewer.until(() => player.diagnostics?.saved !== undefined);
   await viewer.page.getByRole("button", { name: /^Return to 1:/ }).click();
   await viewer.until((frame) => player.diagnostics!.saved! * 25 > frame, stoodAt);
