@@ -639,6 +639,7 @@ class BucketTest(unittest.TestCase):
         wait_until("advice", lambda: "convoy lectures restored" in " ".join(cluster.json("status")["troubles"]), seconds=20)
         self.assertEqual(self.status_at_the_edge(), 404)
         cluster.run("lectures", "restored")
+        self.assertEqual(cluster.json("ingest", self.folder / "a.wav")["id"], 100002)
         self.assertEqual((self.status_at_the_edge(), self.status_at_the_edge(100001)), (200, 404))
         wait_until("no trouble", lambda: not cluster.json("status")["troubles"], seconds=20)
 

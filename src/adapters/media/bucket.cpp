@@ -214,12 +214,6 @@ std::string Bucket::read(LectureId id, const std::string& file, std::uint64_t of
   return *std::move(bytes);
 }
 
-std::chrono::system_clock::time_point Bucket::written(LectureId id, const std::string& file) const {
-  const auto second = reader_.modified(file_key(id, file));
-  if (!second) throw missing(file_key(id, file));
-  return std::chrono::system_clock::from_time_t(*second + 1);
-}
-
 LectureId Bucket::claim_id() const {
   LectureId id = kFirstIngestedLecture;
   // A bucket that is being restored may lack some claims.
@@ -253,10 +247,13 @@ void Bucket::check_conditions() const {
   if (writer_.put_if(there, text, std::nullopt)) throw ignores("If-None-Match");
   if (writer_.put_if(there, text, no_objects_tag)) throw ignores("If-Match");
   // An edit would bring back a lecture that was removed meanwhile.
-  if (writer_.put_if(absent, text, no_objects_tag)) {
-    writer_.remove(absent);
-    throw ignores("If-Match where there is no object");
+  try {
+    if (!writer_.put_if(absent, text, no_objects_tag)) return;
+  } catch (const s3::Undecided&) {
+    return;  // A repeat did not write it either.
   }
+  writer_.remove(absent);
+  throw ignores("If-Match where there is no object");
 }
 
 std::string Bucket::claim_of(LectureId id) const {
@@ -426,7 +423,8 @@ void Bucket::clear_away(LectureId id) const {
   }
 }
 
-EditionNumber Bucket::begin_generation(EditionNumber known) const {
+EditionNumber Bucket::begin_generation(EditionNumber known, LectureId taken) const {
+  if (taken >= kFirstIngestedLecture) put_if(claim_key(taken), "taken", std::nullopt);
   const ChangeLog written = change_log([&](ChangeLog& log) {
     log.epoch = random_number() | 1;
     log.generation = number_after(std::max(known, log.newest().highest()));

@@ -27,13 +27,11 @@ class Bucket : public Storage {
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                    std::size_t size) const override;
-  std::chrono::system_clock::time_point written(LectureId id,
-                                                const std::string& file) const override;
   LectureId claim_id() const override;
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
-  EditionNumber begin_generation(EditionNumber known) const override;
+  EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
 
   // Copies the folder's lectures under their ids, and tells of each. Those that were copied before
   // are left as they are here, or removed. Throws at the end, naming each that it could not copy.

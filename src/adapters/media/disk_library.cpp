@@ -70,7 +70,14 @@ class DiskLibrary::State : public BlockSource {
       return;
     }
     const std::scoped_lock lock(mutex_);
-    if (lessons_.empty()) scanning_.run({}, [this] { scan(); });
+    // Harmless changes come in bulk, and can wait for the next scan.
+    const auto closes = [](const auto& entry) {
+      return entry.second.closed == entry.second.number;
+    };
+    if ((awaiting || editions.generation != 0 || std::ranges::any_of(editions.lectures, closes)) &&
+        !std::exchange(scan_asked_for_, true)) {
+      scanning_.run({}, [this] { scan(); });
+    }
     lessons_.emplace_back(editions, receipt);
   }
 
@@ -107,6 +114,7 @@ class DiskLibrary::State : public BlockSource {
   void scan() {
     std::unique_lock lock(mutex_);
     const auto lessons = std::exchange(lessons_, {});
+    scan_asked_for_ = false;
     lock.unlock();
     for (const auto& [editions, receipt] : lessons) scanner_->learn(editions);
     scan_due_ = Clock::now() + kLongestFolderScan;
@@ -144,6 +152,7 @@ class DiskLibrary::State : public BlockSource {
   const Duration rescan_;
   std::mutex mutex_;
   std::vector<std::pair<Editions, std::uint64_t>> lessons_;  // With their receipts.
+  bool scan_asked_for_ = false;
   std::atomic<Clock::time_point> scan_due_ = Clock::time_point::max();
   std::shared_ptr<const Catalogue> scanned_;
   std::optional<KeptRecordings> kept_;

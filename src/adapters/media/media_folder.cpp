@@ -120,11 +120,6 @@ std::string MediaFolder::read(LectureId id, const std::string& file, std::uint64
   return File(path_of(id) / file, O_RDONLY).read(offset, size);
 }
 
-std::chrono::system_clock::time_point MediaFolder::written(LectureId id,
-                                                           const std::string& file) const {
-  return std::chrono::file_clock::to_sys(fs::last_write_time(path_of(id) / file));
-}
-
 LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const {
   const fs::path whole = draft.path() / "whole";
   fs::create_directory(whole);
@@ -221,9 +216,13 @@ EditionNumber MediaFolder::generation() const {
   return number;
 }
 
-EditionNumber MediaFolder::begin_generation(EditionNumber known) const {
+EditionNumber MediaFolder::begin_generation(EditionNumber known, LectureId taken) const {
   if (change_mark().empty()) throw std::runtime_error(name() + " has no lectures");
   const EditLock lock(local_folder());
+  if (taken > highest_id()) {
+    fs::create_directories(local_folder() / "ids" / std::to_string(taken));
+    sync_to_disk(local_folder() / "ids");
+  }
   const EditionNumber number = number_after(std::max(known, generation()));
   const Draft draft(*this);
   write_file(draft.path() / kGenerationFile, fmt::format("{}\n", number));

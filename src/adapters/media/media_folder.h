@@ -32,13 +32,11 @@ class MediaFolder : public Storage {
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                    std::size_t size) const override;
-  std::chrono::system_clock::time_point written(LectureId id,
-                                                const std::string& file) const override;
   LectureId claim_id() const override;
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
-  EditionNumber begin_generation(EditionNumber known) const override;
+  EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
 
  private:
   EditionNumber generation() const;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -98,9 +97,6 @@ class Storage {
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;
-  // When the file came to this storage, or up to a second later.
-  virtual std::chrono::system_clock::time_point written(LectureId id,
-                                                        const std::string& file) const = 0;
 
   // An id that no lecture has ever had, and that nobody else will get.
   virtual LectureId claim_id() const = 0;
@@ -112,8 +108,8 @@ class Storage {
   virtual Lecture change(LectureId id, const Draft& draft, const Edit& edit) const = 0;
   virtual Edition remove(LectureId id) const = 0;
   // For a library that was restored: nodes drop what they knew, and take it as it is. Returns the
-  // generation, which is above `known`.
-  virtual EditionNumber begin_generation(EditionNumber known) const = 0;
+  // generation, which is above `known`. No new lecture gets an id up to `taken`.
+  virtual EditionNumber begin_generation(EditionNumber known, LectureId taken) const = 0;
 
   // A folder on this machine, for drafts and locks.
   const std::filesystem::path& local_folder() const { return local_folder_; }

@@ -102,7 +102,6 @@ struct Client::Response {
   Object object;
   std::string silence;    // Why not.
   std::time_t date = -1;  // By the store's clock, if it said.
-  std::time_t modified = -1;
   bool repeated = false;  // An earlier attempt may have been carried out, or be yet.
 
   // 409 is for a write that raced with another. The answer that completes an upload begins before
@@ -248,7 +247,6 @@ Client::Response Client::send_once(const Request& request) const {
   response.repeated = attempts > 1;
   response.object.tag = header("ETag");
   response.date = curl_getdate(header("Date"), nullptr);
-  response.modified = curl_getdate(header("Last-Modified"), nullptr);
   handles_->give_back(std::move(handle));
   return response;
 }
@@ -274,15 +272,6 @@ std::optional<std::string> Client::get(const std::string& key, std::uint64_t off
   if (response.no_such_key()) return std::nullopt;
   if (response.status == 416) return "";
   return std::move(response.expect_success().object.bytes);
-}
-
-std::optional<std::time_t> Client::modified(const std::string& key) const {
-  Response response = send({.target = key, .header = "Range: bytes=0-0"});
-  if (response.no_such_key()) return std::nullopt;
-  if (response.expect_success().modified < 0) {
-    throw Unavailable(fmt::format("the store does not say when {} was written", key));
-  }
-  return response.modified;
 }
 
 std::map<std::string, std::string> Client::list(const std::string& prefix) const {

@@ -55,8 +55,6 @@ class Client {
   // Fewer bytes, or none, where the object ends sooner.
   std::optional<std::string> get(const std::string& key, std::uint64_t offset,
                                  std::size_t size) const;
-  // When it was written, by the store's clock and rounded down. Nothing if there is no such key.
-  std::optional<std::time_t> modified(const std::string& key) const;
   // Each key's tag.
   std::map<std::string, std::string> list(const std::string& prefix) const;
 

@@ -112,8 +112,8 @@ int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
 }
 
 int begin_generation(const Storage& storage, const std::optional<Config>& cluster) {
-  const EditionNumber generation =
-      storage.begin_generation(cluster ? highest_edition_in_cluster(*cluster) : 0);
+  const Highest known = cluster ? highest_in_cluster(*cluster) : Highest();
+  const EditionNumber generation = storage.begin_generation(known.number, known.lecture);
   std::cerr << fmt::format("Began a new generation: nodes take {} as it is now.\n", storage.name());
   return !cluster || tell_edges_of_generation(*cluster, generation) ? 0 : kUnconfirmed;
 }

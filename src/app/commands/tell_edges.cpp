@@ -47,17 +47,23 @@ AdminAddresses configured_edges(const Config& config) {
 }
 
 // Repeats the order, as the director may change. Returns the edges that have not confirmed it.
-AdminAddresses give_order(const Config& config, const std::string& order) {
+std::vector<std::string> give_order(const Config& config, const std::string& order) {
   AdminClient client(config);
   for (const auto deadline = std::chrono::steady_clock::now() + kPatience;;) {
     const nlohmann::json answer = client.call("PUT", "/v1/admin/editions/" + order);
-    AdminAddresses unaware;
-    bool all_down = true;
+    std::vector<std::string> unaware;
+    AdminAddresses down;
     for (const nlohmann::json& edge : answer.at("unaware")) {
-      unaware[edge.at("name")] = edge.at("admin_address");
-      all_down = all_down && edge.at("state") == "down";
+      if (edge.at("state") == "down") {
+        down[edge.at("name")] = edge.at("admin_address");
+      } else {
+        unaware.push_back(edge.at("name"));
+      }
     }
-    if (all_down || std::chrono::steady_clock::now() >= deadline) return unaware;
+    if (unaware.empty() || std::chrono::steady_clock::now() >= deadline) {
+      std::ranges::move(running(down), std::back_inserter(unaware));
+      return unaware;
+    }
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -66,7 +72,7 @@ bool tell_edges(const Config& config, const std::string& order) {
   std::vector<std::string> unaware;
   try {
     const bool directed = has_director(config);
-    unaware = running(directed ? give_order(config, order) : configured_edges(config));
+    unaware = directed ? give_order(config, order) : running(configured_edges(config));
     if (!directed && !configured_directors(config).empty()) {
       fmt::print(stderr, "No director is running, so no edge was told.\n");
     }
@@ -94,9 +100,10 @@ bool tell_edges_of_generation(const Config& config, EditionNumber generation) {
   return tell_edges(config, fmt::format("{}/generation", generation));
 }
 
-EditionNumber highest_edition_in_cluster(const Config& config) {
-  if (!has_director(config)) return 0;
-  return AdminClient(config).call("GET", "/v1/admin/editions").at("highest");
+Highest highest_in_cluster(const Config& config) {
+  if (!has_director(config)) return {};
+  const nlohmann::json answer = AdminClient(config).call("GET", "/v1/admin/editions");
+  return {answer.at("highest"), answer.at("highest_lecture")};
 }
 
 }  // namespace convoy

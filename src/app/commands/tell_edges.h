@@ -14,7 +14,11 @@ namespace convoy {
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition);
 bool tell_edges_of_generation(const Config& config, EditionNumber generation);
 
-// 0 if no director runs.
-EditionNumber highest_edition_in_cluster(const Config& config);
+// Among the editions that the cluster keeps. 0 if no director runs.
+struct Highest {
+  EditionNumber number = 0;
+  LectureId lecture = 0;
+};
+Highest highest_in_cluster(const Config& config);
 
 }  // namespace convoy

@@ -157,6 +157,11 @@ json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
   return {{"unaware", std::move(edges)}};
 }
 
+json describe_editions(const Editions& known) {
+  return {{"highest", known.highest()},
+          {"highest_lecture", known.lectures.empty() ? 0 : known.lectures.rbegin()->first}};
+}
+
 // The order is NUMBER/generation, NUMBER/closes/LECTURE or NUMBER/removes/LECTURE.
 AdminResponse serve_edition(Leader& leader, Time now, const std::string& order) {
   const std::vector<std::string> words = absl::StrSplit(order, '/');
@@ -201,7 +206,7 @@ AdminResponse handle_admin(Director& director, Time now, std::string_view method
     return serve_edition(*leader, now, std::string(path));
   }
   if (method != "GET") return fail(405, "use GET");
-  if (path == "editions") return respond(200, {{"highest", leader->editions().known().highest()}});
+  if (path == "editions") return respond(200, describe_editions(leader->editions().known()));
   if (path == "status") return respond(200, describe_cluster(director, *leader, now));
   if (path == "history") return respond(200, describe_history(leader->monitor()));
   LectureId lecture = 0;

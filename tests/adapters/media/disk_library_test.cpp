@@ -310,11 +310,12 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_FALSE(soon(scanner)->lectures.at(ids[0])->released());
   EXPECT_EQ(scanner.scan()->lectures.size(), 1);
   EXPECT_EQ(scanner.scan()->behind, (std::set{ids[0], ids[1], later}));
-  folder.begin_generation(0);
+  folder.begin_generation(0, later);
   const auto restored = scanner.scan();
   EXPECT_TRUE(restored->lectures.at(ids[0])->released());
   EXPECT_TRUE(restored->find(ids[1]));
   EXPECT_FALSE(restored->unsure_of(later) || restored->complaint());
+  EXPECT_GT(publish(1), later);
 }
 
 TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {

@@ -58,7 +58,7 @@ TEST_F(MediaFolderTest, NumbersEachChangeAndMarksThoseThatShutSomebodyOut) {
   const LectureId id = publish(1, {.courses = {"A", "B"}, .release = 100});
   const Storage::Draft draft(folder);
   // No clock has come so far.
-  const EditionNumber generation = folder.begin_generation(EditionNumber{1} << 63);
+  const EditionNumber generation = folder.begin_generation(EditionNumber{1} << 63, 0);
   const std::vector<std::pair<Storage::Edit, bool>> edits{
       {[](Lecture& lecture) { lecture.title = "Another"; }, false},
       {[](Lecture& lecture) { lecture.release = 200; }, true},
