@@ -101,7 +101,8 @@ class OneStudent : public ::testing::Test {
   void start(Duration end) { audience = simulation.add({builder.build(), end, 0s, false, adapt}); }
   const check::Findings& findings() const { return simulation.findings(audience); }
   // What the store holds, as a continuing player on a fresh device is told.
-  Frame saved_position();
+  Frame saved_position() { return stored().place().value_or(0); }
+  PositionRecord stored();
 
   Tap dial_counter{[this](std::string&) { dials.push_back(simulation.cluster().elapsed()); }};
   std::vector<Duration> dials;
@@ -113,16 +114,17 @@ class OneStudent : public ::testing::Test {
   std::size_t audience = 0;
 };
 
-Frame OneStudent::saved_position() {
-  Frame position = 0;
+PositionRecord OneStudent::stored() {
+  PositionRecord record;
   EdgeNode& edge = cluster.edges.back();
   edge.host().post({}, [&](Time now) {
-    edge->store.read(
-        now, {"s0", 0}, now + wire::kLongestAnswer,
-        [&](Time, const PositionStore::Result& result) { position = result.place().value_or(0); });
+    edge->store.read(now, {"s0", 0}, now + wire::kLongestAnswer,
+                     [&](Time, const PositionStore::Result& result) {
+                       record = result.record.value_or(record);
+                     });
   });
   simulation.run_until(cluster.elapsed() + 1s);
-  return position;
+  return record;
 }
 
 TEST_F(OneStudent, ARefusedPlayLeavesThePositionAlone) {
@@ -179,22 +181,32 @@ TEST_F(OneStudent, SeeksToAndPastTheEndAndBackNeverStick) {
   EXPECT_EQ(saved_position(), 125);
 }
 
-TEST_F(OneStudent, TheNewerOfTwoDevicesThatBeganInOneOutageOwnsThePosition) {
+// Their retries are random, so either may be the first to claim.
+TEST_F(OneStudent, OfTwoDevicesThatBeganInOneOutageTheLaterToClaimIsFirstAndBothAreKept) {
   act(2s, Action::kPlay, 0);
   const std::size_t laptop = simulation.add({builder.build(), 30s, 0s, /*other_devices=*/true});
   TraceBuilder later(kSeed);
   later.add_cohort(1, 5s, 0, 700);
   later.add(15s, 0, Action::kStop, 0);
-  const std::size_t phone = simulation.add({later.build(), 26s});
+  const std::size_t phone = simulation.add({later.build(), 26s, 0s, /*other_devices=*/true});
   simulation.run_until(1s);
   cluster.kill(cluster.replicas[0]);
   cluster.kill(cluster.replicas[1]);
-  // The phone's tries have failed for now, so the laptop is the first to claim.
   simulation.run_until(6200ms);
   cluster.repair(cluster.replicas[0]);
   cluster.repair(cluster.replicas[1]);
+  const auto saves = [&](std::size_t device) {
+    return simulation.findings(device).acknowledgement.count;
+  };
+  while (saves(laptop) + saves(phone) == 0 && cluster.elapsed() < 10s) {
+    simulation.run_until(cluster.elapsed() + 1ms);
+  }
+  const bool phone_was_later = saves(phone) == 0;
   finish_with_no_harm_to(simulation, {laptop, phone});
-  EXPECT_EQ(saved_position(), 950);
+  const Places places = stored().shown();
+  ASSERT_EQ(places.size(), 2);
+  EXPECT_EQ(places[phone_was_later ? 0 : 1].frame, 950);
+  EXPECT_GT(places[phone_was_later ? 1 : 0].frame, 700);
 }
 
 TEST_F(OneStudent, TheNewerOfTwoDevicesOwnsThePosition) {
