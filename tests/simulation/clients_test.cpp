@@ -196,7 +196,7 @@ TEST_F(OneStudent, OfTwoDevicesThatBeganInOneOutageTheLaterToClaimIsFirstAndBoth
   cluster.repair(cluster.replicas[0]);
   cluster.repair(cluster.replicas[1]);
   const auto saves = [&](std::size_t device) {
-    return simulation.findings(device).acknowledgement.count;
+    return simulation.findings(device).acknowledgement.total;
   };
   while (saves(laptop) + saves(phone) == 0 && cluster.elapsed() < 10s) {
     simulation.run_until(cluster.elapsed() + 1ms);
