@@ -6,7 +6,7 @@ import { studentOf } from "../player/claims.js";
 const NAME = "convoy-latest";
 const NOBODY = "none";
 
-/** It tells students apart, and does not show the next one an id. */
+/** It tells students apart, and does not show the next one an id. No token stands for nobody. */
 function markOf(token: string | undefined): string {
   const student = token && studentOf(token);
   if (!student) return NOBODY;
@@ -27,7 +27,7 @@ function marksInCookies(): string[] {
 }
 
 /** Undefined if the browser keeps no word of anyone, as after it has been closed. */
-export function isLatest(token: string): boolean | undefined {
+export function isLatest(token?: string): boolean | undefined {
   const marks = marksInCookies();
   if (marks.length > 0) return marks.every((mark) => mark === markOf(token));
   try {
@@ -38,7 +38,6 @@ export function isLatest(token: string): boolean | undefined {
   }
 }
 
-/** With no token, it is nobody. */
 export function makeLatest(token?: string): void {
   try {
     // A frame that is denied the site's own cookie may still have one under its course page.

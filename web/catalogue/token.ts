@@ -9,10 +9,11 @@ const CHANNEL = "convoy.tabs";
 // A tab in the background may be slow to wake.
 const ASK_TABS_MS = 2000;
 const RETRY_MS = 1000;
+const WATCH_MS = 1000;
 
-/** Between the site's open pages. With neither field, it says that somebody has signed in. */
+/** Between the site's open pages. An answer has the token. */
 interface Word {
-  question?: string;
+  question: string;
   token?: string;
 }
 
@@ -32,7 +33,6 @@ function newestOfTab(): string | undefined {
 
 function signIn(token: string): void {
   makeLatest(token);
-  tell({});
   try {
     sessionStorage.setItem(NEWEST, token);
   } catch {
@@ -89,11 +89,15 @@ async function openLink(link: string, say: (text: string) => void): Promise<stri
   const kept = keptToken();
   if (kept && cameFrom(link, kept)) return kept;
   // Even if the link is refused, somebody else is at the browser.
-  if (!isLatest(link)) {
-    makeLatest();
-    tell({});
+  if (isLatest(link) === false) makeLatest();
+  const token = await exchange(link, say);
+  // The wait may have been long enough for the next student to come.
+  if (isLatest(token) === false && isLatest() === false) {
+    throw new Error(
+      "Somebody else has signed in meanwhile. Open the lecture again from your course page.",
+    );
   }
-  return exchange(link, say);
+  return token;
 }
 
 /** Puts this page's name into a link that may be about to open in another tab. */
@@ -119,13 +123,14 @@ function watchOver(token: string): void {
   };
   // Back may bring the page whole from the browser's cache, and it heard nothing there.
   window.addEventListener("pageshow", ({ persisted }) => persisted && !isLatest(token) && leave());
-  // A frame's channel reaches no tab.
-  document.addEventListener("visibilitychange", () => isLatest(token) === false && leave());
+  const check = (): unknown => isLatest(token) === false && !document.body.hidden && leave();
+  document.addEventListener("visibilitychange", check);
+  setInterval(check, WATCH_MS);
   if (!channel) return;
   channel.onmessage = ({ data }: MessageEvent<Word>) => {
-    const { question = "" } = data;
-    if (isLatest(token) === false) return leave();
-    if (!data.token && (question === name || cameFrom(question, token))) tell({ question, token });
+    const { question } = data;
+    if (data.token || isLatest(token) === false) return;
+    if (question === name || cameFrom(question, token)) tell({ question, token });
   };
 }
 

@@ -199,6 +199,24 @@ test("a link opens although its first answer is lost", chromiumOnly("routes"), a
   await expectStudent(page, "ada");
 });
 
+test(
+  "a link that was left waiting does not displace the next student",
+  chromiumOnly("routes"),
+  async (t) => {
+    const device = await newDevice(t);
+    const ada = await device.newPage();
+    await ada.route("**/v1/sign-in", (route) => route.fulfill({ status: 503 }));
+    await ada.goto(await linkFor("ada"));
+    await expectNobody(ada, /can’t check this link yet/);
+    const bob = await openTab(device, await linkFor("bob"));
+    await expectStudent(bob, "bob");
+    await ada.unrouteAll();
+    await expectNobody(ada, /^Somebody else has signed in/);
+    await bob.reload();
+    await expectStudent(bob, "bob");
+  },
+);
+
 test("a student who is signed out while watching is told so", async (t) => {
   const page = await openTab(await newDevice(t), await linkFor("zoe"));
   await page.locator("#start").click();
