@@ -52,3 +52,9 @@ the student at each new edge for a moment, and throughout an outage. The table o
 no restore or erasure takes from it.
 
 A token with no `iat` cannot show that it is newer than a sign-out, and is refused. Its expiry tells nothing, as lifetimes differ.
+
+## What failed
+
+- A link first cleared the cookie whenever it did not name its student, and told the other tabs. In Firefox, two tabs that opened one link together then failed to sign in.
+  It now clears only another student's name, and open pages read the cookie once a second.
+- A link that waited out an outage signed its student in over one who had come meanwhile. It now gives way.
