@@ -47,9 +47,9 @@ class LayoutKeeper {
   void reopen(std::function<void(bool works)> done);
   // If the disk has been salvaged since the last call, forgets what was known of its contents.
   bool notice_salvage();
-  // Ignores a layout that is not newer.
   // Requires that it has no seat, and is not saving.
   void discard_positions(Disk::Saved done);
+  // Ignores a layout that is not newer.
   void adopt(const Layout& layout);
   void note_served_as(const Member& member);
   // Makes it a source, at a founding or on the operator's word.

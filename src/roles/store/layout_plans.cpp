@@ -181,10 +181,11 @@ Roll::Roll(const Layout& layout, const Shard& shard, const Caller::Replies& repl
     sound[index] = serving[index] && status->files_checked();
     any_served = any_served || status->disk_has_served();
   }
-  const bool all_present = (voters_of(shard) & ~present).none();
+  const bool all_present = present.count() == shard.size();
   stuck = !is_quorum(shard, serving) && (any_served || !all_present);
   for (std::size_t index = 0; index < shard.size(); ++index) {
-    if (!present[index] || serving[index] || !(sources[index] || all_present)) continue;
+    const bool may_begin = sources[index] || (voters_of(shard) & ~present).none();
+    if (!present[index] || serving[index] || !may_begin) continue;
     stuck = stuck && !is_enough_to_copy(shard, index, sources, serving);
   }
 }

@@ -90,7 +90,7 @@ void Restarts::note(Time now, const Vote& vote) {
 Time Restarts::intact_since(const Shard& shard) const {
   auto times = noticed_;
   std::ranges::sort(times, std::greater());
-  return times[shard.size() / 2];
+  return times[groups_of(shard).front().count() / 2];
 }
 
 }  // namespace convoy::store

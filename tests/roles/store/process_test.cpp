@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "tools/local/local_cluster.h"
 #include "tools/local/scratch_folder.h"
@@ -45,6 +46,12 @@ class StoreProcesses : public ::testing::Test {
   void expect_nothing_lost() {
     EXPECT_THAT(load("verify"), ::testing::AllOf(HasSubstr("exit 0"), HasSubstr("\"reads\":5000")));
   }
+  void damage_tables(const std::string& name) {
+    for (const fs::directory_entry& file : fs::directory_iterator(data(name))) {
+      if (file.path().extension() != ".sst") continue;
+      std::fstream(file.path()).seekp(static_cast<std::streamoff>(file.file_size() / 2)) << "oops";
+    }
+  }
   void kill(const std::string& name) {
     cluster.inject(name, SIGKILL);
     cluster.stop(name);
@@ -76,15 +83,26 @@ TEST_F(StoreProcesses, PositionsSurviveKillingEveryNodeAndOneOldDisk) {
   expect_nothing_lost();
 }
 
+TEST_F(StoreProcesses, AShardIsNotWholeWhileARestartedReplicaHasABadBlock) {
+  std::this_thread::sleep_for(
+      4s);  // Until the logs are forgotten, so that catching up reads nothing.
+  kill("store-1");
+  cluster.start("store-1");  // Opening moves the positions from the write-ahead log to a table.
+  kill("store-1");
+  damage_tables("store-1");
+  cluster.start("store-1");
+  for (int looks = 0; positions({"status"}).find("is whole") == std::string::npos; ++looks) {
+    ASSERT_LT(looks, 2000);
+  }
+  EXPECT_TRUE(fs::exists(data("store-1") / "damaged"));
+}
+
 TEST_F(StoreProcesses, ADamagedReplicaRebuildsItselfWhileAnotherRestarts) {
   kill("store-3");
   ASSERT_THAT(load("fill"), HasSubstr("exit 0"));
   kill("store-1");
   cluster.start_all();  // Opening moves the positions from the write-ahead log to a table.
-  for (const fs::directory_entry& file : fs::directory_iterator(data("store-1"))) {
-    if (file.path().extension() != ".sst") continue;
-    std::fstream(file.path()).seekp(static_cast<std::streamoff>(file.file_size() / 2)) << "oops";
-  }
+  damage_tables("store-1");
   kill("store-2");
   fs::remove_all(data("store-2"));
   cluster.start("store-2");

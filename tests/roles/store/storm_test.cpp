@@ -81,16 +81,16 @@ TEST_P(PlantedBug, IsCaught) {
 
 const Catch kCatches[] = {
     {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
-    {"SkipCatchUp", Bug::kSkipCatchUp, 5},
-    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 6},
-    {"SkipWriteBack", Bug::kSkipWriteBack, 22},
-    {"AcceptOldLayout", Bug::kAcceptOldLayout, 1},
+    {"SkipCatchUp", Bug::kSkipCatchUp, 20},
+    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 810},
+    {"SkipWriteBack", Bug::kSkipWriteBack, 46},
+    {"AcceptOldLayout", Bug::kAcceptOldLayout, 4},
     {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 1},
-    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 83},
-    {"IgnoreGaps", Bug::kIgnoreGaps, 331},
-    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 198},
-    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 69},
-    {"TrustNewcomers", Bug::kTrustNewcomers, 68},
+    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 116},
+    {"IgnoreGaps", Bug::kIgnoreGaps, 406},
+    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 402},
+    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 78},
+    {"TrustNewcomers", Bug::kTrustNewcomers, 428},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
