@@ -50,6 +50,9 @@ power cut by the scan. `status`, `replace` and `grow` wait for it. The hourly co
 
 Only an *ambush* makes two lost disks matter: a bare quorum takes writes for a moment, then one of it crashes and the others lose their disks as the rest return.
 
+One seed in 5,000 stalled. A refilled replica served a moment before its disk said so, lost power in that moment, and came back as a third empty disk.
+It now serves only once that note is synced.
+
 ## What it costs
 
 I guessed that following four logs instead of two would cost each replica half as much again. With 90,000 viewers on four shared cores it cost nothing that

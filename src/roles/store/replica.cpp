@@ -251,13 +251,15 @@ void Replica::catch_up(Time now, Seat own) {
                    100 * peer->follower().share_done());
     }
   }
-  if (!enough || keeper_.saving()) return;
+  if (!enough) return;
+  // Until this is on the disk, a restart would take the disk for a lost one.
+  keeper_.note_served_as(member_);
+  if (keeper_.saving()) return;
   caught_up_ = true;
   ++stats_.catch_ups;
   // Spread out, so that replicas that started together do not scrub together.
   next_scrub_ = now + settings_.scrub_period / 2 +
                 Duration(random_() % static_cast<std::uint64_t>(settings_.scrub_period.count()));
-  keeper_.note_served_as(member_);
   spdlog::info("store: serving, caught up in {:.1f} s", to_seconds(now - seated_at_));
   save_cursors();
 }

@@ -138,6 +138,20 @@ TEST(FiveReplicas, TwoLostDisksWaitForTheOnlyOtherThatHasTheSaves) {
   }
 }
 
+TEST(FiveReplicas, ARefilledDiskThatServesIsNoLongerLostEvenIfItsPowerFailsAtOnce) {
+  Shard shard(5);
+  for (int round = 0; round < 8; ++round) {
+    shard.node("a0").disk().latency = 100ms;
+    shard.give_disk("a0");
+    ASSERT_TRUE(shard.run_until_ready({"a0"}, 60s));
+    shard.start({"a0"});
+    shard.give_disk("b0");
+    shard.give_disk("c0");
+    ASSERT_TRUE(shard.run_until_ready(kFive, 60s));
+  }
+  EXPECT_EQ(shard.read_many(kKeys), kKeys);
+}
+
 TEST(FiveReplicas, TwoOldDisksWaitForASlowPeerThatHasTheSaves) {
   Shard shard(5);
   const std::array old{shard.node("a0").disk().contents, shard.node("b0").disk().contents};

@@ -52,7 +52,7 @@ class Storm {
     world().run_for(3s);
     const Time limit = world().now() + 60s;
     while (!settled() && world().now() < limit) step();
-    if (!settled()) result_.violations.emplace_back("the store did not settle");
+    if (!settled()) result_.violations.push_back("the store did not settle:" + phases());
     read_everything();
     result_.violations.insert(result_.violations.end(), history_.violations().begin(),
                               history_.violations().end());
@@ -319,6 +319,15 @@ class Storm {
            std::ranges::all_of(
                layouts_.rbegin()->second.addresses(),
                [this](const Address& address) { return cluster_.node(address).ready(); });
+  }
+
+  std::string phases() {
+    std::string text;
+    for (auto& [address, node] : cluster_.nodes) {
+      const store::ReplicaStats stats = node.stats();
+      text += fmt::format(" {} {} under {},", address, name_of(stats.phase), stats.layout_number);
+    }
+    return text;
   }
 
   void read_everything() {

@@ -82,15 +82,15 @@ TEST_P(PlantedBug, IsCaught) {
 const Catch kCatches[] = {
     {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
     {"SkipCatchUp", Bug::kSkipCatchUp, 20},
-    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 810},
-    {"SkipWriteBack", Bug::kSkipWriteBack, 46},
+    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 283},
+    {"SkipWriteBack", Bug::kSkipWriteBack, 52},
     {"AcceptOldLayout", Bug::kAcceptOldLayout, 4},
-    {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 1},
-    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 116},
-    {"IgnoreGaps", Bug::kIgnoreGaps, 406},
-    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 402},
-    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 78},
-    {"TrustNewcomers", Bug::kTrustNewcomers, 428},
+    {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 4},
+    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 350},
+    {"IgnoreGaps", Bug::kIgnoreGaps, 1084},
+    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 438},
+    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 102},
+    {"TrustNewcomers", Bug::kTrustNewcomers, 698},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
