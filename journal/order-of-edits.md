@@ -17,7 +17,7 @@ as well, a node gets the very answers of a store with no edit.
 A description also carries the number of its last closing. So a node that cannot read the newest edition knows whether the one in hand will do.
 
 0.4.0 drops fields that it does not know, but keeps `edits`. A description with no number that has a known number's token is placed just after it. That
-fails after 16 such edits in a row, or after a 0.5.0 `copy`. The node then keeps to what it had, or refuses, and says so. Format 3 would have stopped 0.4.0's commands, but its nodes too.
+fails after 16 such edits in a row. The node then keeps to what it had, or refuses, and says so. Format 3 would have stopped 0.4.0's commands, but its nodes too.
 
 ## A removal
 
@@ -52,6 +52,17 @@ A node that is given another cluster's library spreads its numbers, and may clos
 | Renumber every description | 100,000 writes, and as many reads on each node |
 | Forget everything once, at a new generation | A copied folder gets `generation` before `lectures/`. A node would read the old newer edition again, and hold on to it |
 | **Numbers below the generation have no order** | One write. Until its next edit, a lecture is whatever was read last |
+
+## What the first version got wrong
+
+An independent tester (a model) found these.
+
+- A 404 with the mark of a removal put the lecture above the generation. So one read that lagged behind a restore kept it removed for good. After a restore, only a removal's own number is final in a bucket.
+- `copy` kept the edition and dropped its token. Edges then ignored a closing by 0.4.0's command.
+- Stream servers heeded closings, although they check no courses. With an old copy of the folder they cut off the viewers of the lecture's other courses.
+  The cost is that a replacement does not stop a server that cannot read it yet. An edition would need a number for its last replacement too.
+- A removal whose command found no director never reached an edge with an old copy. A node that sees one now passes it on.
+- The command took a refused connection for a stopped edge, also on a loopback address that was another machine's. And it passed over edges that a new director had never heard of.
 
 ## Conditions
 

@@ -299,6 +299,15 @@ class BucketTest(unittest.TestCase):
         self.assertIn("not copied: 100000.", result.stderr)
         self.assertIn("not copied: 100000, 100001.", cluster.run("lectures", "copy", COURSES, check=False).stderr)
 
+    def test_a_copy_keeps_what_places_an_edit_by_the_last_release(self):
+        old = self.folder / "old"
+        self.cluster.run("ingest", self.recording("a", 1), "--media", old)
+        self.cluster.run("lectures", "copy", old)
+        original = json.loads((old / "lectures/100000/lecture.json").read_text())["lecture"]
+        self.assertEqual(self.description(), original)
+        self.cluster.run("lectures", "replace", 100000, self.recording("b", 2))
+        self.assertIn("differs", self.cluster.run("lectures", "copy", old).stderr)
+
     def test_a_second_copy_tells_what_it_does_not_carry_over(self):
         cluster, old = self.cluster, shutil.copytree(COURSES, self.folder / "old")
         cluster.run("lectures", "copy", old)

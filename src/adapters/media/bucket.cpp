@@ -442,7 +442,9 @@ bool Bucket::claim_for_copy(const Lecture& lecture) const {
     const bool noted = note && note->bytes == copy_note(lecture);
     if (stored.edition.removed) return noted;
     // Only an edit here can have given it another recording.
-    if (!stored.recording.same_as(lecture.recording)) return noted && !stored.edits.empty();
+    if (!stored.recording.same_as(lecture.recording)) {
+      return noted && stored.edits.size() > (lecture.edits.empty() ? 0U : 1U);
+    }
     if (!noted) writer_.put(key, copy_note(lecture));
     return true;
   }
@@ -458,6 +460,9 @@ void Bucket::copy_from(const MediaFolder& folder,
   if (folder.change_mark().empty()) throw std::runtime_error(folder.name() + " has no lectures");
   // The highest first, so that an ingest into this store takes none of the folder's ids.
   put_if(claim_key(folder.highest_id()), kCopied, std::nullopt);
+  if (const EditionNumber generation = folder.generation()) {
+    change_log([&](ChangeLog& log) { log.generation = std::max(log.generation, generation); });
+  }
   const Stamps present = stamps();
   std::set<LectureId> outliving;
   for (const auto& [source, id] : folder.removed()) {
@@ -516,9 +521,9 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
 
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
-  // It keeps its edition, which nodes know from the folder. Its `edits` are those made here.
+  // It keeps its edition, which nodes know from the folder. Further `edits` are made here.
   Lecture first = lecture;
-  first.edits.clear();
+  if (!first.edits.empty()) first.edits = {lecture.edits.back()};
   const bool created = create(files, lecture, [&](EditionNumber) { return first; });
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {

@@ -54,7 +54,7 @@ std::optional<std::string> Catalogue::complaint() const {
   if (!damaged.empty()) return "cannot read the description of " + name_some(damaged);
   if (behind.empty()) return std::nullopt;
   return fmt::format(
-      "the library lacks the newest edition of {}; if it was restored or changed by hand, run "
+      "the library lacks the newest edition of {}; if it was restored, and does not just lag, run "
       "`convoy lectures restored`",
       name_some(behind));
 }
@@ -227,6 +227,7 @@ void CatalogueScanner::take(Reading reading) {
     if (!entry.listed_stamp.empty() && stamp != entry.listed_stamp) suspected_.insert(id);
   } else if (!reading.problem) {
     take_absence(entry, reading.removed);
+    if (storage_.remote() && !entry.listed_stamp.empty()) suspected_.insert(id);
   } else if (!entry.removed && (entry.outdated || !entry.lecture || stamp != entry.stamp)) {
     if (entry.behind || !latest_->unreadable.contains(id)) {
       spdlog::error("cannot read the description of lecture {}: {}", id, *reading.problem);
@@ -258,10 +259,14 @@ void CatalogueScanner::take_absence(Entry& entry, bool removed) const {
   const bool expected = !entry.unlisted && (entry.lecture || entry.outdated || entry.behind);
   entry.stamp.clear();
   entry.outdated = false;
-  // What was removed does not come back. But a folder that is being copied may have the notes of a
-  // removal that a restore has undone, before it has the lecture again.
-  if (removed && !entry.removed && (entry.lecture || storage_.remote())) {
-    entry.place = std::max({entry.place, entry.newest.number, generation_}) + 1;
+  // What was removed does not come back. But a store that lags, or a folder that is being copied,
+  // may still tell of a removal that a restore has undone.
+  const EditionNumber last = std::max(entry.place, entry.newest.number);
+  const bool final = storage_.remote() ? generation_ == 0 : entry.lecture && last >= generation_;
+  if (removed && !entry.removed && final) {
+    entry.place = last + 1;
+    // The command may not have reached the cluster.
+    if (entry.lecture) note(entry, {entry.place, entry.place, true});
   }
   entry.removed |= removed;
   entry.behind = !entry.removed && (expected || entry.place > 0 || entry.newest.number > 0);
@@ -290,7 +295,7 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
     editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
     if (entry.behind) catalogue.behind.insert(id);
     if (entry.removed || !listed) continue;
-    if (entry.outdated || !entry.lecture || entry.place < entry.newest.closed) {
+    if (entry.outdated || !entry.lecture || (heed_closings_ && entry.place < entry.newest.closed)) {
       catalogue.unreadable.insert(id);
     } else {
       catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, entry.lecture);

@@ -34,7 +34,9 @@ struct Catalogue {
 // none below one that it has had, and serves none below the last closing that it knows of.
 class CatalogueScanner {
  public:
-  explicit CatalogueScanner(const Storage& storage) : storage_(storage) {}
+  // A node that does not decide who may watch has no need to heed closings.
+  explicit CatalogueScanner(const Storage& storage, bool heed_closings = true)
+      : storage_(storage), heed_closings_(heed_closings) {}
 
   // Blocks. Logs what it cannot read, and never throws.
   std::shared_ptr<const Catalogue> scan();
@@ -84,6 +86,7 @@ class CatalogueScanner {
   void publish(std::optional<std::string> trouble);
 
   const Storage& storage_;
+  const bool heed_closings_;
   DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   std::map<LectureId, Entry> entries_;

@@ -38,7 +38,7 @@ class DiskLibrary::State : public BlockSource {
       catalogue = std::make_shared<const Catalogue>(Catalogue{.listed = true});
       return;
     }
-    scanner_.emplace(*storage);
+    scanner_.emplace(*storage, settings.folder.empty());
     if (!storage->remote()) {
       source = &disk_.emplace(*storage, failures);
       keep_scanning();

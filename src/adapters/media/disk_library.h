@@ -27,8 +27,8 @@ class DiskLibrary : public Library, public EditionFollower {
   // Every node asks this often, and stores charge for each request.
   static constexpr Duration kBucketRescan = 2s;
 
-  // For a remote storage. Without a folder, its lectures are listed but cannot be read. With one, a
-  // start without the storage knows only its recordings, so it must not decide who may watch.
+  // A stream server's. Without a folder, a remote storage's lectures are listed but cannot be read.
+  // With one, the library goes by old descriptions, so it must not decide who may watch.
   struct CacheSettings {
     std::filesystem::path folder;
     std::uint64_t bytes = 0;

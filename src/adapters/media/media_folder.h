@@ -17,6 +17,7 @@ class MediaFolder : public Storage {
   std::vector<LectureId> list() const;
   // That any lecture here has ever had.
   LectureId highest_id() const;
+  EditionNumber generation() const;
   std::filesystem::path path_of(LectureId id) const;
 
   std::string name() const override { return local_folder(); }
@@ -37,9 +38,6 @@ class MediaFolder : public Storage {
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
   EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
-
- private:
-  EditionNumber generation() const;
 };
 
 }  // namespace convoy::media

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cstring>
 #include <thread>
 
@@ -15,33 +16,42 @@ namespace {
 // An edge that has lost its director, or whose store is silent, takes a few seconds.
 constexpr Duration kPatience = 10s;
 
-using AdminAddresses = std::map<std::string, Address>;  // By the nodes' names.
+using Edges = std::map<std::string, Address>;  // Where to knock, by their names.
 
 // Only a machine that refuses the connection shows that the node does not run.
-bool may_be_running(const Address& admin) {
+bool may_be_running(const Address& address) {
   const net::HttpResult result =
-      net::fetch_blocking({.url = fmt::format("http://{}/healthz", admin), .timeout = 2s});
+      net::fetch_blocking({.url = fmt::format("http://{}/healthz", address), .timeout = 2s});
   return !result.error.ends_with(std::strerror(ECONNREFUSED));
 }
 
-bool has_director(const Config& config) {
-  return std::ranges::any_of(configured_directors(config), may_be_running);
+// A loopback address may be another machine's.
+Address door_of(const Address& admin, const Address& advertised) {
+  const auto begins = [&](const char* host) { return admin.starts_with(host); };
+  return std::ranges::any_of(std::array{"127.", "localhost:", "[::1]"}, begins) ? advertised
+                                                                                : admin;
 }
 
-std::vector<std::string> running(const AdminAddresses& nodes) {
+bool has_director(const Config& config) {
+  return std::ranges::any_of(configured_directors(config), may_be_running) ||
+         std::ranges::any_of(config.cluster.directors, may_be_running);
+}
+
+std::vector<std::string> running(const Edges& edges) {
   std::vector<std::string> names;
-  for (const auto& [name, address] : nodes) names.push_back(name);
+  for (const auto& [name, address] : edges) names.push_back(name);
   media::in_parallel(names.size(), [&](std::size_t at) {
-    if (!may_be_running(nodes.at(names[at]))) names[at].clear();
+    if (!may_be_running(edges.at(names[at]))) names[at].clear();
   });
   std::erase(names, "");
   return names;
 }
 
-AdminAddresses configured_edges(const Config& config) {
-  AdminAddresses edges;
+Edges configured_edges(const Config& config) {
+  Edges edges;
   for (const std::string& name : nodes_with_role(config, "edge")) {
-    edges[name] = admin_address(config.nodes.at(name));
+    const NodeConfig& node = config.nodes.at(name);
+    edges[name] = door_of(admin_address(node), with_defaults(node).advertise);
   }
   return edges;
 }
@@ -52,12 +62,15 @@ std::vector<std::string> give_order(const Config& config, const std::string& ord
   for (const auto deadline = std::chrono::steady_clock::now() + kPatience;;) {
     const nlohmann::json answer = client.call("PUT", "/v1/admin/editions/" + order);
     std::vector<std::string> unaware;
-    AdminAddresses down;
+    Edges down = configured_edges(config);  // A new director may never have heard of them.
+    for (const nlohmann::json& name : answer.at("others")) down.erase(name.get<std::string>());
     for (const nlohmann::json& edge : answer.at("unaware")) {
+      const std::string name = edge.at("name");
       if (edge.at("state") == "down") {
-        down[edge.at("name")] = edge.at("admin_address");
+        down[name] = door_of(edge.at("admin_address"), edge.at("address"));
       } else {
-        unaware.push_back(edge.at("name"));
+        down.erase(name);
+        unaware.push_back(name);
       }
     }
     if (unaware.empty() || std::chrono::steady_clock::now() >= deadline) {

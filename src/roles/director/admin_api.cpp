@@ -147,14 +147,17 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
 
 // An edge that is down may only be cut off from here, and serve on.
 json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
-  json edges = json::array();
+  json edges{{"unaware", json::array()}, {"others", json::array()}};
   for (const auto& [name, node] : leader.roster().entries()) {
+    if (node.info.role != NodeRole::kEdge) continue;
     const bool retired = !node.alive && (node.leaving || node.drain_ordered);
-    if (node.info.role == NodeRole::kEdge && !retired && !leader.has_learned(node, receipt)) {
-      edges.push_back(describe_node(leader.health(), now, node));
+    if (retired || leader.has_learned(node, receipt)) {
+      edges["others"].push_back(name);
+    } else {
+      edges["unaware"].push_back(describe_node(leader.health(), now, node));
     }
   }
-  return {{"unaware", std::move(edges)}};
+  return edges;
 }
 
 json describe_editions(const Editions& known) {

@@ -1,6 +1,7 @@
 #include "adapters/media/disk_library.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "adapters/media/description.h"
@@ -278,6 +279,29 @@ TEST_F(DiskLibraryTest, AnEdgeKnowsNoLectureUntilItHasHeardWhichAreClosed) {
   EXPECT_EQ(edge.editions()->lectures.at(open), folder.describe(open).edition);
 }
 
+TEST_F(DiskLibraryTest, AStreamServerWithAnOldCopyPlaysOnThroughAClosingButNotARemoval) {
+  const std::array ids{publish(1), publish(1)};
+  const EditionNumber number = number_after(folder.describe(ids[1]).edition.number);
+  DiskLibrary server({.folder = scratch / "media"}, "stream-1");
+  server.learn({.lectures = {{ids[0], {number, number}}, {ids[1], {number, number, true}}}}, 7);
+  ASSERT_TRUE(eventually([&] { return server.learned() == 7; }));
+  EXPECT_TRUE(server.find(ids[0]));
+  EXPECT_FALSE(server.find(ids[1]));
+}
+
+using KnownBugOfAnOldCopy = ScratchTest;
+
+TEST_F(KnownBugOfAnOldCopy, AReplacedRecordingStreamsOnUntilItsServerReadsTheNewOne) {
+  const LectureId id = publish(1);
+  fs::copy(scratch / "media", scratch / "copy", fs::copy_options::recursive);
+  DiskLibrary server({.folder = scratch / "copy"}, "stream-1");
+  const Storage::Draft draft(folder);
+  const auto replace = [&](Lecture& lecture) { lecture.recording = make_up(draft, 2); };
+  server.learn({.lectures = {{id, folder.change(id, draft, replace).edition}}}, 7);
+  ASSERT_TRUE(eventually([&] { return server.learned() == 7; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(server.find(id)), "server.find");
+}
+
 using CatalogueScannerTest = ScratchTest;
 
 // The last scan of five seconds.
@@ -316,6 +340,19 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_TRUE(restored->find(ids[1]));
   EXPECT_FALSE(restored->unsure_of(later) || restored->complaint());
   EXPECT_GT(publish(1), later);
+}
+
+TEST_F(CatalogueScannerTest, ARemovalThatOneNodeSeesReachesAnOldCopy) {
+  const LectureId id = publish(1);
+  const MediaFolder copy(scratch / "copy");
+  fs::copy(scratch / "media", copy.local_folder(), fs::copy_options::recursive);
+  CatalogueScanner current(folder);
+  CatalogueScanner stale(copy);
+  current.scan();
+  ASSERT_TRUE(stale.scan()->find(id));
+  folder.remove(id);
+  stale.learn(*soon(current)->editions);
+  EXPECT_FALSE(stale.scan()->find(id));
 }
 
 TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {

@@ -152,6 +152,17 @@ TEST_F(LaggingStoreTest, ARestoreBringsBackARemovedLectureEvenIfItsGenerationArr
   EXPECT_EQ(scanner.scan()->lectures.at(kId + 1)->title, "0");
 }
 
+TEST_F(LaggingStoreTest, AReadThatLagsBehindARestoreKeepsNoLectureRemoved) {
+  scanner.learn({.lectures = {{kId, {number_of(1), number_of(1), true}}}});
+  ASSERT_EQ(title_after(1), "none");
+  store.given.erase(kId);
+  store.gone.insert(kId);
+  scanner.learn({.generation = number_of(2)});
+  ASSERT_EQ(title_after(kAMinute), "none");
+  store.given[kId] = 0;
+  EXPECT_EQ(title_after(1), "0");
+}
+
 TEST_F(LaggingStoreTest, AReadThatLagsByTwoEditsOpensNoLectureThatTheSecondClosed) {
   store.write(kId, 1);
   ASSERT_EQ(title_after(kAMinute), "1");
