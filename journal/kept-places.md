@@ -46,6 +46,8 @@ finds a reservation that somebody abandoned.
   counts only for an epoch from before the shard was last in doubt.
 - **A late answer to an update.** The client asked once more after a split vote, and wrote that answer back. It could show a list that only one replica had held when asked,
   while a reservation reached the others. An update is now asked until a quorum agrees. We found this by reading, and no seed has shown it.
+- **A fifth place pushed out itself.** An independent tester (a model) saw it in 5 of 8 runs under load. Added second, behind its own browser's first place, it was that browser's oldest, and the
+  player was told what an erased one is. The save in hand is now spared. Places behind the first were also ranked by when they were last first, so a laptop that had just paused went before older ones. They now go by time.
 - **A seek was a press of Play.** Just after an erasure it would get a ticket and save. Now only Play is.
 
 ## What spin covers

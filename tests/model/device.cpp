@@ -77,6 +77,9 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
     ledger_.on_stored(from.viewing, unsaved->sequence, /*first=*/false);
     ledger_.on_told(unsaved->places);
   }
+  if (unsaved != nullptr && !unsaved->kept && unsaved->reason == wire::UnsavedReason::kSuperseded) {
+    ledger_.complain("a save is refused, though nobody was erased");
+  }
   const auto* admitted = std::get_if<wire::Admitted>(&message);
   if (admitted != nullptr) from.viewing = admitted->viewing;
   if (admitted != nullptr && admitted->frame != 0) {

@@ -26,7 +26,4 @@ inline const PositionKey kSourceOfBackup{"\037store", kNoLecture};
 inline constexpr std::uint64_t kSourceStore = 0;
 inline constexpr std::uint64_t kSourceTime = 1;  // When the backup began.
 
-// The client of a place that was restored from another store's backup.
-inline constexpr std::uint32_t kRestoredClient = std::numeric_limits<std::uint32_t>::max();
-
 }  // namespace convoy::store

@@ -1,14 +1,26 @@
 #include "protocol/positions/record.h"
 
 #include <algorithm>
-#include <tuple>
+#include <span>
 
 namespace convoy {
+namespace {
+
+// An update moves no place in its list, so this order is made on reading.
+void order_behind_first(std::span<Place> places) {
+  if (places.empty()) return;
+  std::ranges::stable_sort(places.subspan(1), std::greater(), [](const Place& place) {
+    return std::pair(place.client != kRestoredClient, place.time);
+  });
+}
+
+}  // namespace
 
 Places PositionRecord::shown() const {
   Places shown;
   std::ranges::copy_if(places, std::back_inserter(shown),
                        [](const Place& place) { return place.frame != kNoPosition; });
+  order_behind_first({shown.data(), shown.size()});
   return shown;
 }
 
@@ -47,12 +59,15 @@ std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held
   return record;
 }
 
-Places with_room(std::vector<Place> places) {
+Places with_room(std::vector<Place> places, std::uint64_t spared) {
+  order_behind_first(places);
+  const auto crowding = [&](const Place& place) {
+    const bool stays = spared != 0 && place.viewing == spared;
+    return stays ? 0 : std::ranges::count(places, place.client, &Place::client);
+  };
   while (places.size() > kMostPlaces) {
-    const auto last = std::ranges::max_element(
-        places.rbegin(), std::prev(places.rend()), {}, [&](const Place& place) {
-          return std::ranges::count(places, place.client, &Place::client);
-        });
+    const auto last =
+        std::ranges::max_element(places.rbegin(), std::prev(places.rend()), {}, crowding);
     places.erase(std::prev(last.base()));
   }
   return {places.begin(), places.end()};

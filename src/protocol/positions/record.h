@@ -36,6 +36,9 @@ struct Place {
   auto operator<=>(const Place&) const = default;
 };
 
+// The client of a place that was restored from another store's backup.
+inline constexpr std::uint32_t kRestoredClient = std::numeric_limits<std::uint32_t>::max();
+
 inline constexpr std::size_t kMostPlaces = 4;
 // Of different viewings. The first is where the student left off.
 using Places = boost::container::static_vector<Place, kMostPlaces>;
@@ -59,7 +62,8 @@ struct PositionRecord {
 
   bool operator==(const PositionRecord&) const = default;
 
-  // The places that are not forgotten.
+  // The places that are not forgotten. Behind the first, the latest save leads, and restored ones
+  // come last.
   Places shown() const;
   // Where the student left off.
   std::optional<Frame> place() const;
@@ -85,7 +89,8 @@ PositionRecord merged(const PositionRecord& one, const PositionRecord& other);
 // What a replica that holds `held` merges for `update`.
 std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
                                        const PlaceUpdate& update);
-// While there are too many, the client with the most loses its last. The first place stays.
-Places with_room(std::vector<Place> places);
+// Orders them as `shown` does. While there are too many, the client with the most loses its last,
+// but never the first place, or that of the viewing `spared`.
+Places with_room(std::vector<Place> places, std::uint64_t spared = 0);
 
 }  // namespace convoy

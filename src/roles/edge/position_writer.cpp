@@ -127,7 +127,7 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
     places.insert(places.begin() + 1, saved);
   }
   if (source != stored.end()) std::erase(places, *source);
-  return with_room(std::move(places));
+  return with_room(std::move(places), viewing_);
 }
 
 // A save may have been on its way for any time, but it was written after its connection's

@@ -139,6 +139,23 @@ TEST_F(Saving, FourPlacesAreKeptAndTheLatestIsFirst) {
   EXPECT_THAT(places(), ElementsAre(300, 400, 200, 500));
 }
 
+TEST_F(Saving, AFifthPlaceNeverPushesOutItself) {
+  for (const std::uint32_t browser : {4, 3, 2, 1}) reload(1000 * browser, browser);
+  Client& paused = start_in_an_outage(7000);
+  send(paused, {.position = 7050, .client = 1});
+  EXPECT_TRUE(paused.told<wire::Unsaved>().back().kept);
+  EXPECT_THAT(places(), ElementsAre(1025, 7050, 2025, 3025));
+}
+
+TEST_F(Saving, BehindTheFirstPlaceTheLatestSaveComesFirstAndGoesLast) {
+  Client& laptop = watch_and_save(9000);
+  for (const Frame position : {100, 200, 300}) watch_and_save(position);
+  save(laptop, 9500);
+  EXPECT_THAT(places(), ElementsAre(300, 9500, 200, 100));
+  watch_and_save(400);
+  EXPECT_THAT(places(), ElementsAre(400, 9500, 300, 200));
+}
+
 TEST_F(Saving, TenReloadsPushOutNoOtherDevicesPlace) {
   watch_and_save(9000);
   watch_and_save(100);
