@@ -123,7 +123,8 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
     places.insert(places.begin(), saved);
   } else if (listed) {
     places[own - stored.begin()] = saved;
-  } else {
+  } else if (!in_hand_.claim || source != stored.end() || stored.size() < kMostPlaces) {
+    // A claim makes no room until its ticket is back, as it may then take its own client's first.
     places.insert(places.begin() + 1, saved);
   }
   if (source != stored.end()) std::erase(places, *source);

@@ -165,6 +165,12 @@ TEST_F(Saving, TenReloadsPushOutNoOtherDevicesPlace) {
   EXPECT_THAT(places(), ElementsAre(1925, 1825, 350, 9000));
 }
 
+TEST_F(Saving, NorDoTheyWhenTheOthersHoldThreePlaces) {
+  for (const std::uint32_t browser : {4, 3, 2}) reload(1000 * browser, browser);
+  for (int turn = 0; turn < 10; ++turn) reload(100, /*browser=*/1);
+  EXPECT_THAT(places(), ElementsAre(125, 2025, 3025, 4025));
+}
+
 TEST_F(Saving, NorDoThoseOfOneLinkInAPlayerThatNamesNoClient) {
   watch_and_save(9000);
   for (int turn = 0; turn < 10; ++turn) reload(3000, 0);
