@@ -63,6 +63,7 @@ Node* Nemesis::spare(std::deque<Role>& role) {
   };
   const auto sound = [&](const Node& node) {
     return !busy(node) && cluster_.in_every_map(node) &&
+           (node.role() != NodeRole::kEdge || simulation_.page_lists(node)) &&
            std::ranges::none_of(cluster_.faults(), [&](const check::Fault& fault) {
              return fault.node == node.name() && fault.until > cluster_.elapsed() - kRejoin;
            });

@@ -27,6 +27,8 @@ class Simulation : private load::Page {
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
   load::Page& page() { return *this; }
+  // The page's map can be a second older than the edges'.
+  bool page_lists(const Node& node) const { return router_.map().nodes.contains(node.name()); }
   // Returns the audience's number, which also names its machine.
   std::size_t add(Audience audience);
   Host& machine_of(std::size_t audience);
