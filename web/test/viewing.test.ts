@@ -126,6 +126,21 @@ test("the buffer is bounded in bytes as well as in seconds", () => {
   }
 });
 
+test("frames that come during a booking do not push the sought one out of a full buffer", () => {
+  let booked = 0;
+  for (let phase = 0; phase < 2000; phase += 20) {
+    const rig = new Rig(0, { limits: { seconds: 20, bytes: 1e9 } });
+    rig.run(24_000 + phase);
+    const asked = rig.plays.length;
+    rig.viewing.seek(rig.viewing.buffer.oldest + 1);
+    rig.run(500);
+    if (!rig.plays[asked]?.book) continue;
+    booked++;
+    assert.equal(rig.plays.length, asked + 1, `at ${phase} ms`);
+  }
+  assert(booked > 50);
+});
+
 test("a burst of seeks ends on the last, within the edge's limit on requests", () => {
   const rig = playing();
   for (let seek = 1; seek <= 100; seek++) {

@@ -402,8 +402,11 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
   const Duration cushion = buffer_.capacity() > 0 ? context_.path.cushion() : 0s;
   const auto lead = screen_.note_arrival(now, frames.first, frames.period, cushion);
   feed_.note_shortfall(now, lead ? cushion - *lead - context_.path.delay() : 0s);
+  // A booking's answer comes too late to ask for a frame that has been pushed out meanwhile.
+  const bool booking = jump_ && jump_->books_until != kNever;
+  const Frame needed = booking ? std::min(screen_.position(), *jump_->target) : screen_.position();
   for (const std::string_view payload : frames.payloads) {
-    if (!buffer_.append(payload, screen_.position())) return halt(now);
+    if (!buffer_.append(payload, needed)) return halt(now);
   }
 }
 

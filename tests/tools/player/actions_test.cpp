@@ -111,6 +111,19 @@ TEST_F(Actions, AFullBufferKeepsTheSlotThatItHasBooked) {
   EXPECT_EQ(a.halts.size(), 1);
 }
 
+TEST_F(Actions, FramesThatComeDuringABookingDoNotPushTheSoughtOneOut) {
+  a.shared = true;
+  watch(0, 520, 20s);
+  player->seek(now(), 22);
+  wait();
+  ASSERT_TRUE(a.plays.back().book);
+  const std::size_t asked = a.plays.size();
+  stream(a, 5);
+  a.admit();
+  wait(100ms);
+  EXPECT_EQ(a.plays.size(), asked);
+}
+
 TEST_F(Actions, WithNoBufferAPauseHaltsAndAResumeAsksAgain) {
   a.shared = true;
   watch(0, 50, 0s);

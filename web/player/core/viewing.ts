@@ -464,7 +464,9 @@ export class Viewing implements FeedListener {
     this.patient = false;
     this.interrupted = held;
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
-    this.buffer.append(frames.payloads, this.place.unseen);
+    // A booking's answer comes too late to ask for a frame that has been pushed out meanwhile.
+    const sought = this.booking && !this.booking.playedOn ? this.booking.target : Infinity;
+    this.buffer.append(frames.payloads, Math.min(this.place.unseen, sought));
     // A stream that was opened for a paused viewer's picture has done its job.
     const previewed = this.paused && !this.jump && frames.first === playhead.position;
     const full = afterProgress(this.bufferState(playhead.position)).kind === "halt";
