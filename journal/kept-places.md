@@ -60,6 +60,7 @@ finds a reservation that somebody abandoned.
 | 5 | 2 | An edge dies, and its write arrives later | 0.4 million |
 | 1, with pauses, presses and changes of edge | 4 | The same | 3.9 million |
 
-Five replicas with pauses and changes of edge did not finish in 50 s, hence the split. It catches eight planted bugs, among them catching up from two peers and acknowledging
+Five replicas with pauses, changes of edge and two lost disks did not finish in 50 s, hence the split. `--deep` adds a save or a fault to each row, and found nothing in 6 to 8 million states each.
+The script catches eight planted bugs, among them catching up from two peers and acknowledging
 despite a reservation. It no longer checks that a lone device is acknowledged in the end, and has no third device, clock or erasure. `build/ownership_test`
 has all but the erasure, in the production code, with edges' clocks that are an hour apart.
