@@ -4,6 +4,7 @@
 
 #include <array>
 #include <boost/regex.hpp>
+#include <utility>
 
 #include "base/core/file.h"
 
@@ -20,21 +21,45 @@ Arguments captions_input(const fs::path& pictures) {
   return {"-f", "lavfi", "-i", fmt::format("movie={}[out0+subcc]", name)};
 }
 
-// Sorts CEA-608 into its four channels, each as a file in the format SCC. FFmpeg would mix two of
-// them, and lose the words that are still on the screen at the end.
+// One channel of CEA-608, as a file in the format SCC. FFmpeg begins a cue at the last return or
+// clearing, however long before its words. So orders wait for the words that they place, and a
+// blank screen is cleared once more as they come.
+class Channel {
+ public:
+  static constexpr unsigned kClear = 0x942C;
+
+  // The two bytes have their parity.
+  void add(double seconds, unsigned pair) {
+    const unsigned code = pair & 0x7F7FU;
+    const bool words = code >= 0x2000 || (code >= 0x1130 && code < 0x1140);  // Or a sign, as ♪.
+    // In the second field these have one more bit.
+    const bool clears = (code | 0x100U) == 0x152C;
+    const bool shows = (code | 0x100U) == 0x152F;
+    // The first does nothing, but FFmpeg skips an order that repeats the last.
+    if (words && blank_) waiting_.insert(waiting_.end(), {0x94A2, kClear});
+    waiting_.push_back(pair);
+    if (!words && !clears && !shows) return;
+    blank_ = clears;
+    has_words |= words;
+    const auto frames = static_cast<std::int64_t>(std::max(seconds, 0.0) * 30);
+    for (const unsigned due : std::exchange(waiting_, {})) {
+      text += fmt::format("\n{:02}:{:02}:{:02}:{:02}\t{:04x}\n", frames / 108'000,
+                          frames / 1800 % 60, frames / 30 % 60, frames % 30, due);
+    }
+  }
+
+  std::string text = "Scenarist_SCC V1.0\n";
+  bool has_words = false;  // Many cameras and encoders send only padding.
+
+ private:
+  std::vector<unsigned> waiting_;
+  bool blank_ = true;
+};
+
+// Sorts CEA-608 into its four channels. FFmpeg would mix two of them, and lose the words that are
+// still on the screen at the end.
 class Channels {
  public:
-  struct Channel {
-    std::string text = "Scenarist_SCC V1.0\n";
-    bool has_words = false;  // Many cameras and encoders send only padding.
-
-    void add(double seconds, unsigned first, unsigned second) {
-      const auto frames = static_cast<std::int64_t>(std::max(seconds, 0.0) * 30);
-      text += fmt::format("\n{:02}:{:02}:{:02}:{:02}\t{:02x}{:02x}\n", frames / 108'000,
-                          frames / 1800 % 60, frames / 30 % 60, frames % 30, first, second);
-    }
-  };
-
   // A byte tells whether the next two are valid, and of which field, or of CEA-708.
   void add(double seconds, std::string_view triple) {
     const auto byte = [&](int at) -> unsigned { return static_cast<unsigned char>(triple[at]); };
@@ -50,8 +75,7 @@ class Channels {
     Channel*& channel = current_.at(field);
     if (order) channel = code < 0x10 ? nullptr : &all.at(2 * field + (second_channel ? 1 : 0));
     if (channel == nullptr) return;
-    channel->has_words |= !order;
-    channel->add(seconds, second_channel ? byte(1) ^ 0x88U : byte(1), byte(2));
+    channel->add(seconds, (second_channel ? byte(1) ^ 0x88U : byte(1)) << 8U | byte(2));
   }
 
   std::array<Channel, 4> all;
@@ -76,15 +100,20 @@ std::vector<CaptionService> find_closed_captions(const fs::path& pictures, Frame
     begin += packet.bytes;
   }
   std::vector<CaptionService> services;
-  for (int number = 1; Channels::Channel & channel : channels.all) {
+  for (int number = 1; Channel & channel : channels.all) {
     const std::string name = fmt::format("the closed caption channel CC{}", number++);
     if (!channel.has_words) continue;
-    channel.add(static_cast<double>(frames) / kFramesPerSecond, 0x94, 0x2C);  // Clears the screen.
+    channel.add(static_cast<double>(frames) / kFramesPerSecond, Channel::kClear);
     services.push_back({name, [folder, text = channel.text] {
                           write_file(folder / "captions.scc", text);
                           Arguments input = input_arguments(folder / "captions.scc", "scc");
                           input.insert(input.begin(), "-copyts");
-                          return convert_captions(input, folder);
+                          Cues cues = convert_captions(input, folder);
+                          // Between two orders that waited together. Their words are in the cue
+                          // before.
+                          std::erase_if(cues,
+                                        [](const Cue& cue) { return cue.begin_ms == cue.end_ms; });
+                          return cues;
                         }});
   }
   // It is nearly always a copy of the others.

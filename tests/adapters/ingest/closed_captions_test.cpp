@@ -59,6 +59,21 @@ TEST_F(ClosedCaptionsTest, ChannelsDoNotMixAndTheLastWordsAreKept) {
   EXPECT_NEAR(cues.back().end_ms, 4000, 70);
 }
 
+TEST_F(ClosedCaptionsTest, WordsThatRollUpOrArePaintedShowNoEarlierThanTheyAreSent) {
+  const std::string pause(36, '\0');
+  // After a return, and after a clearing.
+  for (const std::string& pairs : {"\x14\x25\x14\x70One.\x14\x2D" + pause + "Two.\x14\x2D",
+                                   "\x14\x29\x14\x70One.\x14\x2C" + pause + "Two."}) {
+    const Lecture lecture = add(captioned('\xFC', pairs));
+    const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
+    ASSERT_EQ(cues.size(), 2);
+    EXPECT_EQ(cues[0].text, "One.");
+    EXPECT_NEAR(cues[0].begin_ms, 2067, 70);
+    EXPECT_THAT(cues[1].text, ::testing::EndsWith("Two."));
+    EXPECT_NEAR(cues[1].begin_ms, 2767, 70);
+  }
+}
+
 TEST_F(ClosedCaptionsTest, PaddingIsNoneAndWhatCannotBeReadIsNamed) {
   EXPECT_TRUE(add(captioned('\xFC', "")).captions.empty());
   add_warned(captioned('\xFE', words), "CEA-708");
