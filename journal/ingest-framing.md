@@ -66,6 +66,9 @@ Closed captions ride on tiny copies of the pictures that carry them, made in the
 lecture's clock, with no second decoding. Handing those straight to FFmpeg's decoder lost a last line that is never
 cleared, and it cannot part two channels of one field. So the bytes are sorted by channel first.
 
+FFmpeg also begins a cue at the last return or clearing, so words that roll up or are painted came as early as the pause before them was long.
+Orders now wait for their words. TTML's `00:00:01:500` was read as 500 frames, 16 s late, and is now refused.
+
 ## Lists
 
 A file's time was a guess at whether it had been edited. Only the operator knows, so `--vouch` asks once and stores the

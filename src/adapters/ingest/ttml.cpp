@@ -65,6 +65,11 @@ class Clock {
       return number_after(boost::replace_all_copy(parts.str(at), ",", "."), "").value_or(0);
     };
     if (boost::regex_match(time, parts, clock)) {
+      if (part(4) > std::ceil(frames_)) {
+        throw std::runtime_error(
+            fmt::format("{:?} counts {} frames, and a second has {}; write a time as 00:01:02.500",
+                        time, part(4), std::ceil(frames_)));
+      }
       return (part(1) * 3600 + part(2) * 60 + part(3)) * second_ + part(4) / frames_;
     }
     if (!boost::regex_match(time, parts, offset)) {
@@ -123,7 +128,11 @@ class Reader {
   void close() {
     const Element element = open_.back();
     open_.pop_back();
-    if (open_.back().turn && element.span.end < kNoEndSeconds) open_.back().turn = element.span.end;
+    // With no end of its own, it lasts as long as what it holds.
+    const double end = element.has_end ? element.span.end : element.filled_until;
+    Element& parent = open_.back();
+    parent.filled_until = std::max(parent.filled_until, end);
+    if (parent.turn) parent.turn = std::max(*parent.turn, end);
   }
 
   void add_text(std::string text) {
@@ -152,6 +161,8 @@ class Reader {
   struct Element {
     Span span{0, kNoEndSeconds};
     std::optional<double> turn;  // Where its next child begins, if they follow each other.
+    bool has_end = false;
+    double filled_until = 0;  // The latest end among its children.
     Faces faces;
     std::optional<std::size_t> cue;
     bool in_timed_cue = false;
@@ -183,7 +194,8 @@ class Reader {
     if (end < begin) throw std::runtime_error("the cue ends before it begins");
     element.span = {std::min(begin, parent.span.end), std::min(end, parent.span.end)};
     if (value_of(attributes, "timeContainer") == "seq") element.turn = begin;
-    return attributes.contains("begin") || end != HUGE_VAL;
+    element.has_end = end != HUGE_VAL;
+    return attributes.contains("begin") || element.has_end;
   }
 
   Clock clock_;
@@ -191,6 +203,19 @@ class Reader {
   std::set<std::string> languages_;
   std::vector<Element> open_{1};
 };
+
+// As players of Flash's captions had it. By the standard they would pile up until the lecture ends.
+Cues each_ended_by_the_next(Cues cues) {
+  std::set<std::int64_t> beginnings;
+  for (const Cue& cue : cues) beginnings.insert(cue.begin_ms);
+  for (Cue& cue : cues) {
+    const auto next = beginnings.upper_bound(cue.begin_ms);
+    if (cue.end_ms == std::llround(kNoEndSeconds * 1000) && next != beginnings.end()) {
+      cue.end_ms = *next;
+    }
+  }
+  return cues;
+}
 
 // Expat gives text in pieces, and no exception may pass through it.
 struct Parse {
@@ -241,10 +266,15 @@ Cues parse_ttml(const std::string& text) {
   XML_SetCharacterDataHandler(parser, [](void* data, const char* piece, int size) {
     static_cast<Parse*>(data)->text.append(piece, size);
   });
+  XML_SetSkippedEntityHandler(parser, [](void* data, const char* name, int /*is_parameter*/) {
+    static_cast<Parse*>(data)->at_tag([&] {
+      throw std::runtime_error(fmt::format("&{}; is not defined in the file itself", name));
+    });
+  });
   // XML allows nothing before its declaration.
   const std::string_view xml = std::string_view(text).substr(std::min(text.find('<'), text.size()));
   if (XML_Parse(parser, xml.data(), static_cast<int>(xml.size()), XML_TRUE) == XML_STATUS_OK) {
-    return std::move(parse.reader.cues);
+    return each_ended_by_the_next(std::move(parse.reader.cues));
   }
   if (parse.problem.empty()) {
     parse.fail(fmt::format("its XML is faulty: {}", XML_ErrorString(XML_GetErrorCode(parser))));

@@ -202,9 +202,19 @@ TEST_F(CaptionsTest, TtmlTellsTimeInManyWays) {
            ttml("",
                 "<div timeContainer='seq'><p begin='1s' dur='2s'>Café</p>"
                 "<p begin='1.59s' end='3s'>Second line</p></div>"),
+           ttml("",
+                "<div timeContainer='seq'><div><p begin='1s' dur='2s'>Café</p></div>"
+                "<div><p begin='1.59s' end='3s'>Second line</p></div></div>"),
        }) {
     EXPECT_EQ(stored(text), kClean) << text;
   }
+}
+
+TEST_F(CaptionsTest, ATtmlCueWithNoEndLastsUntilTheNext) {
+  EXPECT_EQ(stored(ttml("",
+                        "<p begin='1s'>Café</p><p begin='3s'/>"
+                        "<p begin='4.59s'>Second line</p><p begin='6s'/>")),
+            kClean);
 }
 
 TEST_F(CaptionsTest, AnMp4FilesTrackOfTtmlBecomesCaptions) {
@@ -223,6 +233,9 @@ TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
            {kClean + "\n00:09.000 --> 00:08.000\nBackwards\n"s, "line 9: the cue ends before"},
            {kClean + "\n00:00:75.000 --> 00:00:80.000\nLate\n"s, "line 9: a time has more than 59"},
            {ttml("", "<p begin='soon'>A</p>"), "line 2: write a time as"},
+           {ttml("", "<p begin='00:00:01:500'>A</p>"),
+            "line 2: \"00:00:01:500\" counts 500 frames"},
+           {"<!DOCTYPE tt SYSTEM 'a.dtd'>" + ttml("", "<p>Caf&eacute;</p>"), "line 2: &eacute;"},
            {ttml("", "<p begin='2s' end='1s'>A</p>"), "line 2: the cue ends before"},
            {ttml("", "<p begin='2s'>R & D</p>"), "line 2: its XML is faulty"},
            {ttml("", "<div xml:lang='en'/><div xml:lang='es'/>"), "give each a file"},
