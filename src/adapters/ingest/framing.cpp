@@ -75,7 +75,12 @@ class Walk {
   Length wav() {
     if (at_ == 0) return is(0, "RIFX") ? 0 : 12;
     if (is(0, "ds64")) long_size_ = little(16, 8);
-    if (is(0, "data")) return even(recording(8, long_size_.value_or(little(4, 4))));
+    if (is(0, "data")) {
+      const std::uint64_t stated = long_size_.value_or(little(4, 4));
+      // Some recorders put the size of the file there, or that of its outermost part.
+      const bool counts_header = stated == size_ || stated + 8 == size_;
+      return even(recording(8, counts_header ? size_ - at_ - 8 : stated));
+    }
     return is_name(0) && !is(8, "WAVE") ? whole(8 + even(little(4, 4))) : 0;
   }
 

@@ -134,6 +134,16 @@ TEST_F(IngestTest, ASizeThatARecorderMadeUpIsNoCut) {
   }
 }
 
+TEST_F(IngestTest, AWavFileWhoseSizeCountsItsHeaderIsNoCut) {
+  std::string bytes = read_file(make("a.wav", "-f lavfi -i sine=d=1"));
+  for (const std::size_t size : {bytes.size(), bytes.size() - 8}) {
+    const std::size_t field = bytes.find("data") + 4;
+    for (std::size_t at = 0; at < 4; ++at) bytes[field + at] = static_cast<char>(size >> (8 * at));
+    write_file(scratch / "a.wav", bytes);
+    EXPECT_EQ(add(scratch / "a.wav").recording.frames, 25);
+  }
+}
+
 TEST_F(IngestTest, ABlockOfZerosIsDamageWhereNoSilenceCouldBe) {
   for (const char* name : {"a.aac", "a.ac3", "a.wma", "a.ogg", "a.mpg"}) {
     SCOPED_TRACE(name);
