@@ -24,6 +24,7 @@ using Kind = RowOutcome::Kind;
 struct Traces {
   std::vector<Lecture> lectures;  // Also those that have had it replaced.
   std::optional<LectureId> removed;
+  bool surely_removed = false;  // Otherwise only its samples match.
 
   bool empty() const { return lectures.empty() && !removed; }
 };
@@ -224,7 +225,14 @@ class ListRun {
   RowOutcome settle(const IngestRequest& request, const Fingerprint& file, Traces traces) {
     if (traces.lectures.empty()) {
       if (!traces.removed) throw std::runtime_error("the library does not show its lecture yet");
-      return {Kind::kRemoved, {{.id = *traces.removed, .title = title_of(request)}}};
+      Ingested gone{{.id = *traces.removed, .title = title_of(request)}};
+      if (!traces.surely_removed) {
+        gone.warnings.push_back(fmt::format(
+            "an older release kept only samples of the removed lecture {}'s source, and they "
+            "match; if this file has been edited since, add it by itself",
+            *traces.removed));
+      }
+      return {Kind::kRemoved, std::move(gone)};
     }
     Lecture& lecture = *std::ranges::min_element(traces.lectures, {}, [&](const Lecture& one) {
       return std::tuple(new_courses(request, {one}).size(), !surely_holds(one, file),
@@ -300,7 +308,9 @@ class ListRun {
     for (const std::string& source : {file.samples, file.digest}) {
       for (auto [note, end] = removed_.equal_range(source); note != end; ++note) {
         // A removal that fails leaves its notes.
-        if (!catalogue_->find(note->second)) traces.removed = note->second;
+        if (catalogue_->find(note->second)) continue;
+        traces.removed = note->second;
+        traces.surely_removed = file.is(source);
       }
     }
     return traces;

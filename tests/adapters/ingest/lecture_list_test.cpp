@@ -251,6 +251,15 @@ TEST_F(OlderLecture, IsPresentOrSharedOnlyOnceItsFileIsVouchedFor) {
   EXPECT_EQ(run("file,title,course\nb.wav,A,STAFF", {.vouch = true}), Kinds{Kind::kFailed});
 }
 
+TEST_F(OlderLecture, ARowThatReadsAsRemovedByItsSamplesAloneSaysSo) {
+  folder.remove(100'000);
+  EXPECT_EQ(run("file\nb.wav"), Kinds{Kind::kRemoved});
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("only samples")));
+  folder.remove(add(scratch / "b.wav").id);
+  EXPECT_EQ(run("file\nb.wav"), Kinds{Kind::kRemoved});
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
 TEST_F(OlderLecture, IsNotSharedOnAWordIfItHasHadSeveralRecordings) {
   folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
     lecture.sources.insert(lecture.sources.begin(), "9-0123456789abcdef");
