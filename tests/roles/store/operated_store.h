@@ -106,16 +106,17 @@ class OperatedStore : public StoreCluster {
   // As an edge saves for a new viewing, whose id is its frame here. It continues from the first
   // place, which it replaces, or else it keeps that.
   void play(Frame frame, const PositionKey& key = {"ada", 7}, bool continues = true) {
+    const auto time = [&] { return client.agreed_epoch(client_host.now(), key, clock()); };
     const auto edit = [&](Time, const PositionRecord& record) {
       const Places stored = record.shown();
-      std::vector<Place> places{{frame, 1, frame, std::max(clock(), record.erased + 1)}};
+      std::vector<Place> places{{frame, 1, frame, std::max(time(), record.erased + 1)}};
       places.insert(places.end(), stored.begin() + (continues && !stored.empty() ? 1 : 0),
                     stored.end());
       return with_room(places);
     };
     const auto done = [](Time, const Result& result) { EXPECT_TRUE(result.quorum); };
     const Result known = read(key);
-    await([&](Time now) { revise(now, client, {key, frame, edit, done, known, clock()}); });
+    await([&](Time now) { revise(now, client, {key, frame, edit, done, known, time()}); });
   }
   std::optional<Frame> place(const PositionKey& key = {"ada", 7}) {
     const Result result = read(key);

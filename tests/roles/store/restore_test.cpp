@@ -43,6 +43,31 @@ class Store : public OperatedStore {
   }
   void write_old(const PositionKey& key, const OldValue& old) { write(key, old.record(key)); }
 
+  // They then outvote the clock of the operator and of `play`.
+  void set_replicas_clocks(WallTime time) {
+    for (auto& [name, node] : nodes) node.clock = time;
+    world.run_for(1s);
+  }
+  // Runs `meanwhile` when the restore has read the ledger and the store, and is `activity`.
+  Outcome restore_around(const Pages& backup, std::string_view activity,
+                         const std::function<void()>& meanwhile) {
+    BackupSummary summary;
+    for (const std::string& page : backup) summary.add(page);
+    const auto next = [&, page = backup.begin()]() mutable {
+      return page == backup.end() ? std::nullopt : std::optional(*page++);
+    };
+    Ledger file = ledger();
+    testing::Host& host = world.host("restorer");
+    testing::Operator<Restore> job(host, seeds(), file, summary, next, 1, true);
+    job.session().set_clock(host.now(), clock());
+    while (!job.session().activity().starts_with(activity)) world.run_for(100us);
+    host.freeze();
+    meanwhile();
+    host.wake();
+    EXPECT_TRUE(run_until([&] { return job.session().outcome().has_value(); }));
+    return job.session().outcome().value_or(Outcome());
+  }
+
   void take_snapshot() {
     world.run_for(3s);
     for (auto& [name, node] : nodes) snapshot_[name] = node.disk().contents;
@@ -77,15 +102,17 @@ class Store : public OperatedStore {
   Disks snapshot_;
 };
 
+enum class WrongClocks : std::uint8_t { kNone, kEdgesAndOperators, kAll };
+
 // A cluster's life, in which its store is often lost. Students may come back before the restore.
 class Chain {
  public:
-  Chain(std::uint32_t seed, bool wrong_clocks) : random_(seed), wrong_clocks_(wrong_clocks) {}
+  Chain(std::uint32_t seed, WrongClocks wrong) : random_(seed), wrong_(wrong) {}
 
   void step() {
     const PositionKey key{kStudents[random_below(random_, 2)],
                           static_cast<LectureId>(random_below(random_, 2))};
-    store_->set_clock(wrong_clocks_ ? at(kMonday - 500 + random_below(random_, 1000), 0) : tick());
+    tick(*store_);
     switch (random_below(random_, 8)) {
       case 0:
         store_->erase(key.student);
@@ -99,29 +126,26 @@ class Chain {
         earlier_ = store_->back_up();
         return;
       case 4:
-        return wrong_clocks_ ? void() : lose_store(key);
+        return lose_store(key);
       default:
         return store_->play(++frame_, key);
     }
   }
 
   void expect_a_backup_to_give_the_same_answers() {
-    const Pages latest = store_->back_up(tick());
+    tick(*store_);
+    const Pages latest = store_->back_up();
     const std::unique_ptr<Store> copy = next_store();
     copy->restore(latest);
     for (const char* student : kStudents)
       EXPECT_EQ(copy->exported(student), store_->exported(student));
-    if (wrong_clocks_) return;
     for (const bool latest_first : {false, true}) {
       const std::unique_ptr<Store> both = next_store();
       if (latest_first) both->ledger_text.clear();  // The later backup's erasures must do.
       both->restore(latest_first ? latest : earlier_);
       both->restore(latest_first ? earlier_ : latest);
       for (const char* student : kStudents) {
-        for (const LectureId lecture : {0, 1}) {
-          EXPECT_EQ(both->place({student, lecture}), store_->place({student, lecture}))
-              << student << ' ' << lecture;
-        }
+        for (const LectureId lecture : {0, 1}) expect_the_same_place(*both, {student, lecture});
       }
     }
   }
@@ -129,11 +153,26 @@ class Chain {
  private:
   static constexpr std::array kStudents{"ada", "bob"};
 
-  WallTime tick() { return now_ += kMinute; }
+  // With no right clock, nothing can tell which of two stores' places is the later.
+  void expect_the_same_place(Store& other, const PositionKey& key) {
+    SCOPED_TRACE(key.student + ' ' + std::to_string(key.lecture));
+    const std::optional<Frame> place = store_->place(key);
+    if (wrong_ == WrongClocks::kAll && place) {
+      EXPECT_THAT(other.places(key), ::testing::Contains(*place));
+    } else {
+      EXPECT_EQ(other.place(key), place);
+    }
+  }
+  void tick(Store& store) {
+    now_ += kMinute;
+    if (wrong_ == WrongClocks::kEdgesAndOperators) store.set_replicas_clocks(now_);
+    const WallTime any = at(kMonday - 500 + random_below(random_, 1000), 0);
+    store.set_clock(wrong_ == WrongClocks::kNone ? now_ : any);
+  }
   std::unique_ptr<Store> next_store() {
     auto next = std::make_unique<Store>(1 + random_below(random_, 2), random_());
     next->set_day(day_);
-    next->set_clock(tick());
+    tick(*next);
     next->ledger_text = store_->ledger_text;
     return next;
   }
@@ -145,7 +184,7 @@ class Chain {
   }
 
   Random random_;
-  bool wrong_clocks_;
+  WrongClocks wrong_;
   std::unique_ptr<Store> store_ = std::make_unique<Store>();
   Pages earlier_;
   Day day_ = kMonday;
@@ -153,10 +192,15 @@ class Chain {
   Frame frame_ = 0;
 };
 
-TEST(Restoring, IntoAnEmptyStoreGivesItsSourcesAnswersAfterAnyHistory) {
-  for (std::uint32_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
+using RestoringAfterAnyHistory = ::testing::TestWithParam<WrongClocks>;
+INSTANTIATE_TEST_SUITE_P(Clocks, RestoringAfterAnyHistory,
+                         ::testing::Values(WrongClocks::kNone, WrongClocks::kEdgesAndOperators,
+                                           WrongClocks::kAll));
+
+TEST_P(RestoringAfterAnyHistory, IntoAnEmptyStoreGivesItsSourcesAnswers) {
+  for (std::uint32_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Chain chain(seed, /*wrong_clocks=*/seed % 3 == 0);
+    Chain chain(seed, GetParam());
     for (int step = 1; step <= 40; ++step) {
       chain.step();
       if (step % 10 == 0) chain.expect_a_backup_to_give_the_same_answers();
@@ -282,11 +326,32 @@ TEST_F(GoneBackInTime, WhatWasSavedSinceStaysOnTop) {
   }
 }
 
-TEST_F(GoneBackInTime, WhatWasSavedSinceUnderASlowClockIsStillOffered) {
+TEST_F(GoneBackInTime, WhatWasSavedSinceStaysOnTopUnderAnEdgesSlowClock) {
   const Pages backup = save_back_up_and_go_back();
+  store.set_replicas_clocks(at(kMonday, 12));
   store.play_at(at(kMonday - 9, 12), 70);
   store.restore(backup);
-  EXPECT_THAT(store.places(), UnorderedElementsAre(70, 50'000));
+  EXPECT_THAT(store.places(), ElementsAre(70, 50'000));
+}
+
+TEST_F(GoneBackInTime, BothPlacesAreOfferedIfEveryClockIsSlow) {
+  const Pages backup = save_back_up_and_go_back();
+  for (const Frame viewings : {1, 2, 3}) {
+    for (Frame frame = 1; frame <= viewings; ++frame) store.play_at(at(kMonday - 9, 12), frame);
+    store.restore(backup);
+    EXPECT_THAT(store.places(), UnorderedElementsAre(viewings, 50'000));
+    store.go_back();
+  }
+}
+
+TEST_F(GoneBackInTime, AListThatIsMadeDuringTheRestoreKeepsNoErasedPlace) {
+  const Pages backup = store.back_up();
+  store.erase("ada", at(kMonday, 10));
+  store.go_back();
+  // She plays after her slot was read, and before the erasure is written.
+  store.restore_around(backup, "reading from a quorum of each shard (50",
+                       [&] { store.play(70, kAda, /*continues=*/false); });
+  EXPECT_THAT(store.places(), ElementsAre(70));
 }
 
 TEST_F(GoneBackInTime, BackupsGiveTheLatestPlaceInEitherOrder) {
@@ -473,6 +538,14 @@ TEST_P(Erased, AStoreTakesNoSecondLedgerUnlessTheFirstIsLost) {
   EXPECT_THAT(store.ledger().describe(), HasSubstr("2 erased students"));
 }
 
+TEST_P(Erased, ALedgerThatWasGivenUpForLostTakesNoMoreErasures) {
+  const std::string found_again = std::exchange(store.ledger_text, "");
+  EXPECT_TRUE(store.try_to_erase("carol", /*new_ledger=*/true).success);
+  store.ledger_text = found_again;
+  EXPECT_THAT(store.try_to_erase("bob").message, HasSubstr("nothing was erased"));
+  EXPECT_EQ(store.place({"bob", 7}), 1000);
+}
+
 TEST_P(Erased, NothingIsErasedUntilTheLedgerHasIt) {
   store.ledger_is_full = true;
   EXPECT_EQ(store.try_to_erase("bob").message, "no room");
@@ -508,6 +581,34 @@ TEST(Restoring, AClockThatWasAheadNeitherSavesAnErasedPlaceNorErasesALaterOne) {
   store.restore(backup);
   EXPECT_EQ(store.place(), std::nullopt);
   EXPECT_EQ(store.place(kAdasOther), 70);
+}
+
+TEST(Restoring, AStudentWhoIsErasedWhileItRunsStaysErased) {
+  Store lost(1, 2);
+  lost.write_many(100);
+  lost.play(1000, {"bob", 7});
+  Store store;
+  store.set_clock(at(kMonday, 12));
+  store.ledger_text = lost.ledger_text;
+  const auto outcome = store.restore_around(lost.back_up(), "writing", [&] { store.erase("bob"); });
+  EXPECT_THAT(outcome.message, HasSubstr("1 positions, as their students were erased"));
+  EXPECT_EQ(store.exported("bob")["positions"].size() + store.exported("bob")["opened"].size(), 0);
+}
+
+// 0.3.1 let one fast clock date a save, and her first erasure lies above that.
+TEST(Restoring, ASecondErasureHoldsThoughTheFirstLiesInTheFuture) {
+  Store store;
+  store.write_old(kAda, {1, 1, 1, 1000, kMonday + 300});
+  store.erase();
+  store.play(2000);
+  const Pages backup = store.back_up();
+  store.set_day(kMonday + 1);
+  store.erase();
+  Store fresh(1, 2);
+  fresh.set_day(kMonday + 2);
+  fresh.ledger_text = store.ledger_text;
+  fresh.restore(backup);
+  EXPECT_THAT(fresh.places(), IsEmpty());
 }
 
 TEST(Restoring, AnErasureInAnotherStoresBackupDeletesNoLiveSave) {
