@@ -35,3 +35,17 @@ A node that was replaced hears of no erasure. It could follow them for ever, but
 A restore interleaves two lists by the times of their saves, and keeps each one's order. Places from another store are marked, and go below live ones.
 Always taking the union offered every student a place that they had gone on from, even in a healthy store. Within one generation nothing was lost, so there the later list stands alone.
 After restarts the generation has moved, and the old place is offered. That costs a needless offer, where the other choice could lose a place.
+
+## What a review found
+
+Each of these has a test in `restore_test.cpp` that failed.
+
+| Fault | Remedy |
+|---|---|
+| A student who was erased while a restore ran came back, as it had read the erasures once | Each answer of the store carries her erasure, so it goes by that |
+| A list that a viewing made between the restore's scan and its erasures kept an erased place | Those records are read again afterwards |
+| A second erasure was passed over if the first lay ahead of the clock | The ledger's time is above the student's last erasure |
+| A mended erasure's time was lowered to the clock, so the ledger later erased saves that followed it | It keeps its time |
+| `erase` wrote to a ledger that `--new-ledger` had replaced | It asks the store each time, and goes on unasked only while that shard is out of reach |
+| Slow clocks begin no generation, so a list made after a loss passed for a later one and the backup's place was dropped | Its first place must be the later one too |
+| A fifth place pushed out a live one, by the edge's rule about browsers | The last in the restore's order gives way |

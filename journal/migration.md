@@ -9,7 +9,10 @@ Records became lists of places under a revision, and old disks had to come throu
 | Set a late disk aside while a migrated quorum serves | A replica must ask its peers before it may open its folder, and the files that are set aside keep erased students |
 | **Upgrade each value as it is read, and mark the folder in one write** | Chosen. There is no half-done state, and a late disk is just an old disk |
 
-It rests on one property: two old values merge after the upgrade as they did before, and an erasure covers what it covered. `OldValues.MergeAfterTheUpgradeAsTheyDidBefore` checks it.
+One case still needs setting aside. A node that was replaced deletes its positions, and so does one that takes a new seat, and a late disk may hold a save's only copy.
+So a disk that has not served since the upgrade writes a backup of itself before it discards anything. A backup, unlike a copy of the folder, can be restored, and the ledger then applies to it.
+
+Upgrading on reading rests on one property: two old values merge after the upgrade as they did before, and an erasure covers what it covered. `OldValues.MergeAfterTheUpgradeAsTheyDidBefore` checks it.
 So a live epoch becomes the generation, and a restored one the counter of generation 0. A day never enters a revision, because two replicas can give one save different days.
 
 A counted epoch tells no time, and the ledger needs one. Such a save gets the start of its day, plus its epoch in microseconds, which keeps a day's saves and erasures in order.

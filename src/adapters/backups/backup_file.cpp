@@ -8,6 +8,7 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 #include <random>
+#include <utility>
 
 #include "protocol/positions/old_formats.h"
 
@@ -53,7 +54,6 @@ BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)), chec
   } else if (::isatty(STDOUT_FILENO) != 0) {
     throw std::runtime_error("a backup is not text: send standard output to a file or a pipe");
   }
-  write(fmt::format("{}{}", kMagic, kVersion));
 }
 
 BackupFileWriter::~BackupFileWriter() {
@@ -66,6 +66,8 @@ void BackupFileWriter::append(const std::string& entries) {
 }
 
 void BackupFileWriter::append_block(const std::string& entries) {
+  // Not in the constructor, after whose failure nothing would remove the file.
+  if (!std::exchange(begun_, true)) write(fmt::format("{}{}", kMagic, kVersion));
   checksum_ = chain(checksum_, entries);
   BlockHeader header;
   header.bytes = entries.size();

@@ -34,6 +34,7 @@ class BackupFileWriter {
   std::filesystem::path partial_path_;
   std::optional<File> file_;  // Nothing for standard output.
   std::uint64_t checksum_;
+  bool begun_ = false;
 };
 
 class BackupFileReader {

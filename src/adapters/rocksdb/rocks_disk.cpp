@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "adapters/backups/backup_file.h"
 #include "adapters/rocksdb/database.h"
 #include "adapters/rocksdb/salvage.h"
 #include "base/core/invariant.h"
@@ -318,6 +319,38 @@ void RocksDisk::write_in_turn(std::function<rocksdb::Status(rocksdb::WriteBatch&
     });
     report([done, saved](Time now) { done(now, saved); });
   });
+}
+
+void RocksDisk::set_aside(std::vector<KeyRange> ranges) {
+  const auto may_have_entries = [this](const KeyRange& range) {
+    const std::optional<Page> first = read_page(range, 1);
+    return !first || !first->entries.empty();
+  };
+  write_in_turn(
+      [=, this, ranges = std::move(ranges)](rocksdb::WriteBatch& /*batch*/) {
+        return std::ranges::any_of(ranges, may_have_entries) ? write_backup() : rocksdb::Status();
+      },
+      [](Time, bool) {});
+}
+
+rocksdb::Status RocksDisk::write_backup() try {
+  const std::filesystem::path path =
+      folder_ / fmt::format("set-aside-{:016x}.backup", random_name());
+  BackupFileWriter file(path);
+  for (KeyRange left = all_keys(); !left.empty();) {
+    const std::optional<Page> page = read_page(left, kMaxGroupBytes);
+    if (!page) return rocksdb::Status::IOError("a slot cannot be read");
+    file.append(page->entries);
+    left.from = page->end;
+  }
+  file.finish();
+  spdlog::warn(
+      "store: an earlier release left positions here that this node has no seat for. They are set "
+      "aside in {}, which no erasure reaches. Delete it, or restore it if the store has lost any",
+      path.string());
+  return rocksdb::Status::OK();
+} catch (const std::exception& error) {
+  return rocksdb::Status::IOError(error.what());
 }
 
 void RocksDisk::save_state(std::string state, std::vector<KeyRange> discard, Saved done) {

@@ -41,6 +41,7 @@ class RocksDisk final : public Disk {
   void forget_changes(std::uint64_t before_offset, Saved done) override;
   void set_expiry(Expiry expiry) override;
   void sweep(Slot slot, Saved done) override;
+  void set_aside(std::vector<KeyRange> ranges) override;
   void save_state(std::string state, std::vector<KeyRange> discard, Saved done) override;
 
  private:
@@ -67,6 +68,7 @@ class RocksDisk final : public Disk {
   rocksdb::Status merge_all(std::vector<Merge>& merges);
   rocksdb::Status flush_if_due(rocksdb::WriteBatch& batch);
   rocksdb::Status add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased);
+  rocksdb::Status write_backup();
   std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
   // Logs the error, and notes damage. For any thread.
   std::nullopt_t fail(const rocksdb::Status& status);

@@ -83,8 +83,7 @@ Student find_student(const Config& config, const std::string& named, const Stude
 std::string show_position(Console& console, const PositionKey& key) {
   Session& session = console.session();
   session.set_activity("waiting for a quorum of the position's shard");
-  PositionStore::Callback report = [&](Time now, const PositionStore::Result& result) {
-    if (!result.quorum) return session.client().read(now, key, now + 1s, report);
+  const auto report = [&](Time /*now*/, const PositionStore::Result& result) {
     std::vector<std::string> places;
     for (const Place& place : result.record.value_or(PositionRecord()).shown()) {
       places.push_back(
@@ -93,7 +92,7 @@ std::string show_position(Console& console, const PositionKey& key) {
     session.end(true, places.empty() ? "no saved position"
                                      : fmt::to_string(fmt::join(places, "\nalso kept: ")));
   };
-  session.client().read(EventLoop::now(), key, EventLoop::now() + 1s, report);
+  session.read(EventLoop::now(), key, kNever, report);
   return console.run();
 }
 

@@ -64,6 +64,9 @@ class Disk {
   virtual void set_expiry(Expiry expiry) = 0;
   // Stores in place of each value of the slot what Forgetting keeps of it. It logs nothing.
   virtual void sweep(Slot slot, Saved done) = 0;
+  // If any of these ranges has an entry, copies all entries to a backup file that nothing deletes.
+  // It is a write, so the next save discards nothing if it fails.
+  virtual void set_aside(std::vector<KeyRange> ranges) = 0;
   // Deletes the entries in `discard`, whole slots with their erasures, in the same atomic step.
   virtual void save_state(std::string state, std::vector<KeyRange> discard, Saved done) = 0;
 };

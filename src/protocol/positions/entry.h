@@ -100,6 +100,8 @@ struct KeyRange {
   bool operator==(const KeyRange&) const = default;
 };
 
+inline KeyRange all_keys() { return {slot_boundary(0), slot_boundary(kSlots)}; }
+
 // Whether their keys rise, from `from` on and before `to`.
 bool lie_between(const std::vector<Entry>& entries, std::string_view from, std::string_view to);
 

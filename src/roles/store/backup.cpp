@@ -5,17 +5,17 @@
 namespace convoy::store {
 
 Backup::Backup(Session& session, Ledger& ledger, std::function<void(const std::string&)> keep)
-    : session_(session), ledger_(ledger), scan_(session, ledger), keep_(std::move(keep)) {
+    : session_(session), ledger_(ledger), keep_(std::move(keep)) {
   const auto take = [this](const std::string& entries) {
     positions_ += std::ranges::count_if(unpack_trusted(entries), is_position);
     keep_(entries);
   };
   session_.await_layout([this, take](Time now) {
-    scan_.run(began_ = now, take, std::bind_front(&Backup::finish, this));
+    scan_store(began_ = now, session_, ledger_, take, std::bind_front(&Backup::finish, this));
   });
 }
 
-void Backup::finish(Time /*now*/, const LedgerScan::Findings& found) {
+void Backup::finish(Time /*now*/, const Scan& found) {
   const std::uint64_t store = session_.layout().store;
   const Fact source{
       {{kSourceStore, store}, {kSourceTime, session_.clock(began_, kSourceOfBackup)}}};

@@ -11,11 +11,10 @@ class Backup {
   Backup(Session& session, Ledger& ledger, std::function<void(const std::string&)> keep);
 
  private:
-  void finish(Time now, const LedgerScan::Findings& found);
+  void finish(Time now, const Scan& found);
 
   Session& session_;
   Ledger& ledger_;
-  LedgerScan scan_;
   std::function<void(const std::string&)> keep_;
   Time began_;
   std::uint64_t positions_ = 0;

@@ -1,6 +1,8 @@
 #include "roles/store/bulk.h"
 
-#include <utility>
+#include <fmt/format.h>
+
+#include <deque>
 
 #include "roles/store/pull.h"
 
@@ -8,7 +10,7 @@ namespace convoy::store {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
-constexpr std::size_t kMaxWritesUnderWay = 2048;
+constexpr std::size_t kMaxStepsUnderWay = 2048;
 
 // The newest of each key, as far as both pages reach.
 Page combine(const Page& first, const Page& second) {
@@ -27,122 +29,128 @@ Page combine(const Page& first, const Page& second) {
   return combined;
 }
 
-template <typename Ranges>
-Slot count_slots(const Ranges& ranges) {
-  Slot slots = 0;
-  for (const KeyRange& range : ranges) slots += range.slots();
-  return slots;
+class Reader : public std::enable_shared_from_this<Reader> {
+ public:
+  Reader(Session& session, Reading task) : session_(session), task_(std::move(task)) {}
+
+  void next(Time now) {
+    const std::vector<KeyRange>& left = task_.ranges;
+    if (!held_.empty() &&
+        (left.empty() || held_.front().end <= slot_boundary(slot_of(left.front().from)))) {
+      return hand_over(now);
+    }
+    left.empty() ? task_.done(now, first_day_kept_) : fetch(now, left.front());
+  }
+
+ private:
+  Session::Task go_on() { return std::bind_front(&Reader::next, shared_from_this()); }
+
+  void fetch(Time now, const KeyRange& range) {
+    session_.set_activity(
+        fmt::format("{} ({}%)", task_.activity, 100 - 100 * count_slots(task_.ranges) / slots_));
+    const Layout& layout = session_.layout();
+    Slot end = slot_of(range.from);
+    const std::size_t source = layout.route(end).source;
+    while (end < kSlots && layout.route(end).source == source) ++end;
+    const Shard& shard = layout.shards[source];
+
+    pb::Request request;
+    request.mutable_fetch()->set_from(range.from);
+    request.mutable_fetch()->set_to(std::min(range.to, slot_boundary(end)));
+    request.mutable_fetch()->set_only_if_serving(true);
+    const auto enough = [shard](const Caller::Replies& replies) {
+      return is_quorum(shard, seats_where(shard, [&](const Member& member) {
+                         return replies.contains(member.address) && replies.at(member.address).ok();
+                       }));
+    };
+    Caller& caller = session_.caller();
+    caller.call_all(now, addresses_of(shard), caller.encode(std::move(request)),
+                    std::bind_front(&Reader::hold, shared_from_this(), shard), enough);
+  }
+
+  void hold(const Shard& shard, Time now, const Caller::Replies& replies) {
+    KeyRange& range = task_.ranges.front();
+    Page page{.end = range.to};
+    Seats answered;
+    for (std::size_t seat = 0; seat < shard.size(); ++seat) {
+      const auto reply = replies.find(shard[seat].address);
+      if (reply == replies.end() || !is_page(reply->second, range.from)) continue;
+      answered.set(seat);
+      page = combine(page, {reply->second.entries(), reply->second.end()});
+      first_day_kept_ = std::max(first_day_kept_, static_cast<Day>(reply->second.first_day_kept()));
+    }
+    if (!is_quorum(shard, answered)) return session_.at(now + kRetryPause, go_on());
+    for (const auto& [key, value] : unpack_trusted(page.entries)) {
+      if (is_erasure(key)) forgetting_.note_erasure(key, value);
+    }
+    range.from = page.end;
+    if (range.empty()) task_.ranges.erase(task_.ranges.begin());
+    session_.note_progress(now);
+    held_.push_back(std::move(page));
+    next(now);
+  }
+
+  void hand_over(Time now) {
+    std::string entries;
+    for (const auto& [key, value] : unpack_trusted(held_.front().entries)) {
+      if (const Value left = forgetting_.kept(key, value); left != kAbsent)
+        append_entry(entries, key, left);
+    }
+    held_.pop_front();
+    task_.take(now, entries, go_on());
+  }
+
+  Session& session_;
+  Reading task_;
+  Slot slots_ = count_slots(task_.ranges);
+  Day first_day_kept_ = 0;
+  std::deque<Page> held_;  // A page waits until its last slot is read, with that slot's erasures.
+  Forgetting forgetting_;
+};
+
+struct Steps {
+  Session& session;
+  std::string packed;
+  EntryStep step;
+  Session::Task done;
+  std::vector<Entry> entries;  // Their keys are in `packed`.
+  std::size_t begun = 0;
+  std::size_t ended = 0;
+};
+
+void take_steps(Time now, const std::shared_ptr<Steps>& steps) {
+  if (steps->ended == steps->entries.size()) return steps->session.at(now, steps->done);
+  while (steps->begun < std::min(steps->entries.size(), steps->ended + kMaxStepsUnderWay)) {
+    steps->step(now, steps->entries[steps->begun++], [steps](Time then) {
+      ++steps->ended;
+      steps->session.note_progress(then);
+      take_steps(then, steps);
+    });
+  }
 }
 
 }  // namespace
 
-struct BulkReader::Attempt {
-  OnPage done;  // Empty once the attempt is over.
-  Shard shard;
-  std::vector<Page> pages;
-  Seats answered;
-  Seats failed;
-};
-
-BulkReader::BulkReader(Session& session, const std::vector<KeyRange>& ranges)
-    : session_(session), ranges_(ranges.begin(), ranges.end()), slots_(count_slots(ranges)) {}
-
-int BulkReader::percent_done() const { return 100 - 100 * count_slots(ranges_) / slots_; }
-
-void BulkReader::next(Time now, OnPage done) {
-  const bool slot_is_read =
-      !held_.empty() &&
-      (ranges_.empty() || held_.front().end <= slot_boundary(slot_of(ranges_.front().from)));
-  if (slot_is_read) return hand_over(now, done);
-  if (ranges_.empty()) return done(now, std::nullopt);
-  const Layout& layout = session_.layout();
-  const KeyRange& range = ranges_.front();
-  Slot end = slot_of(range.from);
-  const std::size_t shard = layout.route(end).source;
-  while (end < kSlots && layout.route(end).source == shard) ++end;
-
-  pb::Request request;
-  request.mutable_fetch()->set_from(range.from);
-  request.mutable_fetch()->set_to(std::min(range.to, slot_boundary(end)));
-  request.mutable_fetch()->set_only_if_serving(true);
-  const Caller::Message message = session_.caller().encode(std::move(request));
-  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done), layout.shards[shard]});
-  for (std::size_t seat = 0; seat < attempt->shard.size(); ++seat) {
-    const auto count = [this, attempt, seat](Time then, const pb::Reply* reply) {
-      count_reply(then, *attempt, seat, reply);
-    };
-    if (!session_.caller().call(now, attempt->shard[seat].address, message, count)) {
-      count(now, nullptr);
-    }
-  }
+void read_ranges(Time now, Session& session, Reading reading) {
+  std::make_shared<Reader>(session, std::move(reading))->next(now);
 }
 
-void BulkReader::hand_over(Time now, const OnPage& done) {
-  std::string entries;
-  for (const auto& [key, value] : unpack_trusted(held_.front().entries)) {
-    if (const Value left = forgetting_.kept(key, value); left != kAbsent)
-      append_entry(entries, key, left);
-  }
-  held_.pop_front();
-  done(now, std::move(entries));
+void for_each_entry(Time now, Session& session, std::string entries, EntryStep step,
+                    Session::Task done) {
+  const auto steps =
+      std::make_shared<Steps>(Steps{session, std::move(entries), std::move(step), std::move(done)});
+  steps->entries = unpack_trusted(steps->packed);
+  take_steps(now, steps);
 }
 
-void BulkReader::count_reply(Time now, Attempt& attempt, std::size_t seat, const pb::Reply* reply) {
-  if (!attempt.done) return;
-  if (reply == nullptr || !is_page(*reply, ranges_.front().from)) {
-    if (is_quorum(attempt.shard, ~attempt.failed.set(seat))) return;
-    return session_.at(now + kRetryPause, [this, done = std::exchange(attempt.done, nullptr)](
-                                              Time then) { next(then, done); });
-  }
-  attempt.pages.push_back({reply->entries(), reply->end()});
-  first_day_kept_ = std::max(first_day_kept_, static_cast<Day>(reply->first_day_kept()));
-  if (!is_quorum(attempt.shard, attempt.answered.set(seat))) return;
-  Page page{.end = reply->end()};
-  for (const Page& each : attempt.pages) page = combine(page, each);
-  for (const auto& [key, value] : unpack_trusted(page.entries)) {
-    if (is_erasure(key)) forgetting_.note_erasure(key, value);
-  }
-  ranges_.front().from = page.end;
-  if (ranges_.front().empty()) ranges_.pop_front();
-  session_.note_progress(now);
-  held_.push_back(std::move(page));
-  next(now, std::exchange(attempt.done, nullptr));
-}
-
-BulkWriter::BulkWriter(Session& session)
-    : BulkWriter(session, [&session](Time now, const Entry& entry, const StepDone& done) {
-        const std::optional<Fact> fact = decode_fact(entry.value);
-        session.client().write(
-            now, decode_key(entry.key),
-            fact ? Written(*fact) : decode_value(entry.value).value_or(PositionRecord()),
-            [done](Time then, const PositionStore::Result& result) { done(then, result.quorum); });
-      }) {}
-
-void BulkWriter::write(Time now, std::string entries, Session::Task done) {
-  packed_ = std::move(entries);
-  const std::vector<Entry> unpacked = unpack_trusted(packed_);
-  unsent_.assign(unpacked.begin(), unpacked.end());
-  done_ = std::move(done);
-  send_more(now);
-}
-
-void BulkWriter::send_more(Time now) {
-  for (; !unsent_.empty() && under_way_ < kMaxWritesUnderWay; unsent_.pop_front()) {
-    const Entry entry = unsent_.front();
-    if (entry.value == kAbsent) continue;
-    ++under_way_;
-    step_(now, entry, [this, entry](Time then, bool succeeded) {
-      --under_way_;
-      if (succeeded) {
-        written_ += is_position(entry) ? 1 : 0;
-        session_.note_progress(then);
-      } else {
-        unsent_.push_back(entry);
-      }
-      send_more(then);
-    });
-  }
-  if (under_way_ == 0) session_.at(now, std::exchange(done_, nullptr));
+void write_entries(Time now, Session& session, std::string entries, Session::Task done) {
+  const auto write = [&session](Time then, const Entry& entry, const Session::Task& written) {
+    const std::optional<Fact> fact = decode_fact(entry.value);
+    session.write(then, decode_key(entry.key),
+                  fact ? Written(*fact) : decode_value(entry.value).value_or(PositionRecord()),
+                  [written](Time later, const PositionStore::Result&) { written(later); });
+  };
+  for_each_entry(now, session, std::move(entries), write, std::move(done));
 }
 
 }  // namespace convoy::store

@@ -51,6 +51,10 @@ bool Caller::call(Time now, const Address& address, const Message& message, Done
   return true;
 }
 
+void Caller::ask(Time now, const Address& address, pb::Request request, const Done& done) {
+  if (!call(now, address, encode(std::move(request)), done)) done(now, nullptr);
+}
+
 void Caller::call_all(Time now, const std::vector<Address>& addresses, const Message& message,
                       std::function<void(Time, const Replies&)> done,
                       std::function<bool(const Replies&)> enough) {
@@ -79,7 +83,7 @@ void Caller::call_all(Time now, const std::vector<Address>& addresses, const Mes
 }
 
 void Caller::greet(Time now, const Address& address) {
-  if (lines_[address].waiting.empty()) call(now, address, encode({}), [](Time, const auto*) {});
+  if (lines_[address].waiting.empty()) ask(now, address, {});
 }
 
 void Caller::probe(Time now, const Address& address, Serving serving) {
@@ -316,7 +320,7 @@ void Caller::share_layout(Time now, const Address& address, Line& line) {
   line.next_share = now + kSharePause;
   pb::Request request;
   to_message(layout_, *request.mutable_share());
-  call(now, address, encode(std::move(request)), [](Time, const auto*) {});
+  ask(now, address, std::move(request));
 }
 
 }  // namespace convoy::store

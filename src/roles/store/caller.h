@@ -49,6 +49,8 @@ class Caller final : public LinkHandler, public Actor {
   Message encode(pb::Request request);
   // False, with no callback, if the link failed a moment ago or is full.
   bool call(Time now, const Address& address, const Message& message, Done done);
+  // The same, but it then calls back at once.
+  void ask(Time now, const Address& address, pb::Request request, const Done& done = ignore);
   // Calls back once, later, when each has answered or failed, or the replies are `enough`.
   void call_all(Time now, const std::vector<Address>& addresses, const Message& message,
                 std::function<void(Time, const Replies&)> done,
@@ -116,6 +118,7 @@ class Caller final : public LinkHandler, public Actor {
     int asked = 0;
   };
 
+  static void ignore(Time /*now*/, const pb::Reply* /*reply*/) {}
   void share_layout(Time now, const Address& address, Line& line);
   void send_scout(const Address& address, Line& line, std::size_t most);
   void recall_scouts(Line& line, std::size_t keep = 0);

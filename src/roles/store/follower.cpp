@@ -18,17 +18,24 @@ constexpr std::size_t kPagesAtOnce = 4;
 
 }  // namespace
 
-Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Address peer,
-                   std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
+Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
+                   Peer peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
                    std::shared_ptr<OwnChanges> own_changes)
     : surroundings_(surroundings),
       keeper_(keeper),
+      self_(self),
       peer_(std::move(peer)),
       ranges_(std::move(ranges)),
       cursor_(saved_cursor),
       keep_from_(saved_cursor.value_or(Mark()).offset),
       own_changes_(saved_cursor ? std::move(own_changes) : nullptr),
       read_to_(saved_cursor) {}
+
+void Follower::hear(const pb::Hello& hello) {
+  if (hello.replaces() != peer_.incarnation) return;
+  peer_.incarnation = hello.incarnation();
+  knows_peer_ = true;
+}
 
 Time Follower::advance(Time now, bool serving) {
   serving_ = serving;
@@ -46,25 +53,42 @@ Time Follower::advance(Time now, bool serving) {
   level_ = level_ || (reached_head_ && !comparison_);
   level_with_serving_ = level_with_serving_ || (reached_head_ && !comparison_ && head_was_served_);
   if (level_ || comparison_) own_changes_.reset();
-  if (own_changes_ && !own_changes_->load()) return now + kRetryPause;
+  if (known_as_ == self_.incarnation && own_changes_ && !own_changes_->load())
+    return now + kRetryPause;
   if (now >= next_ask_) ask(now);
   return comparison_ ? std::min(next_ask_, now + kRetryPause) : next_ask_;
 }
 
 void Follower::ask(Time now) {
+  next_ask_ = kNever;
   pb::Request request;
+  if (known_as_ != self_.incarnation) {
+    pb::Hello& hello = *request.mutable_hello();
+    hello.set_seat(self_.seat);
+    hello.set_incarnation(self_.incarnation);
+    hello.set_replaces(known_as_);
+    return surroundings_.caller.ask(now, peer_.member.address, std::move(request),
+                                    while_alive(this, &Follower::take_greeting));
+  }
   pb::Follow& follow = *request.mutable_follow();
   if (read_to_) *follow.mutable_after() = to_message(*read_to_);
-  follow.set_seat(keeper_.seat_index());
+  follow.set_seat(self_.seat);
   follow.set_keep_from(std::min(keep_from_, cursor_.value_or(Mark()).offset));
   follow.set_only_if_serving(serving_);
-  next_ask_ = kNever;
-  Caller& caller = surroundings_.caller;
-  const bool sent = caller.call(now, peer_, caller.encode(std::move(request)),
-                                [weak = weak_from_this()](Time then, const pb::Reply* reply) {
-                                  if (const auto self = weak.lock()) self->take(then, reply);
-                                });
-  if (!sent) take(now, nullptr);
+  surroundings_.caller.ask(now, peer_.member.address, std::move(request),
+                           while_alive(this, &Follower::take));
+}
+
+void Follower::take_greeting(Time now, const pb::Reply* reply) {
+  const auto own_seat = static_cast<int>(self_.seat);
+  const auto its_seat = static_cast<int>(peer_.seat);
+  refused_ = reply == nullptr || !reply->ok() ||
+             reply->crash_vector_size() <= std::max(own_seat, its_seat);
+  if (refused_) return rest(now + kRetryPause);
+  // A hello of the peer's that overtook this answer may come from a later incarnation.
+  if (!std::exchange(knows_peer_, true)) peer_.incarnation = reply->crash_vector(its_seat);
+  known_as_ = reply->crash_vector(own_seat);
+  rest(now);
 }
 
 void Follower::take(Time now, const pb::Reply* reply) {
@@ -94,9 +118,9 @@ void Follower::take(Time now, const pb::Reply* reply) {
 
 // The comparison sees at least what the peer held at its head, and the log goes on from there.
 void Follower::compare(Time now, const pb::Reply& reply) {
-  spdlog::info("store: comparing every position with {}", peer_);
+  spdlog::info("store: comparing every position with {}", peer_.member.address);
   ++surroundings_.stats.comparisons;
-  comparison_ = std::make_shared<Pull>(surroundings_, peer_, ranges_);
+  comparison_ = std::make_shared<Pull>(surroundings_, peer_.member.address, ranges_);
   compared_with_ = reply.incarnation();
   cursor_ = from_message(reply.changes().head());
   keep_from_ = cursor_->offset;
@@ -124,15 +148,13 @@ void Follower::merge_gathered(Time now) {
     return rest(!read_all_ ? now
                            : now + (gathered_.empty() ? std::max(period, kIdlePause) : period));
   }
-  surroundings_.disk.merge(std::move(page),
-                           [weak = weak_from_this()](Time then, const auto& values) {
-                             const auto self = weak.lock();
-                             if (!self) return;
-                             if (!values) return self->surroundings_.on_disk_error(then);
-                             if (!self->level_)
-                               self->surroundings_.stats.positions_fetched += count_values(*values);
-                             self->merge_gathered(then);
-                           });
+  surroundings_.disk.merge(std::move(page), while_alive(this, &Follower::on_merged));
+}
+
+void Follower::on_merged(Time now, const std::optional<std::string>& values) {
+  if (!values) return surroundings_.on_disk_error(now);
+  if (!level_) surroundings_.stats.positions_fetched += count_values(*values);
+  merge_gathered(now);
 }
 
 void Follower::rest(Time until) {

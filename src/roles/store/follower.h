@@ -10,7 +10,9 @@
 
 namespace convoy::store {
 
-// Keeps the local disk level with one peer's by reading the peer's log of changes.
+// Keeps the local disk level with one peer's by reading the peer's log of changes. It first
+// registers our incarnation with the peer. A write that the peer takes after the copy is then never
+// counted together with a vote of our previous incarnation.
 //
 // Its cursor is a mark in that log, and says: this disk holds all that the peer's held there. The
 // cursor is saved on the disk that it describes, after the changes, so an old disk has an old
@@ -18,10 +20,23 @@ namespace convoy::store {
 // compares the two disks in full.
 class Follower : public std::enable_shared_from_this<Follower> {
  public:
+  struct Self {
+    std::size_t seat = 0;
+    Incarnation incarnation = 0;
+  };
+  struct Peer {
+    std::size_t seat = 0;
+    Member member;
+    Incarnation incarnation = 0;  // Random until it is known.
+  };
+
   // Dropping it ends it.
-  Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Address peer,
+  Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self, Peer peer,
            std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
            std::shared_ptr<OwnChanges> own_changes);
+
+  const Peer& peer() const { return peer_; }
+  void hear(const pb::Hello& hello);
 
   // Returns when to call it again. A replica that is `serving` leaves alone a peer that is not,
   // which may be copying millions of positions that this one has.
@@ -40,16 +55,24 @@ class Follower : public std::enable_shared_from_this<Follower> {
   // The peer may then forget the changes before it.
   void note_saved(Mark cursor) { keep_from_ = cursor.offset; }
 
+  // The offset in our own log from which the peer may still ask.
+  std::uint64_t needs_changes_from = 0;
+
  private:
+  void take_greeting(Time now, const pb::Reply* reply);
   void ask(Time now);
   void take(Time now, const pb::Reply* reply);
   void compare(Time now, const pb::Reply& reply);
   void merge_gathered(Time now);
+  void on_merged(Time now, const std::optional<std::string>& values);
   void rest(Time until);
 
   const Pull::Surroundings& surroundings_;
   const LayoutKeeper& keeper_;
-  Address peer_;
+  Self self_;
+  Incarnation known_as_ = 0;  // What the peer last gave as ours.
+  Peer peer_;
+  bool knows_peer_ = false;
   std::vector<KeyRange> ranges_;
   std::optional<Mark> cursor_;
   std::uint64_t keep_from_ = 0;

@@ -35,8 +35,7 @@ LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::u
       others_(std::move(others)),
       plan_(std::move(plan)),
       random_(seed),
-      vote_(session.caller(), session.layout(), seed, accept_loss),
-      writer_(session) {
+      vote_(session.caller(), session.layout(), seed, accept_loss) {
   session_.at({}, [this](Time now) { look(now); });
 }
 
@@ -85,15 +84,12 @@ void LayoutChange::take(Time now, const Step& step, const Caller::Replies& repli
     case Step::Kind::kPropose:
       return propose(now, step.next);
     case Step::Kind::kCopy:
-      reader_ = std::make_unique<BulkReader>(
-          session_, session_.layout().ranges_held(session_.layout().shards.size() - 1));
       return copy(now);
     case Step::Kind::kVouch:
       for (const Address& address : step.vouched) {
         pb::Request request;
         request.set_vouch(replies.at(address).incarnation());
-        Caller& caller = session_.caller();
-        caller.call(now, address, caller.encode(std::move(request)), [](Time, const auto*) {});
+        session_.caller().ask(now, address, std::move(request));
       }
       return look_again(now);
     case Step::Kind::kDone:
@@ -127,15 +123,17 @@ void LayoutChange::propose(Time now, const Layout& wanted) {
 
 // Writes since the move began reach both shards by themselves. This brings the earlier ones.
 void LayoutChange::copy(Time now) {
-  session_.set_activity(fmt::format("copying positions to the new shard: {} so far ({}%)",
-                                    writer_.written(), reader_->percent_done()));
-  reader_->next(now, [this](Time then, std::optional<std::string> entries) {
-    if (entries) {
-      return writer_.write(then, std::move(*entries), [this](Time later) { copy(later); });
-    }
+  const auto write = [this](Time then, const std::string& entries, const Session::Task& go_on) {
+    write_entries(then, session_, entries, go_on);
+  };
+  const auto finish = [this](Time then, Day) {
     copied_ = true;
     look(then);
-  });
+  };
+  const Layout& layout = session_.layout();
+  read_ranges(now, session_,
+              {layout.ranges_held(layout.shards.size() - 1), "copying positions to the new shard",
+               write, finish});
 }
 
 }  // namespace convoy::store

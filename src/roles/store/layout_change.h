@@ -37,8 +37,6 @@ class LayoutChange {
   Random random_;
   LayoutVote vote_;
   std::set<std::string> steps_seen_;
-  std::unique_ptr<BulkReader> reader_;
-  BulkWriter writer_;
   Caller::Replies before_copy_;
   bool begun_ = false;
   bool copied_ = false;

@@ -23,6 +23,7 @@ bool LayoutKeeper::load() {
   const Layout layout = from_message(stored.layout());
   if (!parsed || stored.has_layout() != layout.known()) return false;
   state_ = std::move(stored);
+  if (!layout.known() && disk_.identity() == 0) state_.set_migrated(true);
   saved_layout_ = newest_layout_ = layout;
   seat_ = layout.seat_of(self_);
   return true;
@@ -90,7 +91,8 @@ void LayoutKeeper::adopt(const Layout& layout) {
 }
 
 void LayoutKeeper::note_served_as(const Member& member) {
-  if (has_served_as(member)) return;
+  if (has_served_as(member) && state_.migrated()) return;
+  state_.set_migrated(true);
   state_.set_caught_up_since(member.since);
   save();
 }
@@ -130,24 +132,20 @@ void LayoutKeeper::recover_votes(const pb::Reply& peer) {
   save();
 }
 
-void LayoutKeeper::discard_positions(Disk::Saved done) {
-  disk_.save_state(state_.SerializeAsString(), {{slot_boundary(0), slot_boundary(kSlots)}},
-                   std::move(done));
-}
-
-void LayoutKeeper::save(std::function<void(bool)> done) {
+void LayoutKeeper::save(std::function<void(bool)> done, std::vector<KeyRange> discard) {
   if (!loaded_) return done ? done(false) : void();
-  std::vector<KeyRange> discard;
   if (seat_ && (std::exchange(holds_stray_keys_, false) || newest_layout_ != saved_layout_)) {
     discard = newest_layout_.ranges_not_held(seat_->shard);
     // What is left from an earlier seat would outrank all that has been restored since.
     const std::optional<Seat> before = saved_layout_.seat_of(self_);
     const bool kept_seat = before && saved_layout_.at(*before) == newest_layout_.at(*seat_);
     if (saved_layout_.known() && !kept_seat) {
-      discard = {{slot_boundary(0), slot_boundary(kSlots)}};
+      discard = {all_keys()};
       state_.clear_first_day_kept();
     }
   }
+  // Until it has served, nothing shows that the store has what an earlier release left here.
+  if (!state_.migrated() && !discard.empty()) disk_.set_aside(discard);
   ++saves_under_way_;
   disk_.save_state(state_.SerializeAsString(), std::move(discard),
                    [this, layout = newest_layout_, done = std::move(done)](Time now, bool saved) {

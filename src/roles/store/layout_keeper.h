@@ -35,7 +35,6 @@ class LayoutKeeper {
 
   // By the newest layout heard of.
   bool holds(Slot slot) const;
-  std::size_t seat_index() const { return seat_.value_or(Seat()).index; }
 
   // How far the disk had followed the peer at that seat while this replica was `self`.
   std::optional<Mark> cursor(const Member& self, std::size_t seat) const;
@@ -47,8 +46,6 @@ class LayoutKeeper {
   void reopen(std::function<void(bool works)> done);
   // If the disk has been salvaged since the last call, forgets what was known of its contents.
   bool notice_salvage();
-  // Requires that it has no seat, and is not saving.
-  void discard_positions(Disk::Saved done);
   // Ignores a layout that is not newer.
   void adopt(const Layout& layout);
   void note_served_as(const Member& member);
@@ -65,7 +62,8 @@ class LayoutKeeper {
   void report_votes(pb::Reply& reply) const;
   void recover_votes(const pb::Reply& peer);
   bool saving() const { return saves_under_way_ > 0; }
-  void save(std::function<void(bool saved)> done = nullptr);
+  // It works out what a seat must not hold. `discard` is for a node that has none.
+  void save(std::function<void(bool saved)> done = nullptr, std::vector<KeyRange> discard = {});
 
  private:
   bool load();

@@ -23,11 +23,15 @@ bool are_alike(const Naming& one, const Naming& other) {
 
 }  // namespace
 
-void note_erasure(Erasures& erasures, const Entry& entry) {
+void Findings::add(const Entry& entry) {
+  note_first_issuer(first_issuer, entry);
+  if (student_of(entry.key) == kLedgerOfStore.student)
+    ledger_since = ledger_since_in(decode_fact(entry.value));
   const auto erasure = is_erasure(entry.key) ? decode_value(entry.value) : std::nullopt;
   if (!erasure) return;
   const WallTime latest = erasure->day == 0 ? kLatestEpoch : epoch_of_day(erasure->day + 1) - 1;
-  erasures[StudentId(student_of(entry.key))] = std::min(erasure->erased, latest);
+  erasures[StudentId(student_of(entry.key))] = erasure->erased;
+  for_ledger[StudentId(student_of(entry.key))] = std::min(erasure->erased, latest);
 }
 
 WallTime ledger_since_in(const std::optional<Fact>& fact) {
@@ -146,44 +150,31 @@ WallTime Ledger::cover(std::uint64_t store, WallTime stored, WallTime clock) {
   return since;
 }
 
-void LedgerScan::run(Time now, OnPage on_page, Done done, bool replace_other_ledger) {
-  on_page_ = std::move(on_page);
-  done_ = std::move(done);
-  replace_other_ledger_ = replace_other_ledger;
-  read(now);
-}
-
-void LedgerScan::read(Time now) {
-  session_.set_activity(
-      fmt::format("reading from a quorum of each shard ({}%)", reader_.percent_done()));
-  reader_.next(now, [this](Time then, const std::optional<std::string>& entries) {
-    if (!entries) return finish(then);
-    for (const Entry& entry : unpack_trusted(*entries)) {
-      note_erasure(found_.erasures, entry);
-      note_first_issuer(found_.naming, entry);
-      if (student_of(entry.key) == kLedgerOfStore.student)
-        found_.ledger_since = ledger_since_in(decode_fact(entry.value));
+void scan_store(Time now, Session& session, Ledger& ledger,
+                const std::function<void(const std::string&)>& take,
+                const std::function<void(Time, const Scan&)>& done, bool replace_ledger) {
+  const auto found = std::make_shared<Scan>();
+  const auto note = [found, take](Time then, const std::string& entries, const auto& go_on) {
+    for (const Entry& entry : unpack_trusted(entries)) found->add(entry);
+    take(entries);
+    go_on(then);
+  };
+  const auto finish = [=, &session, &ledger](Time then, Day first_day_kept) {
+    found->first_day_kept = first_day_kept;
+    const std::uint64_t store = session.layout().store;
+    WallTime& since = found->ledger_since;
+    if (since != 0 && !ledger.covers(store, since) && !replace_ledger) return done(then, *found);
+    try {
+      ledger.add_missing(found->for_ledger, found->first_issuer);
+      since = ledger.cover(store, since, session.clock(then, kLedgerOfStore));
+    } catch (const std::exception& error) {
+      found->trouble = error.what();
+      return done(then, *found);
     }
-    on_page_(*entries);
-    read(then);
-  });
-}
-
-void LedgerScan::finish(Time now) {
-  const std::uint64_t store = session_.layout().store;
-  found_.first_day_kept = reader_.first_day_kept();
-  WallTime& since = found_.ledger_since;
-  std::string entry;
-  try {
-    if (since == 0 || ledger_.covers(store, since) || replace_other_ledger_) {
-      ledger_.add_missing(found_.erasures, found_.naming);
-      since = ledger_.cover(store, since, session_.clock(now, kLedgerOfStore));
-      append_entry(entry, encode_key(kLedgerOfStore), encode_value(Fact{{{0, since}}}));
-    }
-  } catch (const std::exception& error) {
-    found_.trouble = error.what();
-  }
-  writer_.write(now, entry, [this](Time then) { done_(then, found_); });
+    session.write(then, kLedgerOfStore, Fact{{{0, since}}},
+                  [=](Time later, const PositionStore::Result&) { done(later, *found); });
+  };
+  read_ranges(now, session, {{all_keys()}, "reading from a quorum of each shard", note, finish});
 }
 
 }  // namespace convoy::store

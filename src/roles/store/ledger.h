@@ -17,8 +17,16 @@ using Naming = std::optional<FirstIssuer>;
 
 // A time for each erasure_key().student.
 using Erasures = std::map<StudentId, WallTime>;
-// Takes the entry, if it is an erasure.
-void note_erasure(Erasures& erasures, const Entry& entry);
+
+// What a store's or a backup's entries say of it as a whole.
+struct Findings {
+  void add(const Entry& entry);
+
+  Erasures erasures;
+  Erasures for_ledger;  // None is after the day of its writing, though its time may be.
+  Naming first_issuer;
+  WallTime ledger_since = 0;
+};
 
 class Ledger {
  public:
@@ -58,37 +66,15 @@ class Ledger {
   std::map<Naming, Erasures> erasures_;
 };
 
-// Reads the whole store. Then it gives the ledger the store's erasures, and makes it the store's
-// ledger, unless that is another.
-class LedgerScan {
- public:
-  struct Findings {
-    Erasures erasures;
-    Naming naming;
-    WallTime ledger_since = 0;
-    Day first_day_kept = 0;
-    std::string trouble;  // Why the ledger was not written.
-  };
-  using OnPage = std::function<void(const std::string& entries)>;
-  using Done = std::function<void(Time, const Findings&)>;
-
-  LedgerScan(Session& session, Ledger& ledger) : session_(session), ledger_(ledger) {}
-  // Requires that the session knows a layout.
-  void run(Time now, OnPage on_page, Done done, bool replace_other_ledger = false);
-
- private:
-  void read(Time now);
-  void finish(Time now);
-
-  Session& session_;
-  Ledger& ledger_;
-  BulkReader reader_{session_, {{slot_boundary(0), slot_boundary(kSlots)}}};
-  BulkWriter writer_{session_};
-  OnPage on_page_;
-  Done done_;
-  bool replace_other_ledger_ = false;
-  Findings found_;
+// Reads the whole store, and shows it to `take`. Then it gives the ledger the store's erasures, and
+// makes it the store's ledger, unless that is another. It requires that the session knows a layout.
+struct Scan : Findings {
+  Day first_day_kept = 0;
+  std::string trouble;  // Why the ledger was not written.
 };
+void scan_store(Time now, Session& session, Ledger& ledger,
+                const std::function<void(const std::string& entries)>& take,
+                const std::function<void(Time, const Scan&)>& done, bool replace_ledger = false);
 
 // Entry 0 of a fact, or 0.
 WallTime ledger_since_in(const std::optional<Fact>& fact);

@@ -14,18 +14,15 @@ bool OwnChanges::load() {
 }
 
 void OwnChanges::read(std::optional<Mark> after) {
-  surroundings_.disk.read_changes(
-      after, surroundings_.settings.log_page_bytes(),
-      [weak = weak_from_this()](Time now, const std::optional<Changes>& changes) {
-        const auto self = weak.lock();
-        if (!self) return;
-        if (!changes) return self->surroundings_.on_disk_error(now);
-        for (const Entry& entry : unpack_trusted(changes->entries)) {
-          self->names_.insert(name_of_entry(entry));
-        }
-        self->loaded_ = changes->reached == changes->head;
-        if (!self->loaded_) self->read(changes->reached);
-      });
+  surroundings_.disk.read_changes(after, surroundings_.settings.log_page_bytes(),
+                                  while_alive(this, &OwnChanges::take));
+}
+
+void OwnChanges::take(Time now, const std::optional<Changes>& changes) {
+  if (!changes) return surroundings_.on_disk_error(now);
+  for (const Entry& entry : unpack_trusted(changes->entries)) names_.insert(name_of_entry(entry));
+  loaded_ = changes->reached == changes->head;
+  if (!loaded_) read(changes->reached);
 }
 
 }  // namespace convoy::store

@@ -7,7 +7,7 @@
 
 namespace convoy::store {
 
-// The entries in the local disk's own log. Saves reach all three replicas, so what a replica had
+// The entries in the local disk's own log. Saves reach all the replicas, so what a replica had
 // not yet read of its peers' logs when it stopped is mostly here, and need not be merged. Reading a
 // log in order costs far less than looking each key up.
 class OwnChanges : public std::enable_shared_from_this<OwnChanges> {
@@ -22,6 +22,7 @@ class OwnChanges : public std::enable_shared_from_this<OwnChanges> {
  private:
   static KeyName name_of_entry(const Entry& entry);
   void read(std::optional<Mark> after);
+  void take(Time now, const std::optional<Changes>& changes);
 
   const Pull::Surroundings& surroundings_;
   boost::unordered_flat_set<KeyName> names_;

@@ -18,78 +18,56 @@ bool is_page(const pb::Reply& reply, const std::string& from) {
          entries && lie_between(*entries, from, reply.end());
 }
 
-Pull::Pull(const Surroundings& surroundings, Address peer, const std::vector<KeyRange>& ranges)
-    : surroundings_(surroundings), peer_(std::move(peer)) {
-  for (const KeyRange& range : ranges) pieces_.push_back({range});
-  slots_ = slots_left();
-}
-
-Slot Pull::slots_left() const {
+Slot count_slots(const std::vector<KeyRange>& ranges) {
   Slot slots = 0;
-  for (const Piece& piece : pieces_) slots += piece.left.slots();
+  for (const KeyRange& range : ranges) slots += range.slots();
   return slots;
 }
 
+Pull::Pull(const Surroundings& surroundings, Address peer, const std::vector<KeyRange>& ranges)
+    : surroundings_(surroundings), peer_(std::move(peer)), left_(ranges) {}
+
 void Pull::advance(Time now) {
   std::size_t under_way = 0;
-  for (std::size_t i = 0; i < pieces_.size() && under_way < kPiecesAtOnce; ++i) {
-    if (pieces_[i].left.empty()) continue;
+  for (std::size_t piece = 0; piece < left_.size() && under_way < kPiecesAtOnce; ++piece) {
+    if (left_[piece].empty()) continue;
     ++under_way;
-    if (!pieces_[i].busy && now >= pieces_[i].next_try) scan(i);
+    if (now < next_try_[piece]) continue;
+    next_try_[piece] = kNever;
+    surroundings_.disk.scan(left_[piece], surroundings_.settings.page_bytes,
+                            while_alive(this, &Pull::fetch, piece));
   }
 }
 
-void Pull::scan(std::size_t piece) {
-  pieces_[piece].busy = true;
-  surroundings_.disk.scan(pieces_[piece].left, surroundings_.settings.page_bytes,
-                          [weak = weak_from_this(), piece](Time now, const auto& local) {
-                            const auto self = weak.lock();
-                            if (!self) return;
-                            if (!local) return self->surroundings_.on_disk_error(now);
-                            self->fetch(now, piece, *local);
-                          });
-}
-
-void Pull::fetch(Time now, std::size_t piece, const Page& local) {
+void Pull::fetch(std::size_t piece, Time now, const std::optional<Page>& local) {
+  if (!local) return surroundings_.on_disk_error(now);
   pb::Request request;
   pb::Fetch& fetch = *request.mutable_fetch();
-  fetch.set_from(pieces_[piece].left.from);
-  fetch.set_to(local.end);
+  fetch.set_from(left_[piece].from);
+  fetch.set_to(local->end);
   const auto digests =
-      digest_buckets(unpack_trusted(local.entries), surroundings_.settings.entries_per_bucket);
+      digest_buckets(unpack_trusted(local->entries), surroundings_.settings.entries_per_bucket);
   fetch.mutable_digests()->Add(digests.begin(), digests.end());
-  Caller& caller = surroundings_.caller;
-  const bool sent = caller.call(now, peer_, caller.encode(std::move(request)),
-                                [weak = weak_from_this(), piece](Time then, const auto* reply) {
-                                  if (const auto self = weak.lock())
-                                    self->apply(then, piece, reply);
-                                });
-  if (!sent) postpone(now, piece);
+  surroundings_.caller.ask(now, peer_, std::move(request), while_alive(this, &Pull::apply, piece));
 }
 
-void Pull::apply(Time now, std::size_t piece, const pb::Reply* reply) {
-  if (reply == nullptr || !is_page(*reply, pieces_[piece].left.from)) return postpone(now, piece);
+void Pull::apply(std::size_t piece, Time now, const pb::Reply* reply) {
+  if (reply == nullptr || !is_page(*reply, left_[piece].from)) {
+    next_try_[piece] = now + kRetryPause;
+    return;
+  }
   sources_.insert(reply->incarnation());
-  if (reply->entries().empty()) return pass(now, piece, reply->end());
-  surroundings_.disk.merge(reply->entries(), [weak = weak_from_this(), piece, end = reply->end()](
-                                                 Time then, const auto& values) {
-    const auto self = weak.lock();
-    if (!self) return;
-    if (!values) return self->surroundings_.on_disk_error(then);
-    self->surroundings_.stats.positions_fetched += count_values(*values);
-    self->pass(then, piece, end);
-  });
+  if (reply->entries().empty()) return pass(piece, reply->end(), now, std::string());
+  surroundings_.disk.merge(reply->entries(), while_alive(this, &Pull::pass, piece, reply->end()));
 }
 
-void Pull::pass(Time now, std::size_t piece, std::string end) {
-  pieces_[piece].left.from = std::move(end);
-  pieces_[piece].busy = false;
+void Pull::pass(std::size_t piece, const std::string& end, Time now,
+                const std::optional<std::string>& merged) {
+  if (!merged) return surroundings_.on_disk_error(now);
+  surroundings_.stats.positions_fetched += count_values(*merged);
+  left_[piece].from = end;
+  next_try_[piece] = now;
   advance(now);
-}
-
-void Pull::postpone(Time now, std::size_t piece) {
-  pieces_[piece].busy = false;
-  pieces_[piece].next_try = now + kRetryPause;
 }
 
 }  // namespace convoy::store

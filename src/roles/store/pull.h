@@ -21,6 +21,15 @@ struct PullSettings {
   std::size_t log_page_bytes() const { return 4 * page_bytes; }
 };
 
+Slot count_slots(const std::vector<KeyRange>& ranges);
+
+// A callback to `method`, which does nothing once the object has been dropped.
+auto while_alive(auto* object, auto method, auto... bound) {
+  return [=, weak = object->weak_from_this()](const auto&... arguments) {
+    if (const auto self = weak.lock()) std::invoke(method, *self, bound..., arguments...);
+  };
+}
+
 // Raises the local disk to at least what one peer held when this began. It compares the contents
 // themselves, so it assumes nothing about the history of either disk.
 class Pull : public std::enable_shared_from_this<Pull> {
@@ -40,28 +49,21 @@ class Pull : public std::enable_shared_from_this<Pull> {
 
   // Starts what can start, and retries what has failed.
   void advance(Time now);
-  bool done() const { return slots_left() == 0; }
+  bool done() const { return count_slots(left_) == 0; }
   bool is_all_from(Incarnation peer) const { return sources_.size() == sources_.count(peer); }
-  double share_done() const { return 1 - static_cast<double>(slots_left()) / slots_; }
+  double share_done() const { return 1 - static_cast<double>(count_slots(left_)) / slots_; }
 
  private:
-  struct Piece {
-    KeyRange left;
-    bool busy = false;
-    Time next_try{};
-  };
-
-  Slot slots_left() const;
-  void scan(std::size_t piece);
-  void fetch(Time now, std::size_t piece, const Page& local);
-  void apply(Time now, std::size_t piece, const pb::Reply* reply);
-  void pass(Time now, std::size_t piece, std::string end);
-  void postpone(Time now, std::size_t piece);
+  void fetch(std::size_t piece, Time now, const std::optional<Page>& local);
+  void apply(std::size_t piece, Time now, const pb::Reply* reply);
+  void pass(std::size_t piece, const std::string& end, Time now,
+            const std::optional<std::string>& merged);
 
   const Surroundings& surroundings_;
   Address peer_;
-  std::vector<Piece> pieces_;
-  Slot slots_ = 0;
+  std::vector<KeyRange> left_;                // Of each piece.
+  std::vector<Time> next_try_{left_.size()};  // kNever while it is under way.
+  Slot slots_ = count_slots(left_);
   std::set<Incarnation> sources_;
 };
 

@@ -17,8 +17,6 @@ constexpr int kRoundsOfAHungDisk = 2;
 constexpr int kRoundsOfAnAbandonedVote = 2;
 constexpr Slot kSlotsPerPiece = kSlots / 8;
 
-KeyRange all_keys() { return {slot_boundary(0), slot_boundary(kSlots)}; }
-
 }  // namespace
 
 const char* name_of(Phase phase) {
@@ -141,12 +139,11 @@ void Replica::take_seat(Time now) {
   peers_.resize(layout().shard_of(*seat).size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Member& member = layout().at({seat->shard, index});
-    if (index == seat->index || (peers_[index] && peers_[index]->member() == member)) continue;
-    peers_[index] = std::make_shared<Peer>(
-        surroundings_, Peer::Self{seat->index, incarnation_}, index, member, random_(),
-        std::make_shared<Follower>(surroundings_, keeper_, member.address,
-                                   ranges_to_compare(*seat, index), keeper_.cursor(member_, index),
-                                   own_changes));
+    if (index == seat->index || (peers_[index] && peers_[index]->peer().member == member)) continue;
+    peers_[index] = std::make_shared<Follower>(
+        surroundings_, keeper_, Follower::Self{seat->index, incarnation_},
+        Follower::Peer{index, member, random_()}, ranges_to_compare(*seat, index),
+        keeper_.cursor(member_, index), own_changes);
   }
 }
 
@@ -208,7 +205,7 @@ Time Replica::scrub(Time now, Seat own) {
     next_scrub_ = now + settings_.scrub_period;
     check_files(all_keys());
     const std::size_t index = (own.index + 1 + random_() % (peers_.size() - 1)) % peers_.size();
-    scrub_ = std::make_shared<Pull>(surroundings_, peers_[index]->member().address,
+    scrub_ = std::make_shared<Pull>(surroundings_, peers_[index]->peer().member.address,
                                     ranges_to_compare(own, index));
   }
   if (scrub_) scrub_->advance(now);
@@ -216,10 +213,10 @@ Time Replica::scrub(Time now, Seat own) {
   return scrub_ ? now + kSeekPeriod : kNever;
 }
 
-Seats Replica::peers_where(const std::function<bool(Peer&)>& holds) const {
+Seats Replica::peers_where(bool (Follower::*holds)() const) const {
   Seats seats;
   for (std::size_t seat = 0; seat < peers_.size(); ++seat) {
-    seats[seat] = peers_[seat] && holds(*peers_[seat]);
+    seats[seat] = peers_[seat] && std::invoke(holds, *peers_[seat]);
   }
   return seats;
 }
@@ -230,25 +227,24 @@ Seats Replica::peers_where(const std::function<bool(Peer&)>& holds) const {
 // answers, or for good if its own disk is known to be lost.
 void Replica::catch_up(Time now, Seat own) {
   const Shard& shard = layout().shard_of(own);
-  const Seats level = peers_where([](Peer& peer) { return peer.follower().level(); });
-  const Seats serving =
-      peers_where([](Peer& peer) { return peer.follower().level_with_serving(); });
-  const Seats empty = peers_where([](Peer& peer) { return peer.follower().peer_never_served(); });
+  const Seats level = peers_where(&Follower::level);
+  const Seats serving = peers_where(&Follower::level_with_serving);
+  const Seats empty = peers_where(&Follower::peer_never_served);
   // A founding: no member has ever served. A shard that is joining has nothing to lose either.
   if (empty.count() == shard.size() - 1 || layout().is_joining(own) ||
       planted(Bug::kCopyEmptyPeers)) {
     keeper_.vouch_for(member_);
   }
-  const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Peer::is_unavailable) : empty;
+  const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Follower::is_refused) : empty;
   const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
   const bool enough = is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
                       (awaited.none() && is_enough_to_copy(shard, own.index, level, serving));
   if (!enough && now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
     for (const auto& peer : peers_) {
-      if (!peer || peer->follower().level()) continue;
-      spdlog::info("store: catching up from {}: {:.0f}%", peer->member().address,
-                   100 * peer->follower().share_done());
+      if (!peer || peer->level()) continue;
+      spdlog::info("store: catching up from {}: {:.0f}%", peer->peer().member.address,
+                   100 * peer->share_done());
     }
   }
   if (!enough) return;
@@ -265,16 +261,16 @@ void Replica::catch_up(Time now, Seat own) {
 }
 
 void Replica::save_cursors() {
-  std::vector<std::pair<std::weak_ptr<Peer>, Mark>> moved;
+  std::vector<std::pair<std::weak_ptr<Follower>, Mark>> moved;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
-    const auto cursor = peers_[index] ? peers_[index]->follower().cursor() : std::nullopt;
+    const auto cursor = peers_[index] ? peers_[index]->cursor() : std::nullopt;
     if (cursor && keeper_.set_cursor(member_, index, *cursor))
       moved.emplace_back(peers_[index], *cursor);
   }
   if (moved.empty()) return;
   keeper_.save([moved](bool saved) {
     for (const auto& [weak, cursor] : moved) {
-      if (const auto peer = weak.lock(); peer && saved) peer->follower().note_saved(cursor);
+      if (const auto peer = weak.lock(); peer && saved) peer->note_saved(cursor);
     }
   });
 }

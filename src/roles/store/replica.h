@@ -6,9 +6,8 @@
 #include "base/core/network.h"
 #include "protocol/positions/disk.h"
 #include "roles/store/caller.h"
-#include "roles/store/layout_keeper.h"
+#include "roles/store/follower.h"
 #include "roles/store/layout_vote.h"
-#include "roles/store/peer.h"
 #include "roles/store/replica_stats.h"
 #include "roles/store/retention.h"
 #include "roles/store/store_choice.h"
@@ -67,7 +66,7 @@ class Replica final : public LinkHandler, public Actor {
 
   // Its own life: replica.cpp.
   const Layout& layout() const { return keeper_.layout(); }
-  std::shared_ptr<Peer> peer_at(std::size_t seat) const {
+  std::shared_ptr<Follower> peer_at(std::size_t seat) const {
     return seat < peers_.size() ? peers_[seat] : nullptr;
   }
   Phase phase() const;
@@ -89,7 +88,7 @@ class Replica final : public LinkHandler, public Actor {
   Time advance_peers(Time now, Seat own);
   Time scrub(Time now, Seat own);
   void catch_up(Time now, Seat own);
-  Seats peers_where(const std::function<bool(Peer&)>& holds) const;
+  Seats peers_where(bool (Follower::*holds)() const) const;
 
   // Finding a store with a new disk, and leaving one: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
@@ -113,7 +112,7 @@ class Replica final : public LinkHandler, public Actor {
   std::optional<Seat> seat_;
   Member member_;
   Incarnation incarnation_ = 0;
-  std::vector<std::shared_ptr<Peer>> peers_;  // Null at its own seat.
+  std::vector<std::shared_ptr<Follower>> peers_;  // Null at its own seat.
   std::shared_ptr<Pull> scrub_;
   bool files_checked_ = false;  // Since it took the seat.
   bool caught_up_ = false;

@@ -86,10 +86,8 @@ void Replica::empty_once_succeeded(Time now) {
     };
     if (phase() != Phase::kSpare || keeper_.saving() || !std::ranges::all_of(heirs, serves)) return;
     may_hold_positions_ = false;
-    keeper_.discard_positions([this](Time then, bool saved) {
-      may_hold_positions_ = may_hold_positions_ || !saved;
-      if (!saved) on_disk_error(then);
-    });
+    keeper_.save([this](bool saved) { may_hold_positions_ = may_hold_positions_ || !saved; },
+                 {all_keys()});
   });
 }
 

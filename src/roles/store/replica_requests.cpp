@@ -148,7 +148,7 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
       [this, ticket, request](Time now, const std::optional<Changes>& changes) {
         --scans_;
         if (!changes) on_disk_error(now);
-        const std::shared_ptr<Peer> peer = peer_at(request.seat());
+        const std::shared_ptr<Follower> peer = peer_at(request.seat());
         if (!changes || !can_honour(ticket) || !peer) return answer(ticket, {});
         invariant(changes->reached.offset <= changes->head.offset, "a log ends at its head");
         peer->needs_changes_from = changes->gap ? changes->head.offset : request.keep_from();
@@ -196,7 +196,7 @@ void Replica::report_status(const Ticket& ticket) {
   status.set_files_checked(seat_ && files_checked_);
   double pulled = 0;
   for (const auto& peer : peers_) {
-    if (peer) pulled += peer->follower().share_done() / static_cast<double>(peers_.size() - 1);
+    if (peer) pulled += peer->share_done() / static_cast<double>(peers_.size() - 1);
   }
   status.set_percent_caught_up(100 * pulled);
   answer(ticket, std::move(reply));
@@ -206,7 +206,8 @@ pb::Reply Replica::reply_with_crash_vector() const {
   invariant(seat_ && !peers_[seat_->index], "a replica names itself at its own seat");
   pb::Reply reply;
   reply.set_ok(true);
-  for (const auto& peer : peers_) reply.add_crash_vector(peer ? peer->incarnation() : incarnation_);
+  for (const auto& peer : peers_)
+    reply.add_crash_vector(peer ? peer->peer().incarnation : incarnation_);
   return reply;
 }
 

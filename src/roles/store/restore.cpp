@@ -15,8 +15,9 @@ constexpr Duration kRetryPause = 100ms;
 
 bool is_live(const Place& place) { return place.client != kRestoredClient; }
 
-// Each list keeps its order. Between them live places come first, and then later ones.
-std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const Place> other) {
+// Each list keeps its order. Between them live places come first, and then later ones. The last
+// ones give way if there are too many.
+Places interleaved(std::span<const Place> preferred, std::span<const Place> other) {
   const auto rank = [](std::span<const Place> list) {
     return std::tuple(!list.empty(), std::ranges::any_of(list, is_live),
                       list.empty() ? 0 : list.front().time);
@@ -33,7 +34,8 @@ std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const
       *same = {next.viewing, next.sequence, next.frame, next.time, same->client};
     }
   }
-  return all;
+  all.resize(std::min(all.size(), kMostPlaces));
+  return {all.begin(), all.end()};
 }
 
 WallTime time_in(const Erasures& erasures, const StudentId& student) {
@@ -45,11 +47,9 @@ WallTime time_in(const Erasures& erasures, const StudentId& student) {
 
 void BackupSummary::add(std::string_view entries) {
   for (const Entry& entry : unpack_trusted(entries)) {
-    note_erasure(erasures, entry);
-    note_first_issuer(first_issuer, entry);
+    Findings::add(entry);
     if (is_erasure(entry.key)) forgetting.note_erasure(entry.key, entry.value);
     std::optional<Fact> fact = decode_fact(entry.value);
-    if (student_of(entry.key) == kLedgerOfStore.student) ledger_since = ledger_since_in(fact);
     if (student_of(entry.key) != kSourceOfBackup.student || !fact) continue;
     store = fact->entries[kSourceStore];
     began = fact->entries[kSourceTime];
@@ -63,24 +63,14 @@ Restore::Restore(Session& session, Ledger& ledger, BackupSummary summary,
       ledger_(ledger),
       backup_(std::move(summary)),
       next_(std::move(next)),
-      random_(seed),
-      sparer_(session,
-              [this](Time now, const Entry& entry, const Done& done) {
-                Revising task = revising(now, decode_key(entry.key));
-                task.day = day_of(entry.value);
-                task.edit = [this, student = task.key.student](Time, const PositionRecord& stored) {
-                  return spared(student, stored);
-                };
-                task.done = [done](Time then, const Result& result) { done(then, result.quorum); };
-                revise(now, session_.client(), std::move(task));
-              }),
-      writer_(session, std::bind_front(&Restore::restore, this)) {
+      random_(seed) {
   if (without_ledger || (backup_.store && ledger_.covers(*backup_.store, backup_.ledger_since))) {
     session_.await_layout([this](Time now) { begin(now); });
     return;
   }
   const std::string why =
-      !backup_.store ? "it is from before 0.4.0, and does not name its store"
+      !backup_.store
+          ? "it does not name its store, being from before 0.4.0 or a disk that was set aside"
       : backup_.ledger_since == 0
           ? "its store had no ledger of erasures then. If that store is intact, `backup` begins one"
           : fmt::format("{} is not its store's ledger of erasures", ledger_.name());
@@ -113,7 +103,7 @@ void Restore::scan(Time now) {
   }
   own_ = backup_.store == session_.layout().store && !renames_;
   try {
-    if (own_ || renames_) ledger_.add_missing(backup_.erasures, backup_.first_issuer);
+    if (own_ || renames_) ledger_.add_missing(backup_.for_ledger, backup_.first_issuer);
   } catch (const std::exception& error) {
     return session_.end(false, error.what());
   }
@@ -125,7 +115,7 @@ void Restore::scan(Time now) {
         append_entry(erased_students_records_, key, value);
     }
   };
-  scan_.run(now, take, std::bind_front(&Restore::mend_erasures, this));
+  scan_store(now, session_, ledger_, take, std::bind_front(&Restore::mend_erasures, this));
 }
 
 // An erasure that only another store's backup knows of deletes no live save.
@@ -133,18 +123,35 @@ Places Restore::spared(const StudentId& student, const PositionRecord& stored) c
   const WallTime any = ledger_.erased_at(student, naming_);
   const WallTime restored = std::max(any, time_in(backup_.erasures, student));
   Places left;
-  for (const Place& place : stored.shown()) {
+  for (Place place : stored.shown()) {
     const WallTime erased = is_live(place) ? any : restored;
-    if (erased == 0 || place.time > erased) left.push_back(place);
+    if (erased != 0 && place.time <= erased) continue;
+    place.time = std::max(place.time, restored + 1);  // As is every place that outlives an erasure.
+    left.push_back(place);
   }
   return left;
 }
 
+// Takes the erased places out of a record. To `renew` is to revise any that has a place to spare.
+void Restore::spare(bool renew, Time now, const Entry& entry, const Done& done) {
+  const PositionKey key = decode_key(entry.key);
+  session_.read(now, key, kNever, [=, this](Time then, const Result& result) {
+    const PositionRecord held = result.record.value_or(PositionRecord());
+    const Places left = spared(key.student, held);
+    if (renew ? left.empty() : left == held.shown()) return done(then);
+    revise_until_done(
+        then, {.key = key,
+               .edit = [=, this](Time, const auto& record) { return spared(key.student, record); },
+               .done = [done](Time later, const Result&) { done(later); },
+               .day = held.day});
+  });
+}
+
 // Before any position, so that none of an erased student's is ever shown. An erasure deletes whole
-// records of earlier generations, so those with a later save first get a new one.
-void Restore::mend_erasures(Time now, const LedgerScan::Findings& found) {
+// records of earlier generations, so those with a later save first get a new one. So does a list
+// that a viewing makes meanwhile, which is why they are all read again afterwards.
+void Restore::mend_erasures(Time now, const Scan& found) {
   if (!found.trouble.empty()) return session_.end(false, found.trouble);
-  store_erasures_ = found.erasures;
   const Day first_day = found.first_day_kept;
   retention_.set_expiry(
       {first_day, first_day, static_cast<Day>(day_of_epoch(session_.clock(now, {})))});
@@ -158,119 +165,125 @@ void Restore::mend_erasures(Time now, const LedgerScan::Findings& found) {
     wanted[hash] = std::max(wanted[hash], ledger_.erased_at(student, naming_));
     const std::optional<PositionRecord> record = decode_value(value);
     if (!record || time_in(found.erasures, student) >= wanted[hash]) continue;
-    if (!spared(student, *record).empty()) {
-      append_entry(to_spare, key, value);
-    } else {
+    append_entry(to_spare, key, value);
+    if (spared(student, *record).empty())
       generations[hash] = std::max(generations[hash], record->reserved.generation + 1);
-    }
   }
   std::string lacking;
   for (const auto& [hash, time] : wanted) {
     if (found.erasures.contains(hash) && found.erasures.at(hash) >= time) continue;
     const WallTime clock = session_.clock(now, {hash, 0});
     PositionRecord erasure = erasure_at(std::min(std::max(time, generations[hash]), clock - 1));
-    erasure.erased = std::min(time, clock);
+    erasure.erased = time;
     append_entry(lacking, encode_key({hash, kErasures}), encode_value(erasure));
   }
   session_.set_activity("writing erasures to a quorum of each shard");
-  sparer_.write(now, std::move(to_spare), [this, lacking](Time then) {
-    plain_writer_.write(then, lacking, [this](Time later) { write_page(later); });
-  });
+  const auto spare_all = [this, to_spare](bool renew, const Done& done, Time then) {
+    for_each_entry(then, session_, to_spare, std::bind_front(&Restore::spare, this, renew), done);
+  };
+  const Done last = std::bind_front(spare_all, false, [this](Time then) { write_page(then); });
+  spare_all(
+      true, [=, this](Time then) { write_entries(then, session_, lacking, last); }, now);
 }
 
 void Restore::write_page(Time now) {
   session_.set_activity(fmt::format("writing to a quorum of each shard: {} positions", restored_));
   std::optional<std::string> entries = next_();
   if (!entries) return session_.end(true, report());
-  writer_.write(now, std::move(*entries), [this](Time then) { write_page(then); });
+  for_each_entry(now, session_, std::move(*entries), std::bind_front(&Restore::restore, this),
+                 [this](Time then) { write_page(then); });
 }
 
 void Restore::restore(Time now, const Entry& entry, const Done& done) {
   PositionKey key = decode_key(entry.key);
-  const auto pass_over = [&] { session_.at(now, [done](Time then) { done(then, true); }); };
   if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
-    return pass_over();
-  if (const std::optional<Fact> fact = decode_fact(entry.value)) {
-    return session_.client().write(
-        now, key, *fact, [done](Time then, const Result& result) { done(then, result.quorum); });
-  }
+    return session_.at(now, done);
+  if (const std::optional<Fact> fact = decode_fact(entry.value))
+    return session_.write(now, key, *fact, [done](Time then, const Result&) { done(then); });
   // An earlier release's backup may hold what a lagging replica had yet to erase.
   std::optional<PositionRecord> record =
       decode_value(backup_.forgetting.kept(entry.key, entry.value));
-  if (!record) return pass_over();
-  const WallTime outlived = std::exchange(record->erased, 0);
-  const bool had_place = record->place().has_value();
-  WallTime erased = ledger_.erased_at(key.student, backup_.first_issuer);
-  if (renames_) key.student = naming_.value().translated(key.student, source_);
-  erased = std::max(erased, time_in(store_erasures_, key.student));
+  if (!record) return session_.at(now, done);
   for (Place& place : record->places) {
-    if (outlived != 0) place.time = std::max(place.time, outlived + 1);
+    if (record->erased != 0) place.time = std::max(place.time, record->erased + 1);
     if (!own_) place.client = kRestoredClient;
+  }
+  const bool had_place = record->place().has_value();
+  const bool erased = apply_erasure(*record, ledger_.erased_at(key.student, backup_.first_issuer));
+  if (!erased) record = decode_value(retention_.kept(entry.key, encode_value(*record)));
+  if (erased || !record) {
+    (erased ? erased_ : expired_) += had_place ? 1 : 0;
+    return session_.at(now, done);
+  }
+  if (renames_) key.student = naming_.value().translated(key.student, source_);
+  session_.read(now, key, kNever, std::bind_front(&Restore::join, this, key, *record, done, false));
+}
+
+bool Restore::apply_erasure(PositionRecord& backed_up, WallTime erased) const {
+  for (Place& place : backed_up.places) {
     // No clock that was ahead lets a place outlive an erasure from after the backup.
     const WallTime saved = backup_.began == 0 ? place.time : std::min(place.time, backup_.began);
-    if (erased > outlived && saved <= erased) place.frame = kNoPosition;
+    if (erased > backed_up.erased && saved <= erased) place.frame = kNoPosition;
   }
-  const bool is_erased = erased != 0 && !record->place();
-  if (!is_erased) record = decode_value(retention_.kept(entry.key, encode_value(*record)));
-  if (is_erased || !record) {
-    (is_erased ? erased_ : expired_) += had_place ? 1 : 0;
-    return pass_over();
-  }
-  record->reserved = record->revision;
-  session_.client().read(now, key, now + PositionStore::kWriteDeadline,
-                         [=, this, record = *record](Time then, const Result& result) {
-                           join(then, key, record, result, done);
-                         });
+  return erased != 0 && !backed_up.place();
 }
 
 Places Restore::joined(const PositionRecord& stored, const PositionRecord& backed_up) const {
   const bool later = own_ && backed_up.revision > stored.revision;
-  // Within one generation nothing was lost, so a later list has left out only what it replaced.
-  const bool one_history = own_ && stored.revision.generation == backed_up.revision.generation &&
-                           stored.revision.generation != 0 && stored.revision != backed_up.revision;
   const Places preferred = (later ? backed_up : stored).shown();
   const Places other = (later ? stored : backed_up).shown();
-  if (one_history && !later && !preferred.empty()) return preferred;
-  return with_room(interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()}));
+  // Within one generation nothing was lost, so a later list has left out only what it replaced.
+  // But clocks that are behind begin no generation, and then its first place is not the later one.
+  const bool one_history = own_ && stored.revision.generation == backed_up.revision.generation &&
+                           stored.revision.generation != 0 && stored.revision > backed_up.revision;
+  if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
+    return preferred;
+  return interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()});
 }
 
-void Restore::join(Time now, const PositionKey& key, const PositionRecord& backed_up,
-                   const Result& stored, const Done& done, bool written) {
-  if (!stored.quorum) return done(now, false);
-  const auto again = [=, this](Time then, const Result& result) {
-    join(then, key, backed_up, result, done, /*written=*/true);
-  };
+// The store's erasure is taken from each answer, as `erase` may run meanwhile.
+void Restore::join(const PositionKey& key, PositionRecord backed_up, const Done& done, bool written,
+                   Time now, const Result& stored) {
+  const PositionRecord held = stored.record.value_or(PositionRecord());
+  if (const bool had_place = backed_up.place().has_value(); apply_erasure(backed_up, held.erased)) {
+    erased_ += had_place ? 1 : 0;
+    return done(now);
+  }
   if (!stored.record && !written) {
     // One write, which loses to any list that a viewing makes meanwhile.
     // A backup that names no store may be this one's, and must outrank that store's old disks.
-    PositionRecord first = backed_up;
+    PositionRecord first{
+        .places = backed_up.places, .revision = backed_up.revision, .day = backed_up.day};
     if (!own_ && backup_.store)
       first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random_())};
-    return session_.client().write(now, key, first, again);
+    return session_.write(now, key, first,
+                          std::bind_front(&Restore::join, this, key, backed_up, done, true));
   }
-  const PositionRecord held = stored.record.value_or(PositionRecord());
+  const auto conclude = [=, this](Time then, const Result& result) {
+    count(backed_up, result.record.value_or(PositionRecord()));
+    done(then);
+  };
   const bool has_all = joined(held, backed_up) == held.shown();
-  if (!stored.record || (has_all && (written ? held.settled() : held.day >= backed_up.day))) {
-    count(backed_up, held);
-    return done(now, true);
-  }
-  Revising task = revising(now, key);
-  task.known = stored;
-  task.day = std::max(held.day, backed_up.day);
-  task.edit = [this, backed_up](Time, const PositionRecord& record) {
+  if (!stored.record || (has_all && (written ? held.settled() : held.day >= backed_up.day)))
+    return conclude(now, stored);
+  const auto edit = [this, backed_up](Time, const PositionRecord& record) mutable {
+    apply_erasure(backed_up, record.erased);
     return joined(record, backed_up);
   };
-  task.done = [=, this](Time then, const Result& result) {
-    if (result.quorum) count(backed_up, result.record.value_or(PositionRecord()));
-    done(then, result.quorum);
-  };
-  revise(now, session_.client(), std::move(task));
+  revise_until_done(now, {.key = key,
+                          .edit = edit,
+                          .done = conclude,
+                          .known = stored,
+                          .day = std::max(held.day, backed_up.day)});
 }
 
-Revising Restore::revising(Time now, const PositionKey& key) {
-  return {.key = key,
-          .author = static_cast<std::uint32_t>(random_()),
-          .clock = session_.clock(now, key)};
+void Restore::revise_until_done(Time now, const Revising& task) {
+  Revising attempt = task;
+  attempt.author = static_cast<std::uint32_t>(random_());
+  attempt.done = [this, task](Time then, const Result& result) {
+    result.quorum ? task.done(then, result) : revise_until_done(then, task);
+  };
+  revise(now, session_, std::move(attempt));
 }
 
 void Restore::count(const PositionRecord& backed_up, const PositionRecord& stored) {

@@ -7,17 +7,14 @@
 namespace convoy::store {
 
 // What must be known of a whole backup before any of it is written.
-struct BackupSummary {
+struct BackupSummary : Findings {
   // Takes checked, packed entries.
   void add(std::string_view entries);
 
   std::optional<std::uint64_t> store;  // Its source's identity, if it says.
   WallTime began = 0;
-  WallTime ledger_since = 0;
-  Naming first_issuer;
   // The plain ids may be two platforms'. If the store parts those, they go to this one.
   std::optional<IssuerId> preferred_issuer;
-  Erasures erasures;
   Forgetting forgetting;
 };
 
@@ -32,21 +29,24 @@ class Restore {
           bool without_ledger = false);
 
  private:
-  using Done = BulkWriter::StepDone;
+  using Done = Session::Task;
 
   void begin(Time now);
   void scan(Time now);
-  void mend_erasures(Time now, const LedgerScan::Findings& found);
+  void mend_erasures(Time now, const Scan& found);
   // What the store keeps of a record of its own, once it has the erasures.
   Places spared(const StudentId& student, const PositionRecord& stored) const;
+  void spare(bool renew, Time now, const Entry& entry, const Done& done);
   void write_page(Time now);
   void restore(Time now, const Entry& entry, const Done& done);
+  // Blanks the places that an erasure at that time covers. True if it leaves none.
+  bool apply_erasure(PositionRecord& backed_up, WallTime erased) const;
   // `stored` is the store's latest answer.
-  void join(Time now, const PositionKey& key, const PositionRecord& backed_up,
-            const PositionStore::Result& stored, const Done& done, bool written = false);
+  void join(const PositionKey& key, PositionRecord backed_up, const Done& done, bool written,
+            Time now, const PositionStore::Result& stored);
   Places joined(const PositionRecord& stored, const PositionRecord& backed_up) const;
   void count(const PositionRecord& backed_up, const PositionRecord& stored);
-  Revising revising(Time now, const PositionKey& key);
+  void revise_until_done(Time now, const Revising& task);
   std::string report() const;
 
   Session& session_;
@@ -54,16 +54,11 @@ class Restore {
   BackupSummary backup_;
   std::function<std::optional<std::string>()> next_;
   Random random_;
-  LedgerScan scan_{session_, ledger_};
-  BulkWriter plain_writer_{session_};
-  BulkWriter sparer_;
-  BulkWriter writer_;
   Naming naming_;         // The store's.
   bool renames_ = false;  // The store and the backup give the plain ids to different issuers.
   FirstIssuer source_;    // If it renames.
   bool own_ = false;      // The backup is of this store.
   std::string erased_students_records_;
-  Erasures store_erasures_;
   Forgetting retention_;
   std::uint64_t restored_ = 0;
   std::uint64_t kept_below_ = 0;

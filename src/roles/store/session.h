@@ -11,7 +11,7 @@ namespace convoy::store {
 
 // One operator command's connection to the store, and its outcome. The command keeps no state of
 // its own that matters: if it is interrupted, running it again finishes the job.
-class Session final : public Actor {
+class Session final : public PositionStore, public Actor {
  public:
   // It gives up after this long without progress.
   static constexpr Duration kStallLimit = 20s;
@@ -38,10 +38,14 @@ class Session final : public Actor {
   void await_layout(Task task);
   void at(Time when, Task task) { timers_.emplace(when, std::move(task)); }
 
+  // These try until a quorum answers, so only a stall of the whole session ends them without one.
+  void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
+  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
+
   // Tells it what this machine's clock says now.
   void set_clock(Time now, WallTime time) { clock_offset_ = time * 1us - now.time_since_epoch(); }
   // The time, by that and the clocks of the key's replicas.
-  WallTime clock(Time now, const PositionKey& key) const {
+  WallTime clock(Time now, const PositionKey& key) const override {
     return client_.agreed_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
   }
 

@@ -11,17 +11,8 @@ using Result = PositionStore::Result;
 using SignOuts = SignInRecords::SignOuts;
 
 // No student's id has a control character.
-PositionKey key_of_link(std::uint64_t link) {
-  return {
-      fmt::format("\x1f"
-                  "link {:016x}",
-                  link)};
-}
-PositionKey key_of_sign_outs() {
-  return {
-      "\x1f"
-      "sign-outs"};
-}
+PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
+PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
 
 bool has_only(const std::optional<Fact>& fact, std::uint64_t attempt) {
   return fact && fact->entries.size() == 1 && fact->entries.contains(attempt);
@@ -72,10 +63,8 @@ void share_sign_outs(Session& session, const SignOuts& known,
                      const std::function<void(Time, const SignOuts&)>& done) {
   session.await_layout([&session, known, done](Time now) {
     session.set_activity("waiting for a quorum of the shard that has the sign-outs");
-    SignInRecords(session.client())
-        .share_sign_outs(now, known, [&session, known, done](Time then, const auto& all) {
-          all ? done(then, *all) : share_sign_outs(session, known, done);
-        });
+    SignInRecords(session).share_sign_outs(
+        now, known, [done](Time then, const auto& all) { done(then, all.value()); });
   });
 }
 

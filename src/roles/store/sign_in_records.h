@@ -33,7 +33,7 @@ class SignInRecords {
   PositionStore& store_;
 };
 
-// For commands. It tries until it has a quorum.
+// For commands.
 void share_sign_outs(Session& session, const SignInRecords::SignOuts& known,
                      const std::function<void(Time, const SignInRecords::SignOuts&)>& done);
 // Ends the session. It displaces no sign-out that is younger than the longest life of a token.

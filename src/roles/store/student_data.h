@@ -27,24 +27,21 @@ class StudentData {
   StudentData(Session& session, Action action, StudentId student, Options options);
 
  private:
-  void check_ledger(Time now);
-  void read_afresh(Time now);
   void read(Time now);
+  void take(Time now, const std::string& entries, const Session::Task& go_on);
   void act(Time now);
-  void take(const std::string& entries);
-  std::map<PositionKey, PositionRecord> remaining() const;
   std::string describe() const;
-  void erase(Time now, std::set<StudentId>::const_iterator id);
+  void check_ledger(Time now);
+  void erase(Time now);
 
   Session& session_;
   Action action_;
   StudentId student_;
   Options options_;
   std::set<StudentId> ids_;
-  std::optional<BulkReader> reader_;
+  std::map<PositionKey, PositionRecord> records_;
+  std::optional<WallTime> last_erasure_;
   std::optional<std::set<PositionKey>> erased_;  // Those with a position, once it has begun.
-  std::map<std::string, Value> records_;         // With the student's erasure, if there is one.
-  std::optional<LedgerScan> scan_;
 };
 
 }  // namespace convoy::store

@@ -5,10 +5,13 @@
 //   format-2          0.3.0: also restored positions, tickets and an erasure
 //   format-2-issuers  0.3.1: the store's identity, a second issuer, a save after a restored erasure
 //   format-2-timed    0.4.0: timed epochs, two shards with erasures' copies, an earlier backup
+//
+// up-0.4.0 is the config and the store of that release's `convoy up`, for process_test.cpp.
 
 #include <fstream>
 
 #include "adapters/backups/backup_file.h"
+#include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
 
@@ -124,6 +127,54 @@ TEST_P(OldData, ADiskThatTurnsUpLaterIsMigratedAndUndoesNothing) {
   cluster->node("127.0.0.1:7601").stop();
   for (const auto& [key, frame] : saved)
     EXPECT_EQ(cluster->places(key), std::vector<Frame>(key.student == "student-2" ? 0 : 1, 2));
+}
+
+TEST_P(OldData, ADiskThatTurnsUpAfterItsSeatHasGoneIsSetAside) {
+  const Address late = "127.0.0.1:7603";
+  for (const bool seated_again : {false, true}) {
+    const auto cluster = upgraded_store();
+    const auto& contents = cluster->node(late).disk().contents;
+    cluster->node("new");
+    cluster->run<LayoutChange>(Replacement{late, "new"}, 1);
+    cluster->world.run_for(5s);
+    EXPECT_TRUE(contents.entries.empty() && contents.set_aside.empty()) << "this one has served";
+    if (seated_again) cluster->run<LayoutChange>(Replacement{"new", late}, 2);
+    start_on_old_disk(*cluster, late);
+    const auto held = contents.entries;
+    cluster->world.run_for(10s);
+    EXPECT_TRUE(contents.set_aside == held) << seated_again;
+    EXPECT_EQ(contents.entries.empty(), !seated_again);
+  }
+}
+
+TEST_P(OldData, WhatIsSetAsideIsABackupAndNothingIsDiscardedWithoutIt) {
+  const fs::path data = copy_of("store-1");
+  const auto held = open(data).entries;
+  {
+    const NoRoom no_room;
+    disk->set_aside({kEverything});
+    await<bool>([&](auto done) { disk->sweep(0, done); });
+  }
+  EXPECT_FALSE(save("", {kEverything}));
+  ASSERT_TRUE(reopen());
+  for (int time = 0; time < 2; ++time) {
+    disk->set_aside({kEverything});
+    ASSERT_TRUE(save("", {kEverything}));
+  }
+  std::vector<fs::path> files;
+  for (const fs::path& file : fs::directory_iterator(data)) {
+    if (file.filename().string().starts_with("set-aside")) files.push_back(file);
+  }
+  ASSERT_EQ(files.size(), 1);
+  const testing::Pages pages = read_backup(files[0].c_str());
+  EXPECT_EQ(unpack_trusted(pages.at(0)).size(), held.size());
+  OperatedStore cluster;
+  cluster.set_clock(epoch_of_day(30'000));
+  cluster.restore(pages);
+  for (const auto& [key, frame] : saved) {
+    EXPECT_EQ(cluster.place(key),
+              held.contains(encode_key(key)) ? std::optional(frame) : std::nullopt);
+  }
 }
 
 TEST_P(OldData, AFolderIsWholeAfterASecondOpeningAndAfterASalvage) {

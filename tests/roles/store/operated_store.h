@@ -109,7 +109,8 @@ class OperatedStore : public StoreCluster {
     const auto time = [&] { return client.agreed_epoch(client_host.now(), key, clock()); };
     const auto edit = [&](Time, const PositionRecord& record) {
       const Places stored = record.shown();
-      std::vector<Place> places{{frame, 1, frame, std::max(time(), record.erased + 1)}};
+      const WallTime earlier = std::max(record.erased, stored.empty() ? 0 : stored.front().time);
+      std::vector<Place> places{{frame, 1, frame, std::max(time(), earlier + 1)}};
       places.insert(places.end(), stored.begin() + (continues && !stored.empty() ? 1 : 0),
                     stored.end());
       return with_room(places);

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/core/file.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/scratch_folder.h"
 
@@ -198,6 +199,37 @@ TEST_F(StoreProcesses, AddingAShardAndReplacingAReplicaLoseNothing) {
   expect_nothing_lost();
   EXPECT_THAT(positions({"status", "--json"}), HasSubstr("\"available\":true"));
   EXPECT_EQ(positions({"get", "nobody", "1"}).find("exit 0"), 0);
+}
+
+// In that folder format-2's backup was restored, student-3 erased, and three viewers saved.
+TEST(OldFolder, ConvoyUpStartsItAsItIsWithEveryPosition) {
+  const local::ScratchFolder scratch;
+  const fs::path home = scratch.path() / "home";
+  fs::copy(SAMPLES "/up-0.4.0", home, fs::copy_options::recursive);
+  const fs::path output = scratch.path() / "up";
+  write_file(output, "");
+  local::Process up({CONVOY_PROGRAM, "up", "--folder", home}, output);
+  while (!up.exit_code() && read_file(output).find("Dashboard") == std::string::npos) {
+    std::this_thread::sleep_for(50ms);
+  }
+  ASSERT_EQ(up.exit_code(), std::nullopt) << read_file(output);
+  const auto positions = [&](std::vector<std::string> command) {
+    command.insert(command.begin(),
+                   {CONVOY_PROGRAM, "positions", "--config", home / "convoy.toml"});
+    const fs::path answer = scratch.path() / "answer";
+    fs::remove(answer);
+    EXPECT_EQ(local::Process(command, answer).wait(), 0);
+    return read_file(answer);
+  };
+  EXPECT_THAT(positions({"get", "student-1", "0"}), HasSubstr("frame 702 "));
+  EXPECT_THAT(positions({"export", "load:s1"}), HasSubstr("\"frame\": "));
+  EXPECT_THAT(positions({"backup", scratch.path() / "backup"}),
+              HasSubstr("backed up 126 positions"));
+  EXPECT_THAT(positions({"restore", SAMPLES "/format-2/positions.backup", "--without-ledger"}),
+              HasSubstr("left out 3 positions, as their students were erased"));
+  EXPECT_EQ(read_file(home / "convoy.toml"), read_file(SAMPLES "/up-0.4.0/convoy.toml"));
+  up.signal(SIGINT);
+  EXPECT_EQ(up.wait(), 0);
 }
 
 }  // namespace

@@ -124,6 +124,7 @@ class Chain {
         return store_->set_day(day_);
       case 3:
         earlier_ = store_->back_up();
+        lost_since_earlier_ = false;
         return;
       case 4:
         return lose_store(key);
@@ -157,7 +158,7 @@ class Chain {
   void expect_the_same_place(Store& other, const PositionKey& key) {
     SCOPED_TRACE(key.student + ' ' + std::to_string(key.lecture));
     const std::optional<Frame> place = store_->place(key);
-    if (wrong_ == WrongClocks::kAll && place) {
+    if (wrong_ == WrongClocks::kAll && lost_since_earlier_ && place) {
       EXPECT_THAT(other.places(key), ::testing::Contains(*place));
     } else {
       EXPECT_EQ(other.place(key), place);
@@ -179,6 +180,7 @@ class Chain {
   void lose_store(const PositionKey& key) {
     const Pages backup = store_->back_up();
     store_ = next_store();
+    lost_since_earlier_ = true;
     if (random_below(random_, 2) == 0) store_->play(++frame_, key);
     EXPECT_TRUE(store_->try_to_restore(backup).success);
   }
@@ -187,6 +189,7 @@ class Chain {
   WrongClocks wrong_;
   std::unique_ptr<Store> store_ = std::make_unique<Store>();
   Pages earlier_;
+  bool lost_since_earlier_ = false;
   Day day_ = kMonday;
   WallTime now_ = at(kMonday, 7);
   Frame frame_ = 0;
@@ -243,6 +246,19 @@ TEST(Restoring, NoClockPutsAnotherStoresBackupAboveALiveSave) {
   EXPECT_EQ(store.restore(earlier), "restored 0 positions\nkept 1 more below the store's own");
   store.restore(other.back_up());
   EXPECT_THAT(store.places(), ElementsAre(2000, 1000, 60'000, 50'000));
+}
+
+TEST(Restoring, PushesOutNoLivePlaceForAnEarlierOrAnotherStoresOne) {
+  for (const bool own : {false, true}) {
+    Store store;
+    Store other(1, 2);
+    Store& source = own ? store : other;
+    source.write(kAda, PositionRecord{{{9, 1, 9000, at(kMonday, 5), /*client=*/7}}, {1, 1}});
+    const Pages backup = source.back_up();
+    for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/frame == 1);
+    EXPECT_THAT(store.restore(backup), HasSubstr("left out 1 positions, as the store has later"));
+    EXPECT_THAT(store.places(), ElementsAre(4, 3, 2, 1));
+  }
 }
 
 // The first viewing went on for minutes after the second had begun and ended, in another store.

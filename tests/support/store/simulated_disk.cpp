@@ -114,6 +114,18 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
   });
 }
 
+void SimulatedDisk::set_aside(std::vector<KeyRange> ranges) {
+  enqueue([this, ranges = std::move(ranges)] {
+    const auto& entries = contents.entries;
+    const auto has_entries = [&](const KeyRange& range) {
+      return entries.lower_bound(range.from) != entries.lower_bound(range.to);
+    };
+    if (std::ranges::any_of(ranges, has_entries) && works(!full))
+      contents.set_aside.insert(entries.begin(), entries.end());
+    return [](Time) {};
+  });
+}
+
 void SimulatedDisk::save_state(std::string state, std::vector<KeyRange> discard, Saved done) {
   enqueue([this, state = std::move(state), discard = std::move(discard), done = std::move(done)] {
     const bool saved = works(!full);

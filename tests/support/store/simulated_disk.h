@@ -13,6 +13,7 @@ class SimulatedDisk final : public store::Disk {
  public:
   struct Contents {
     std::map<std::string, store::Value, std::less<>> entries;
+    decltype(entries) set_aside;
     std::string state;
     std::uint64_t identity = 0;
     // Each change, by the offset at which it starts, with the branch on which it starts.
@@ -46,6 +47,7 @@ class SimulatedDisk final : public store::Disk {
   void forget_changes(std::uint64_t before_offset, Saved done) override;
   void set_expiry(store::Expiry expiry) override;
   void sweep(store::Slot slot, Saved done) override;
+  void set_aside(std::vector<store::KeyRange> ranges) override;
   void save_state(std::string state, std::vector<store::KeyRange> discard, Saved done) override;
 
  private:
