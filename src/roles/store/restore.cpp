@@ -35,7 +35,7 @@ Places interleaved(std::span<const Place> preferred, std::span<const Place> othe
     }
   }
   all.resize(std::min(all.size(), kMostPlaces));
-  return {all.begin(), all.end()};
+  return with_room(std::move(all));
 }
 
 WallTime time_in(const Erasures& erasures, const StudentId& student) {

@@ -139,7 +139,7 @@ class Chain {
     const std::unique_ptr<Store> copy = next_store();
     copy->restore(latest);
     for (const char* student : kStudents)
-      EXPECT_EQ(copy->exported(student), store_->exported(student));
+      EXPECT_EQ(exported(*copy, student), exported(*store_, student));
     for (const bool latest_first : {false, true}) {
       const std::unique_ptr<Store> both = next_store();
       if (latest_first) both->ledger_text.clear();  // The later backup's erasures must do.
@@ -154,6 +154,14 @@ class Chain {
  private:
   static constexpr std::array kStudents{"ada", "bob"};
 
+  // The places behind the first are ordered by their times.
+  nlohmann::json exported(Store& store, const char* student) const {
+    nlohmann::json all = store.exported(student);
+    for (nlohmann::json& row : all["positions"]) {
+      if (wrong_ == WrongClocks::kAll) std::sort(row["others"].begin(), row["others"].end());
+    }
+    return all;
+  }
   // With no right clock, nothing can tell which of two stores' places is the later.
   void expect_the_same_place(Store& other, const PositionKey& key) {
     SCOPED_TRACE(key.student + ' ' + std::to_string(key.lecture));

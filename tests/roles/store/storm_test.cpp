@@ -87,7 +87,7 @@ const Catch kCatches[] = {
     {"AcceptOldLayout", Bug::kAcceptOldLayout, 4},
     {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 4},
     {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 350},
-    {"IgnoreGaps", Bug::kIgnoreGaps, 1084},
+    {"IgnoreGaps", Bug::kIgnoreGaps, 1102},
     {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 438},
     {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 102},
     {"TrustNewcomers", Bug::kTrustNewcomers, 698},
