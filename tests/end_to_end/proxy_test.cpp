@@ -84,6 +84,7 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
     return line.substr(line.size() - 3);
   }
 
+  const Address& listen_address() const { return listen_; }
   int unused_port() { return ports_.take_pair(); }
 
   // Returns a launch that the edge answers with 503. Those that were not restarted know of no
@@ -234,6 +235,28 @@ TEST_P(Proxy, StatusNamesAnEdgeThatItDoesNotListAndItsOwnDeath) {
   wait_for_troubles("[\"Impaired (the proxy has stopped answering)");
   start_proxy();
   wait_for_troubles("[]");
+}
+
+TEST_P(Proxy, AnotherSiteUnderItsNameMakesNoEdgeUnready) {
+  stop_proxy();
+  const auth::KeyFolder keys{cluster_.config().keys.folder};
+  net::EventLoop other;
+  other.listen_http(
+      listen_address(),
+      [](const net::HttpRequest& request, const net::HttpReply& reply) {
+        reply(net::text_response(request.path == "/video/icon.svg" ? 200 : 404, ""));
+      },
+      net::make_server_tls(keys.certificate(), keys.private_key()));
+  const std::jthread serving([&](const std::stop_token& stop) {
+    const std::stop_callback stopper(stop, [&] { other.stop(); });
+    other.run();
+  });
+  std::string troubles;
+  wait_until("an edge has asked it", [&] {
+    troubles = convoy({"status", "--config", cluster_.config_file()}).output;
+    return std::regex_search(troubles, std::regex("does not list|answers with an error"));
+  });
+  EXPECT_THAT(troubles, testing::Not(HasSubstr("does not list")));
 }
 
 TEST_P(Proxy, RedirectsToThePublicAddressWhateverPortItListensOn) {

@@ -49,8 +49,9 @@ Time ProxyWatch::poll(Time now) {
 }
 
 void ProxyWatch::ask(const std::string& path, std::function<void(const net::HttpResult&)> done) {
-  // A small file that needs no token.
-  loop_.fetch({.url = site_ + path + "/icon.svg", .tls = tls_}, std::move(done));
+  // A file that needs no token, and that another site is unlikely to have.
+  loop_.fetch({.method = "HEAD", .url = site_ + path + "/sound-worklet.js", .tls = tls_},
+              std::move(done));
 }
 
 void ProxyWatch::conclude(Finding finding, const net::HttpResult& result) {
