@@ -58,7 +58,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Recovering together](recovery.md) | A successor gathers companions, and opens a tenth of the streams that plain reconnecting would |
 | [Failure detection](failure-detection.md) | A deaf edge resets its viewers, and a slow peer is given time. Giving a server up for a late echo is **replaced** in [too many frames](too-many-frames.md) |
 | [Bad copies](bad-copies.md) | A stream that its server cannot read moves to another before it is given up |
-| [Stranded edges](stranded-edges.md) | The director drains an edge that reaches fewer shards than another |
+| [Stranded edges](stranded-edges.md) | The director drains an edge that reaches fewer shards than another. Stream servers and edges relay for it |
 | [Four violations in the audit](last-audit-failures.md) | The reserve in whole slots, a stranded edge that empties sooner, and a new stream's whole lead at once |
 
 ## The position store
@@ -66,14 +66,18 @@ Each file records one decision: the problem, the options with their numbers, and
 | Decision | Outcome |
 |---|---|
 | [No leader](leaderless-store.md) | Two of three replicas, the newest record wins, and each start takes a random incarnation |
+| [Five replicas](five-replicas.md) | Whom a replica copies, growing from three, and the check of the files |
 | [Late claims](late-claims.md) | Viewings were ordered by their admission. **Replaced** by [tickets](ownership.md) |
-| [Ownership](ownership.md) | A ticket gives the position to the device that is playing, and every save must carry one |
+| [Ownership](ownership.md) | A ticket gives the position to the device that is playing, and every save must carry one. **Replaced** in part by [kept places](kept-places.md) |
+| [Kept places](kept-places.md) | A record is a list of up to four places under a revision. Lines and tombstones lose saves |
 | [Catching up](store-catch-up.md) | Follow the peers' logs. Comparing everything, the first design, stays for new disks and the hourly repair |
 | [Damaged replicas](damaged-replicas.md) | Copy all that the files still show into a new database, then catch up |
 | [Layout changes](store-layout-changes.md) | The command copies keys like any client, and Paxos numbers the layouts |
 | [A store's identity](store-identity.md) | The founder draws it at random, and edges change only to a store with a quorum in every shard |
 | [The cost of a write](store-writes.md) | A hash table before RocksDB, gathered syncs, and a short queue |
 | [Erasure](erasure.md) | One record under a hash of the id outranks all that the student had |
+| [The ledger](erasure-ledger.md) | An erasure outlives the store, and a restore keeps what is there |
+| [Migration](migration.md) | Old values are upgraded as they are read, and the store refuses other versions |
 
 ## The players
 
@@ -81,11 +85,12 @@ Each file records one decision: the problem, the options with their numbers, and
 |---|---|
 | [The screen](player.md) | Show a frame one period after the last, or when the socket makes it due |
 | [Browser playback](browser-playback.md) | WebCodecs with our own clock, as Media Source Extensions stall at the start |
+| [Sound and decoders](sound-and-decoders.md) | An audio clock for every browser, and decoders that hold pictures back |
 | [Two players](two-players.md) | Two implementations share their times, scenarios and judge. Holding back a doubted edge's frames is **replaced** in [too many frames](too-many-frames.md) |
 | [The web player under failures](browser-failures.md) | Seeded faults in virtual time, and the fixes that they led to |
 | [The cushion](cushion.md) | Four times the worst recent delay, won from a wait, a slow screen and a fast stream |
 | [Choosing a rendition](choosing-renditions.md) | Each key frame's lateness measures the link |
-| [The other place](other-place.md) | Play at once, and ask before a save displaces another device's place |
+| [The other place](other-place.md) | Play always plays, and every kept place is offered. Why the rules of consent went |
 | [Paused pictures](paused-pictures.md) | A second connection fetches the sharpest frame, and a clean link steps up in 2 to 4 s |
 | [Waiting pages](waiting-pages.md) | A page offers Play at the release by a timer, and asks nothing then |
 | [Beside hls.js](links.md) | Quicker starts on poor links, slower seeks on good ones, and more freezes on `mobile` |
@@ -95,11 +100,13 @@ Each file records one decision: the problem, the options with their numbers, and
 | Decision | Outcome |
 |---|---|
 | [Ingest's checks](ingest-checks.md) | FFmpeg converts, and the result is compared with the input |
+| [Cuts and zeros](ingest-framing.md) | A container's own parts show them. A search for zeros raised false alarms |
 | [Key frames](key-frames.md) | One every 2 s, with a lead-in for starts between them |
 | [Renditions](renditions.md) | Up to four sizes, each stored only if it earns its streams |
 | [Edits, lists and search](catalogue.md) | Files never change, the description names them, and samples of its bytes identify a recording |
 | [A bucket and a cache](bucket-and-cache.md) | Chunks of 512 KiB, fetched with libcurl. Listing the bucket at each change is **replaced** by [a log](bucket-changes.md) |
 | [Changes in a bucket](bucket-changes.md) | Name a change before making it, read it back, and start from a summary |
+| [The order of edits](order-of-edits.md) | Each change is one conditional write of a numbered edition, which the cluster spreads |
 
 ## Speed
 
@@ -118,10 +125,12 @@ Each file records one decision: the problem, the options with their numbers, and
 | Decision | Outcome |
 |---|---|
 | [Tokens and the launch](tokens-and-launch.md) | A token must state its permission, and a launch keeps its state in a cookie |
+| [One-time links](one-time-links.md) | Links open once, a cookie names the latest student, and sign-ins can be ended |
 | [Issuers](issuers.md) | The store records the first course platform, which keeps the plain ids |
 | [Links between nodes](links-between-nodes.md) | TLS under a key from the cluster secret, with no certificates |
 | [One host name](one-host-name.md) | A path for each edge, behind nginx or HAProxy |
 | [The dashboard](dashboard.md) | Only a recent report counts in anything's favour |
+| [True messages](true-messages.md) | A refusal names its cause, and an edge asks for itself through the proxy |
 | [The package](package.md) | Its units are tested under a real systemd, in QEMU |
 
 ## Checking and measuring
@@ -136,7 +145,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Cheaper players](cheap-players.md) | Connections stay in an `epoll` set of their own, and memory is fetched early |
 | [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |
 | [Judging a run](judging-a-run.md) | A bare probe of numbered datagrams says which violations a machine's stall explains |
-| [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build |
+| [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build, and a quick check follows the build's graph |
 
 ## Runs, oldest first
 

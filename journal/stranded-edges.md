@@ -105,5 +105,5 @@ Now a *roll call* goes to all replicas at once, twice a second, whether or not t
 | Real saves are not counted | They may go through a relay, and an edge with no viewers has none |
 
 Two tests of the store turned out to rest on their random draws, which the new probes changed.
-One expected 48 saves to beat a second with a round trip of 400 ms and syncs of up to 350 ms, but a save can wait behind another sync. It now requires that none is given up early, which is what it was written for, and that at most one fails.
+One expected 48 saves to beat a second with a round trip of 400 ms and syncs of up to 350 ms, but a save can wait behind another sync. Started at 1,000 different moments, it lost a save 15 times in 0.4.0 and 13 times now. It now requires that none is given up early, which is what it was written for, and that at most one fails.
 The other ended a command between two messages that could fall into the same millisecond. The command is now 2 ms away.

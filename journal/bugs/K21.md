@@ -1,6 +1,6 @@
 # Recovery took just over 3 s when faults coincide
 
-**State:** partly fixed: of two causes that were traced, [one is open](seed-917191.md)
+**State:** fixed
 **Cost:** see [seed 807981](seed-807981.md)
 
 Known from the audits before 3915fcf, whose seeds belong to earlier commits. We searched for it with scenarios, at a round trip of about 90 ms:

@@ -4,76 +4,48 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
-| [back-past-another-page-signs-in-last-student](back-past-another-page-signs-in-last-student.md) | Back past another page of the same site is still signed in as the last student | open | none |
-| [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | partly fixed | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
-| [distant-shard-reported-out-of-reach](distant-shard-reported-out-of-reach.md) | A distant shard is reported out of reach while it saves | open | `convoy status` can say that places are not being saved while they are |
-| [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | partly fixed | none |
-| [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | open | none |
 | [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
-| [joined-ogg-video-keeps-first](joined-ogg-video-keeps-first.md) | Of joined takes of Ogg video, only the first is kept | open | none |
-| [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | partly fixed | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
-| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | partly fixed. A restore no longer replaces a student's later save | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
-| [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
-| [K21](K21.md) | Recovery took just over 3 s when faults coincide | partly fixed: of two causes that were traced, [one is open](seed-917191.md) | see [seed 807981](seed-807981.md) |
+| [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: a start waits behind a failure's handshakes at a busy proxy | open | none |
-| [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | partly fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
-| [K9](K9.md) | With one replica dead, a second that restarts never serves | open | availability |
-| [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | partly fixed | format: `changed` has the field `closings`, which earlier releases ignore and drop. While reads lag behind such an edit, the lecture is refused to everybody |
+| [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
+| [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
-| [late-closing-refuses-lecture](late-closing-refuses-lecture.md) | A closing edit that is logged late closes the lecture to everyone for half a minute | open | none |
-| [late-first-frame-says-no-slot](late-first-frame-says-no-slot.md) | A first frame that misses the player's deadline is called a lack of slots | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
-| [old-command-erasure-stops-no-device](old-command-erasure-stops-no-device.md) | After a shard went back, an erasure by 3915fcf's command does not stop a device from saving | open | none |
-| [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | open | none |
-| [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | open | the lecture is refused on that node while the lag lasts, for up to half a minute |
-| [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | partly fixed | without retention, `export` shows such a place's day of saving, not of opening |
+| [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
-| [plain-link-stays-in-history](plain-link-stays-in-history.md) | A plain link's token stays in the browser's history | open | Until the token expires, the next person at that browser can open it as the student, and save over their places |
-| [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | open. No rule on the records can mend it without destroying a later save | the backup's place is left out, and `restore` says so. It is still in the file |
-| [presses-pass-through-cover](presses-pass-through-cover.md) | Keys and clicks that passed through a cover answered the offer beneath it | open. A repeated key is fixed | By keyboard, the second press in a frame takes a Tab first. |
-| [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | partly fixed | an old disk again outranks every restored save of an earlier release |
+| [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
 | [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
 | [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
-| [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | open | none |
-| [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | open | none |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
-| [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | open | none |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
-| [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md) | one more round to the store for a save's third ticket and each later one |
-| [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | open | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | open | none |
-| [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | partly fixed | none |
-| [zeros-in-piped-avi-silent](zeros-in-piped-avi-silent.md) | Zeros in an AVI file that was written to a pipe lose that part unnoticed | open | none |
-| [zeros-lose-recording-silently](zeros-lose-recording-silently.md) | Zeros from an unfinished copy lost part of a recording with no warning | partly fixed | A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy. |
-| [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
-| [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
-| [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
-| [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
 | [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
 | [add-shard-with-one-cut](add-shard-with-one-cut.md) | `add-shard` with one bad new node stopped saving for half of the students | fixed | format and protocol: a layout can name a joining shard, and `add-shard` takes three layouts, not two |
+| [back-past-another-page-signs-in-last-student](back-past-another-page-signs-in-last-student.md) | Back past another page of the same site is still signed in as the last student | fixed | A browser profile has one student at a time |
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
-| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed, and then undone on purpose | Where storage is denied, Back signs the student out. |
+| [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | fixed | none |
+| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
 | [back-without-storage-shows-last-student](back-without-storage-shows-last-student.md) | With storage denied, Back showed the last student's page | fixed | Where storage is denied, Back from another page signs the student out, as a reload always did. They open the lectures from their course again. This includes a course page's frame in a browser that blocks other sites' storage. |
@@ -122,7 +94,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [cut-avi-ingested-silently](cut-avi-ingested-silently.md) | An AVI file that was cut between two chunks was shortened with no warning | fixed | Ingest reads the head of each chunk of an AVI file once more. The time was not measured. |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
-| [cut-wmv-ingested-silently](cut-wmv-ingested-silently.md) | An unfinished copy of a WMV or WMA file became a short lecture | fixed for WMV and WMA | none |
+| [cut-wmv-ingested-silently](cut-wmv-ingested-silently.md) | An unfinished copy of a WMV or WMA file became a short lecture | fixed | none |
 | [damage-after-salvage](damage-after-salvage.md) | After a salvage, a lost table went unnoticed | fixed | none |
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
@@ -133,11 +105,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [deleted-hung-lecture-stays](deleted-hung-lecture-stays.md) | A lecture whose description hung stayed unreadable after it was deleted | fixed | none |
 | [deposed-director-leads-on](deposed-director-leads-on.md) | A deposed director led on while etcd was away | fixed | a director's first message is no longer empty |
+| [distant-shard-reported-out-of-reach](distant-shard-reported-out-of-reach.md) | A distant shard is reported out of reach while it saves | fixed | none |
 | [double-click-through-cover](double-click-through-cover.md) | A click as a course page's cover went answered the offer beneath it | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, giving up another place takes two presses, 0.8 s apart. So does "Save it here". |
 | [drain-hides-fault](drain-hides-fault.md) | A drained node that was broken counted as ready just after its undrain | fixed | none |
 | [drain-last-ready-edge](drain-last-ready-edge.md) | `convoy drain` emptied the last edge that could serve | fixed | a drain that is refused takes 3 s to say so |
-| [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
 | [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
+| [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
@@ -170,6 +143,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-moves-captions-after-gap](export-moves-captions-after-gap.md) | An export moved every caption that followed 36 minutes without one | fixed | none |
 | [export-on-full-disk](export-on-full-disk.md) | On a nearly full disk, `export` confirmed an unplayable file | fixed | an export is read back once |
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
+| [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
 | [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed | A faster speed that is granted after 420 ms takes one more request, or two if it came with a resume or a seek. A resume that is not admitted in 420 ms goes on in the buffer's rendition. |
 | [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
@@ -184,6 +158,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [folder-error-after-commit](folder-error-after-commit.md) | A disk error after the deciding rename was reported as "cannot add" | fixed | none |
 | [font-names-shown-as-text](font-names-shown-as-text.md) | Styling orders with a font name that is not ASCII showed as text | fixed | none |
 | [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
+| [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | fixed | none |
 | [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
@@ -216,7 +191,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ingest-vanishes-without-claims](ingest-vanishes-without-claims.md) | In a bucket that lacked a claim, ingest confirmed a lecture and stored none | fixed | a new id costs two more listings |
 | [invisible-frame-reads-offer](invisible-frame-reads-offer.md) | An offer counted as read in a frame with `visibility: hidden` | fixed | a page that freezes for 0.5 s starts the reading again |
 | [ipv6-listen-loses-link-rate](ipv6-listen-loses-link-rate.md) | Listening on IPv6 lost the link rate, multicast and local metrics | fixed | none |
-| [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
+| [joined-ogg-video-keeps-first](joined-ogg-video-keeps-first.md) | Of joined takes of Ogg video, only the first is kept | fixed | none |
+| [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | fixed | none |
 | [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
 | [k11-four-hung-files](k11-four-hung-files.md) | K11: four hung lectures stopped every other lecture | fixed | three threads for each hung lecture, which stay until the server stops |
@@ -225,13 +201,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
+| [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
+| [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed | see [seed 807981](seed-807981.md) |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
-| [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
+| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
+| [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
+| [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
+| [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [kept-link-beats-newer-link](kept-link-beats-newer-link.md) | A kept link overrode a newer link to the same lecture | fixed | none |
 | [kept-recording-stays-lost](kept-recording-stays-lost.md) | A stream server missed that one kept recording was gone | fixed | a stream server with a bucket lists one local folder every 2 s |
@@ -242,11 +223,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [killed-edit-then-busy-store](killed-edit-then-busy-store.md) | After an interrupted edit, a busy store stopped that lecture | fixed | if a writer dies between its write and its count, and the store then fails, nodes go by the old description until it is back |
 | [known-K4](known-K4.md) | `replace` trusted an old disk, and a salvage dropped the rest of a slot | fixed | availability: reviving a stopped shard with `replace` needs `--accept-loss` |
 | [lagging-read-hides-edit](lagging-read-hides-edit.md) | One lagging read hid an edit from a node for an hour | fixed | each node reads a changed description five more times |
+| [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | fixed | while reads lag behind such an edit, the lecture is refused to everybody |
 | [lagging-reread-undoes-change](lagging-reread-undoes-change.md) | A re-read that lagged took a node back to an older description | fixed | a description that is restored or deleted by hand counts half a minute later; a removal costs each node one more request |
 | [large-captions-choke-link](large-captions-choke-link.md) | Captions that took over 5 s to download never showed | fixed | none |
 | [last-chunk-in-pieces](last-chunk-in-pieces.md) | A last chunk that came in pieces ended any node | fixed | none |
 | [last-save-with-retired-key](last-save-with-retired-key.md) | A last save kept trying a token whose key was retired | fixed | none |
 | [last-stopped-edge-knows-no-peer](last-stopped-edge-knows-no-peer.md) | The last edge to stop remembered no other | fixed | an edge that starts with no director may name edges that left in the 10 minutes before it stopped |
+| [late-closing-refuses-lecture](late-closing-refuses-lecture.md) | A closing edit that is logged late closes the lecture to everyone for half a minute | fixed | none |
+| [late-first-frame-says-no-slot](late-first-frame-says-no-slot.md) | A first frame that misses the player's deadline is called a lack of slots | fixed | none |
 | [late-start-ignored](late-start-ignored.md) | A `start` that was set after the load did nothing | fixed | none |
 | [late-write-reported-as-failure](late-write-reported-as-failure.md) | A write with an unknown outcome was reported as a plain failure | fixed | more failures say that the outcome is unknown |
 | [later-backup-holds-erased-student](later-backup-holds-erased-student.md) | A backup made after `erase` held the student | fixed | a backup or a move holds one slot in memory |
@@ -270,7 +254,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [lost-edit-closes-lecture](lost-edit-closes-lecture.md) | An edit that lost a race closed the lecture for half a minute | fixed | none |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
-| [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed with two or more shards | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
+| [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-slides-told-as-a-second](lost-slides-told-as-a-second.md) | Thirty seconds of lost slides were told as one | fixed | none |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
 | [made-up-epoch-taken-for-a-time](made-up-epoch-taken-for-a-time.md) | An epoch that a restore had made up was taken for a time | fixed | none |
@@ -288,8 +272,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
-| [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
 | [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
+| [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
 | [next-lectures-token-drops-save](next-lectures-token-drops-save.md) | The next lecture's token lost the last save | fixed | none |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
 | [nginx-gives-up-with-good-edges](nginx-gives-up-with-good-edges.md) | nginx answered 502 while three edges were ready | fixed | a request that every edge fails is tried on all of them |
@@ -304,8 +288,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
 | [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covered counted as read | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, Play alone never passes over another place. The student presses one of the offer's buttons. |
+| [old-command-erasure-stops-no-device](old-command-erasure-stops-no-device.md) | After a shard went back, an erasure by 3915fcf's command does not stop a device from saving | fixed | none |
 | [old-commands-later-backup-loses](old-commands-later-backup-loses.md) | A later backup by 3915fcf's command lost to an earlier one | fixed | an old disk again outranks every restored save of an earlier release |
 | [old-disk-revives-expired-place](old-disk-revives-expired-place.md) | After a power cut, an old disk put an expired position over the acknowledged one | fixed | with a retention period, catching up after all three restart begins only when all three answer. They could not serve before that anyway |
+| [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | fixed | none |
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
@@ -313,11 +299,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-retention-returns-with-node](old-retention-returns-with-node.md) | One node with an old config and folder made its shard drop positions | fixed | one more field in each reply |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
+| [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | fixed | none |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
 | [one-odd-key-voids-key-set](one-odd-key-voids-key-set.md) | One odd entry voided the platform's key set | fixed | none |
 | [one-slow-viewer-sheds-others](one-slow-viewer-sheds-others.md) | One viewer's slow link made a quiet edge drop the others | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [one-student-blocks-catalogue](one-student-blocks-catalogue.md) | One student's searches stopped the catalogue for all | fixed | A search may have 1,024 bytes. A student with 16 lists, or 96 posters and captions, unanswered gets 429. |
 | [opened-lecture-defeats-restore](opened-lecture-defeats-restore.md) | Opening a lecture made `restore` keep the older place | fixed | none |
+| [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [opening-makes-earlier-backup-win](opening-makes-earlier-backup-win.md) | Opening a lecture made the earlier of two backups win | fixed | an old disk again outranks every restored save of an earlier release |
 | [orderly-stop-is-trouble](orderly-stop-is-trouble.md) | Orderly stops showed as trouble | fixed | a replica or director takes 1.5 s longer to stop |
 | [orderly-stop-spoils-last-map](orderly-stop-spoils-last-map.md) | After an orderly stop of the cluster, the remembered map had no stream server | fixed | a new field in the map. An edge that starts with no director may dial stream servers that are gone |
@@ -328,9 +316,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
-| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed, where the player had heard of the stored place | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
+| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
+| [plain-link-stays-in-history](plain-link-stays-in-history.md) | A plain link's token stays in the browser's history | fixed | A link opens once, and needs a quorum of the store |
 | [plain-vp8-refused](plain-vp8-refused.md) | An ordinary VP8 file was refused as several recordings | fixed | none |
 | [platform-clock-ahead-accepted](platform-clock-ahead-accepted.md) | A platform's clock that was far ahead went unnoticed | fixed | Availability: launches from a clock that is over ten minutes off, in either direction, are now refused whatever their lifetime. |
 | [play-button-never-plays](play-button-never-plays.md) | In a frame, "Play from" never played while "Continue" was below the window | fixed | none |
@@ -338,6 +327,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
 | [player-starves-edge-of-time](player-starves-edge-of-time.md) | After a slow page load the player gave the edge 70 ms, and an empty cluster refused it | fixed in the web player; open in the C++ player | A distant student's first play on a new connection may be refused later than 500 ms, if the edge needs all of its 300 ms to find that it has no room. |
 | [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
+| [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | fixed | the backup's place is left out, and `restore` says so. It is still in the file |
+| [presses-pass-through-cover](presses-pass-through-cover.md) | Keys and clicks that passed through a cover answered the offer beneath it | fixed | none |
 | [proxy-ignores-authority](proxy-ignores-authority.md) | `convoy proxy --authority` could be ignored without a word | fixed | a script that gives an option that did nothing must drop it |
 | [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
@@ -372,10 +363,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
 | [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
+| [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [retention-outlives-its-setting](retention-outlives-its-setting.md) | A corrected retention period stayed in force, and defeated `restore` | fixed | none |
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
-| [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed for a retired node | a restore into the backup's own store writes twice for each missing position |
+| [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed | a restore into the backup's own store writes twice for each missing position |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
 | [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | see [the second fix](dead-edges-return-to-map.md) |
 | [rewind-hides-offer](rewind-hides-offer.md) | The word about going back hid the offer of another place | fixed | none |
@@ -400,6 +392,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seed-807981](seed-807981.md) | Recovery was late when a waking edge reported a quorum that was gone | fixed | after an outage of the store, an edge may report a shard back up to half a second later. At a round trip of about half a second to the store, [`status` can call a shard unreached while it saves](distant-shard-reported-out-of-reach.md) |
+| [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | fixed | none |
+| [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | fixed | none |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
 | [seek-ignored-after-refusal](seek-ignored-after-refusal.md) | After a final refusal, seeks were ignored | fixed | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
@@ -427,6 +421,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
 | [status-blind-to-volume-outage](status-blind-to-volume-outage.md) | `convoy status` showed no trouble while the bucket gave no object | fixed | three more reads for each scan while `changed` is damaged |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
+| [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | fixed | none |
 | [still-slides-refused](still-slides-refused.md) | A capture of still slides in Matroska was refused as undecodable | fixed | the warning for a still picture that cannot be decoded names only its first second |
 | [stopped-copy-refuses-replaced-lecture](stopped-copy-refuses-replaced-lecture.md) | A copy that stopped in an upload refused that lecture once it was replaced | fixed | two more requests for each copied lecture |
 | [styling-orders-shown-as-text](styling-orders-shown-as-text.md) | Common SubRip styling showed as text | fixed | none |
@@ -437,8 +432,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [switching-handover-cuts-lead-in](switching-handover-cuts-lead-in.md) | A `handover` with `switching` got a lead-in with no key frame | fixed | none |
 | [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
 | [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
+| [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | fixed | one more round to the store for a save's third ticket and each later one |
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
-| [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed for LTI launches. [A plain `/#token=` link still stays](plain-link-stays-in-history.md) | A launch in a tab loads one more small page and its script. |
+| [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [trimmed-end-keeps-cut-captions](trimmed-end-keeps-cut-captions.md) | Captions that an edit had cut off an MP4 file's end were stored | fixed | [a warning for fragmented files](fragmented-mp4-late-cues-unwarned.md) |
 | [trimmed-mkv-shifts-captions](trimmed-mkv-shifts-captions.md) | A trim within a cue made all of a lecture's captions late | fixed | none |
@@ -449,6 +445,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
 | [two-microphones-refused](two-microphones-refused.md) | A recording with over a hundred stretches on one channel could not be ingested | fixed | none |
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
+| [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
@@ -465,5 +462,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
-| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed, except for a save that 3915fcf made on the same day | see [K2](K2.md#the-third-fix) |
+| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
+| [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | fixed | none |
+| [zeros-in-piped-avi-silent](zeros-in-piped-avi-silent.md) | Zeros in an AVI file that was written to a pipe lose that part unnoticed | fixed | none |
+| [zeros-lose-recording-silently](zeros-lose-recording-silently.md) | Zeros from an unfinished copy lost part of a recording with no warning | fixed | A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy. |

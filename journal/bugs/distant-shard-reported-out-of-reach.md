@@ -1,7 +1,7 @@
 # A distant shard is reported out of reach while it saves
 
 **State:** fixed
-**Cost:** `convoy status` can say that places are not being saved while they are
+**Cost:** none
 
 An independent tester (a model) saw it once, with round trips of 450 to 800 ms from every edge to the store. It is the price of [dating a probe by its question](seed-807981.md).
 

@@ -1,6 +1,6 @@
 # Two devices that started together outbid each other's tickets, and neither was saved
 
-**State:** partly fixed. [Two tabs on one edge can still be told `no_quorum`](two-tabs-told-no-quorum.md)
+**State:** fixed
 **Cost:** one more round to the store for a save's third ticket and each later one
 
 An independent tester (a model) found it. At a round trip of 100 ms, 38 of 200 students waited over 5 s with a healthy store, some for the whole run. 3915fcf did not show it.
