@@ -242,7 +242,7 @@ rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
 }
 
 rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
-  struct Item {  // NOLINT(bugprone-exception-escape): its vector's move cannot throw.
+  struct Item {
     Entry entry;
     Value* answer;
   };

@@ -73,7 +73,7 @@ inline std::string_view bytes_of(const Value& value) {
 }
 
 // A view into packed entries.
-struct Entry {  // NOLINT(bugprone-exception-escape): its vector's move cannot throw.
+struct Entry {
   std::string_view key;
   Value value;
 };

@@ -53,7 +53,7 @@ struct Revision {
   auto operator<=>(const Revision&) const = default;
 };
 
-struct PositionRecord {  // NOLINT(bugprone-exception-escape): its vector's move cannot throw.
+struct PositionRecord {
   Places places;
   Revision revision;
   Revision reserved = revision;  // Higher while somebody is making the next list.
