@@ -105,30 +105,10 @@ void Caller::probe(Time now, const Address& address, Serving serving) {
   if (call(now, address, encode({}), note)) ++line.probes;
 }
 
-std::optional<Duration> Caller::clock_offset(const Address& address) const {
+const Caller::Sighting& Caller::seen(const Address& address) const {
+  static const Sighting none;
   const auto line = lines_.find(address);
-  return line != lines_.end() ? line->second.clock_offset : std::nullopt;
-}
-
-Time Caller::last_serving(const Address& address, std::uint64_t store) const {
-  const auto line = lines_.find(address);
-  const bool served = line != lines_.end() && line->second.store_served == store;
-  return served ? line->second.last_serving : Time::min();
-}
-
-bool Caller::is_linked(const Address& address) const {
-  const auto line = lines_.find(address);
-  return line != lines_.end() && line->second.link != 0;
-}
-
-std::optional<std::uint64_t> Caller::store_at(const Address& address) const {
-  const auto line = lines_.find(address);
-  return line != lines_.end() ? line->second.store : std::nullopt;
-}
-
-bool Caller::has_tried(const Address& address) const {
-  const auto line = lines_.find(address);
-  return line != lines_.end() && line->second.tried;
+  return line != lines_.end() ? line->second : none;
 }
 
 void Caller::insist(Time now, const Address& address) {

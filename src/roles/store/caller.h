@@ -37,6 +37,19 @@ class Caller final : public LinkHandler, public Actor {
     Bytes bytes;
   };
 
+  // What is known of the node at one address.
+  struct Sighting {
+    LinkId link = 0;
+    bool tried = false;  // It has answered, or a link to it has failed.
+    // The store that it named in its last answer, or kNoStore if its disk was new.
+    std::optional<std::uint64_t> store;
+    // When a probe last found it serving, with no relay between, and which store.
+    Time last_serving = Time::min();
+    std::uint64_t store_served = 0;
+    // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
+    std::optional<Duration> clock_offset;
+  };
+
   // `layout` is the owner's, and must outlive this.
   Caller(Network& network, const Layout& layout, OnLayout on_layout, Duration patience)
       : network_(network), layout_(layout), on_layout_(std::move(on_layout)), patience_(patience) {}
@@ -61,15 +74,7 @@ class Caller final : public LinkHandler, public Actor {
   // `serving` is called if it does, with no relay between. Without that, a probe under way is
   // enough.
   void probe(Time now, const Address& address, Serving serving = nullptr);
-  // When a probe last found it serving that store, with no relay between, or Time::min().
-  Time last_serving(const Address& address, std::uint64_t store) const;
-  // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
-  std::optional<Duration> clock_offset(const Address& address) const;
-  // The store that it named in its last answer, or kNoStore if its disk was new.
-  std::optional<std::uint64_t> store_at(const Address& address) const;
-  // It has answered, or a link to it has failed.
-  bool has_tried(const Address& address) const;
-  bool is_linked(const Address& address) const;
+  const Sighting& seen(const Address& address) const;
   // After an outage TCP waits for seconds before it sends again. So while nothing gets through to
   // the replica, this dials it anew ten times a second, and the first link that opens takes over.
   void insist(Time now, const Address& address);
@@ -87,20 +92,14 @@ class Caller final : public LinkHandler, public Actor {
   void on_close(Time now, LinkId link) override;
 
  private:
-  struct Line {
-    LinkId link = 0;
+  struct Line : Sighting {
     std::map<std::uint64_t, Done> waiting;
     Time heard{};  // Or when the wait began.
     Time next_dial{};
     Time next_share{};
-    Time last_serving = Time::min();
-    std::uint64_t store_served = 0;
-    std::optional<Duration> clock_offset;
-    int probes = 0;  // Under way.
-    std::optional<std::uint64_t> store;
+    int probes = 0;                         // Under way.
     std::uint32_t version = kStoreVersion;  // As it last answered.
-    bool tried = false;
-    std::deque<LinkId> scouts;  // Dialled to take the place of `link`, oldest first.
+    std::deque<LinkId> scouts;              // Dialled to take the place of `link`, oldest first.
     Time next_scout{};
     Address relay;      // Where `link` goes, or empty if that is the replica.
     LinkId detour = 0;  // To `relay_asked`, which has yet to reach the replica.

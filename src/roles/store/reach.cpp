@@ -31,8 +31,8 @@ bool Reach::reaches(Time now, std::size_t shard) const {
 Seats Reach::lately_serving(Time now, std::size_t shard) const {
   Seats serving;
   for (std::size_t seat = 0; seat < layout_.shards[shard].size(); ++seat) {
-    const Address& address = layout_.at({shard, seat}).address;
-    serving[seat] = caller_.last_serving(address, layout_.store) >= now - kOutOfReach;
+    const Caller::Sighting& seen = caller_.seen(layout_.at({shard, seat}).address);
+    serving[seat] = seen.store_served == layout_.store && seen.last_serving >= now - kOutOfReach;
   }
   return serving;
 }

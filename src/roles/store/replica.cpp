@@ -329,7 +329,7 @@ void Replica::look_for_members(Time now) {
   for (const Shard& shard : layout().shards) {
     for (const Member& member : shard) {
       if (member == member_) continue;
-      if (!caller_.is_linked(member.address)) caller_.greet(now, member.address);
+      if (caller_.seen(member.address).link == 0) caller_.greet(now, member.address);
       caller_.insist(now, member.address);
     }
   }

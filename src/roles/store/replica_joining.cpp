@@ -33,7 +33,7 @@ void Replica::join_store(Time now) {
   for (std::size_t index = 0; seat && index < chosen->shard_of(*seat).size(); ++index) {
     if (index == seat->index) continue;
     const Address& peer = chosen->at({seat->shard, index}).address;
-    const std::optional<std::uint64_t> store = caller_.store_at(peer);
+    const std::optional<std::uint64_t> store = caller_.seen(peer).store;
     confirmed = confirmed || store == chosen->store || store == Caller::kNoStore;
     if (ask) caller_.greet(now, peer);
   }

@@ -25,7 +25,7 @@ const Layout* StoreChoice::choose(Time now, const std::vector<Address>& witnesse
     const std::pair<bool, std::size_t> rank(
         shards_left(layout) == 0,
         std::ranges::count_if(witnesses, [this, store = store](const Address& witness) {
-          return caller_.store_at(witness) == store;
+          return caller_.seen(witness).store == store;
         }));
     if (best != nullptr && rank < best_rank) continue;
     tied = best != nullptr && rank == best_rank;
@@ -33,7 +33,7 @@ const Layout* StoreChoice::choose(Time now, const std::vector<Address>& witnesse
     best_rank = rank;
   }
   if (best == nullptr || tied) return nullptr;
-  const auto has_tried = [this](const Address& witness) { return caller_.has_tried(witness); };
+  const auto has_tried = [this](const Address& witness) { return caller_.seen(witness).tried; };
   const bool settled = 2 * best_rank.second > witnesses.size() ||
                        std::ranges::all_of(witnesses, has_tried) ||
                        now >= first_heard_ + kTimeForWitnesses;
@@ -42,7 +42,7 @@ const Layout* StoreChoice::choose(Time now, const std::vector<Address>& witnesse
 
 std::size_t StoreChoice::shards_left(const Layout& layout) const {
   const auto has_left = [&](const Member& member) {
-    const std::uint64_t store = caller_.store_at(member.address).value_or(Caller::kNoStore);
+    const std::uint64_t store = caller_.seen(member.address).store.value_or(Caller::kNoStore);
     return store != Caller::kNoStore && store != layout.store;
   };
   return std::ranges::count_if(layout.shards, [&](const Shard& shard) {

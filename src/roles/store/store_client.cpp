@@ -114,7 +114,7 @@ std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::u
   std::array<std::uint64_t, kMostReplicas> clocks{};
   const Shard& shard = layout_.shards[layout_.route(slot_for(key.student)).source];
   std::ranges::transform(shard, clocks.begin(), [&](const Member& member) {
-    const std::optional<Duration> offset = caller_.clock_offset(member.address);
+    const std::optional<Duration> offset = caller_.seen(member.address).clock_offset;
     return offset ? std::max<std::int64_t>((now.time_since_epoch() + *offset) / 1us, 0) : 0;
   });
   std::ranges::sort(clocks, std::greater());
