@@ -86,3 +86,10 @@ export async function get<Answer>(path: string, token: string): Promise<Answer> 
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   return (await response.json()) as Answer;
 }
+
+/** The token that a link's code stands for, unless it has been used or no answer comes. */
+export function exchange(code: string): Promise<string | undefined> {
+  return fetch("v1/sign-in", { method: "POST", body: code })
+    .then((response) => (response.ok ? response.text() : undefined))
+    .catch(() => undefined);
+}

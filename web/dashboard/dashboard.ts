@@ -1,4 +1,4 @@
-import { NotElected, Unauthorized, get } from "./api.js";
+import { NotElected, Unauthorized, exchange, get } from "./api.js";
 import type { Moment, Sighting, Status } from "./api.js";
 import { Convergence } from "./convergence.js";
 import { element, find } from "./dom.js";
@@ -6,17 +6,28 @@ import { showHistory, showLectures, showNodes, showPromises } from "./panels.js"
 import { indicators } from "./promises.js";
 
 const TOKEN_KEY = "convoy-admin-token";
+const ASK = "convoy-token?";
 const REFRESH_MS = 900;
 
 const convergence = new Convergence();
 let moments: Moment[] = [];
 
-/** A token in the link's fragment is kept for this tab, and taken out of the address bar. */
-function takeTokenFromLink(): void {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token === null) return;
-  sessionStorage.setItem(TOKEN_KEY, token);
-  history.replaceState(null, "", location.pathname);
+/** No address has a token, as the history would keep it. A link's code is exchanged for one, once. */
+async function openLink(): Promise<void> {
+  const code = new URLSearchParams(location.hash.slice(1)).get("link");
+  if (location.hash) history.replaceState(null, "", location.pathname);
+  if (code === null) return;
+  const token = await exchange(code);
+  if (token) sessionStorage.setItem(TOKEN_KEY, token);
+  else showTroubles("This link opens only once. Sign in with a token.");
+}
+
+/** A standby director's page gives its token to the elected one's, which it has opened. */
+function passTokenOn({ data, origin, source }: MessageEvent): void {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const elected = document.querySelector<HTMLAnchorElement>("#troubles a")?.origin;
+  if (data === ASK && origin === elected && token) (source as Window).postMessage(token, origin);
+  else if (source === opener && typeof data === "string") sessionStorage.setItem(TOKEN_KEY, data);
 }
 
 async function extendHistory(status: Status, token: string): Promise<void> {
@@ -67,20 +78,21 @@ async function refresh(token: string): Promise<void> {
   if (lecture === convergence.lecture) convergence.add(sightings, status.totals.time);
 }
 
-function explain(error: unknown, token: string): Node | string {
+function explain(error: unknown): Node | string {
   if (error instanceof Unauthorized) return "That token is wrong or has expired.";
   if (!(error instanceof NotElected)) {
     return `This director does not answer (${String(error)}). Trying again.`;
   }
   if (!error.elected) return "No director is elected yet. Playback goes on with the last map.";
   const link = element("a", "", `Open the one at ${error.elected}.`);
-  link.href = `${location.protocol}//${error.elected}/#token=${encodeURIComponent(token)}`;
+  link.href = `${location.protocol}//${error.elected}/`;
+  Object.assign(link, { target: "_blank", rel: "opener" });
   return element("span", "", `${error.message} `, link);
 }
 
-function showFailure(error: unknown, token: string): void {
+function showFailure(error: unknown): void {
   if (error instanceof Unauthorized) sessionStorage.removeItem(TOKEN_KEY);
-  showTroubles(explain(error, token));
+  showTroubles(explain(error));
   showPromises(indicators([], undefined));
   find("main").classList.add("stale");
 }
@@ -88,10 +100,10 @@ function showFailure(error: unknown, token: string): void {
 async function keepRefreshing(): Promise<never> {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-    takeTokenFromLink();
+    await openLink();
     const token = sessionStorage.getItem(TOKEN_KEY);
     find("#sign-in").hidden = token !== null;
-    if (token !== null) await refresh(token).catch((error) => showFailure(error, token));
+    if (token !== null) await refresh(token).catch(showFailure);
     await pause;
   }
 }
@@ -100,4 +112,6 @@ find("#sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, find<HTMLInputElement>("#token").value.trim());
 };
+window.onmessage = passTokenOn;
+(opener as Window | null)?.postMessage(ASK, "*");
 void keepRefreshing();

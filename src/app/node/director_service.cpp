@@ -48,10 +48,11 @@ class DirectorService final : public Service {
   }
 
   std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {
-    return serve_dashboard(request);
+    return dashboard_.serve_public(request);
   }
 
   std::optional<net::HttpResponse> serve_operator(const net::HttpRequest& request) override {
+    if (auto response = dashboard_.serve_operator(request)) return response;
     if (!request.path.starts_with("/v1/admin/")) return std::nullopt;
     AdminResponse answer =
         handle_admin(director_, net::EventLoop::now(), request.method, request.path);
@@ -61,6 +62,7 @@ class DirectorService final : public Service {
  private:
   EtcdGateway etcd_;
   Director director_;
+  Dashboard dashboard_;
   bool leaving_ = false;
 };
 

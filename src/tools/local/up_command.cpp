@@ -6,6 +6,7 @@
 
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
+#include "adapters/net/http.h"
 #include "app/cli/catalogue_link.h"
 #include "app/cli/command.h"
 #include "tools/local/audience.h"
@@ -39,22 +40,36 @@ Trace make_rush(std::size_t viewers) {
   return trace;
 }
 
+// It signs in once. If the director gives no code, the page asks for a token.
+std::string dashboard_link(LocalCluster& cluster) {
+  const Config& config = cluster.config();
+  const std::string page = fmt::format(
+      "http://{}/", admin_address(config.nodes.at(cluster.probe().busiest("director"))));
+  const std::string token =
+      auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys())
+          .issue_admin("local", std::chrono::system_clock::now() + 1min, auth::Scope::kOperate);
+  const auto answer = net::fetch_blocking({.method = "POST",
+                                           .url = page + "v1/admin/link",
+                                           .headers = {{"Authorization", "Bearer " + token}},
+                                           .body = issue_admin_token(config, kLinkLifetime)})
+                          .response;
+  return answer && answer->status == 200 ? page + "#link=" + answer->body : page;
+}
+
 void print_links(LocalCluster& cluster, const UpOptions& options) {
   const Config& config = cluster.config();
   const std::string viewer_token =
       auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys())
           .issue_viewer({"local-student"}, std::chrono::system_clock::now() + kLinkLifetime);
-  const NodeConfig& director = config.nodes.at(cluster.probe().busiest("director"));
   std::cout << fmt::format(
                    "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"
                    "Catalogue  {}\n"
                    "           Once its tabs are closed, make another: convoy token local-student "
                    "--link\n\n"
-                   "Dashboard  http://{}/#token={}\n\nLogs       {}\n"
+                   "Dashboard  {}\n\nLogs       {}\n"
                    "Other commands, such as `convoy status` and `convoy ingest`, {}.\n\n",
                    cluster.probe().names().size(), catalogue_link(config, viewer_token),
-                   admin_address(director), issue_admin_token(config, kLinkLifetime),
-                   cluster.log_of("NAME").string(),
+                   dashboard_link(cluster), cluster.log_of("NAME").string(),
                    options.folder == kLocalFolder
                        ? "find it from " + std::filesystem::current_path().string()
                        : "need --config " + cluster.config_file().string())

@@ -29,7 +29,9 @@ export async function freePort(): Promise<number> {
 export class Cluster {
   /** Where the catalogue is. */
   origin = "";
-  /** Its path, behind a proxy. */
+  /** The dashboard's link, as `convoy up` printed it. */
+  dashboard = "";
+  /** The catalogue's path, behind a proxy. */
   private prefix = "";
 
   private constructor(
@@ -60,9 +62,10 @@ export class Cluster {
     });
     const cluster = new Cluster(folder, up);
     for await (const line of createInterface(up.stdout)) {
-      [, cluster.origin = "", cluster.prefix = ""] =
-        /^Catalogue +(https?:\/\/[^/]+)(.*)\/#/.exec(line) ?? [];
-      if (cluster.origin) break;
+      const catalogue = /^Catalogue +(https?:\/\/[^/]+)(.*)\/#/.exec(line);
+      if (catalogue) [, cluster.origin = "", cluster.prefix = ""] = catalogue;
+      cluster.dashboard = /^Dashboard +(\S+)/.exec(line)?.[1] ?? "";
+      if (cluster.dashboard) break;
     }
     assert(cluster.origin, "convoy up printed no catalogue");
     up.stdout.resume();

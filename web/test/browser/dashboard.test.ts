@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import type { Browser } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import type { ClusterNode, Moment, Status } from "../../dashboard/api.js";
 import { Cluster } from "./cluster.js";
 import { launchBrowser } from "./viewer.js";
@@ -23,9 +23,46 @@ after(async () => {
   await cluster?.stop();
 });
 
+async function signIn(page: Page, ...who: string[]): Promise<void> {
+  await page.goto(dashboard);
+  await page.getByLabel("Admin token").fill(await cluster.convoy("token", ...who));
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+test("the printed link signs in once, and no address in the history does again", async () => {
+  const first = await browser.newPage();
+  await first.goto(cluster.dashboard);
+  await first.locator("main").waitFor();
+  await first.reload();
+  await first.locator("main").waitFor();
+  await first.close();
+  const token = await cluster.convoy("token", "--admin", "grace");
+  for (const address of [cluster.dashboard, `${dashboard}#link=`, `${dashboard}#token=${token}`]) {
+    const next = await browser.newPage();
+    await next.goto(address);
+    await next.locator("#sign-in:visible, main:visible").waitFor();
+    assert(await next.locator("main").isHidden(), address);
+    await next.close();
+  }
+});
+
+test("a standby director's link signs in at the elected one, with no token in it", async () => {
+  const page = await browser.newPage();
+  const elected = new URL(dashboard).host.replace("127.0.0.1", "localhost");
+  await page.route("**/v1/admin/status", (route) =>
+    route.fulfill({ status: 503, json: { elected } }),
+  );
+  await signIn(page, "--monitor", "viewer");
+  const link = page.getByRole("link", { name: "Open the one at" });
+  assert.equal(await link.getAttribute("href"), `http://${elected}/`);
+  const [opened] = await Promise.all([page.waitForEvent("popup"), link.click()]);
+  await opened.locator("main").waitFor();
+  await page.context().close();
+});
+
 test("a student's token opens nothing", async () => {
   const page = await browser.newPage();
-  await page.goto(`${dashboard}#token=${await cluster.convoy("token", "student")}`);
+  await signIn(page, "student");
   await page.getByText("That token is wrong or has expired.").waitFor();
   assert(await page.locator("main").isHidden());
 });
@@ -41,7 +78,7 @@ test("a token with odd characters leaves the form in place", async () => {
 
 test("a click on a lecture outlasts a refresh", async () => {
   const page = await browser.newPage();
-  await page.goto(`${dashboard}#token=${await cluster.convoy("token", "--monitor", "viewer")}`);
+  await signIn(page, "--monitor", "viewer");
   const button = page.locator("#lectures button").first();
   const lecture = await button.textContent();
   await page.locator("#lecture").fill("77");
@@ -66,7 +103,7 @@ test("counts start afresh under a new director", async () => {
   });
   let latest = 0;
   const from = (): number => (latest < takeover ? 0 : takeover);
-  await page.goto(`${dashboard}#token=${await cluster.convoy("token", "--monitor", "viewer")}`);
+  await signIn(page, "--monitor", "viewer");
   while (takeover === 0 || latest < takeover + 3) await page.waitForTimeout(100);
   assert.match(await page.locator("#promises").innerText(), /knows only the last [1-4] s/);
   await page.close();
@@ -75,9 +112,7 @@ test("counts start afresh under a new director", async () => {
 test("a phone shows the lecture's streams, and then each failure at the top", async () => {
   const page = await browser.newPage({ viewport: { width: 360, height: 700 } });
   page.setDefaultTimeout(120_000);
-  await page.goto(dashboard);
-  await page.getByLabel("Admin token").fill(await cluster.convoy("token", "--admin", "operator"));
-  await page.getByRole("button", { name: "Sign in" }).click();
+  await signIn(page, "--admin", "operator");
   await page.locator("#lectures button").first().waitFor();
   // The slider learns the lecture's length from its streams.
   await page.locator('#place[max="3600"]').waitFor();
