@@ -21,7 +21,8 @@ On 0.4.0 the last student came back in 2 runs of 2 with a page between, and Forw
 | A cookie that names the latest student, with tokens in `sessionStorage` | The first plan. The trace showed that it mends Back only: after Forward the old copy lacks the newer token |
 | That cookie, and each entry's token in its `history.state` | **Chosen.** That state belongs to one entry, so no copy of it is old |
 
-The cookie is set twice, once partitioned. Where neither sticks, `localStorage` stands in. It ends with the browser's session, so a restored tab is signed out.
+The cookie is set twice, once partitioned. Where neither sticks, `localStorage` stands in. It ends with the browser's session, but Chromium keeps it when it restores
+the last session, and the restored tab was signed in. No page can tell that from Back, so the catalogue has a Sign out button.
 The cost is that one browser profile has one student at a time.
 
 A launch hands its token over in `window.name`, which needs no storage. A frame's name belongs to its course page, so there it is a fragment
@@ -52,6 +53,19 @@ the student at each new edge for a moment, and throughout an outage. The table o
 no restore or erasure takes from it.
 
 A token with no `iat` cannot show that it is newer than a sign-out, and is refused. Its expiry tells nothing, as lifetimes differ.
+
+## The dashboard's link
+
+The link that `convoy up` printed held a week's token, and so did a standby director's link to the elected one. Directors have no client of the store.
+
+| Option | Why not, or why |
+|---|---|
+| The browser notes the links that it has opened | The token could still be copied from the history into the form |
+| A token that lasts minutes, exchanged for a longer one | It opens again within those minutes, and not at all after them |
+| Directors remember used tokens | A restart, or the other director, forgets |
+| One director remembers the one unused link, as a random code | **Chosen.** Forgetting it signs nobody in |
+
+A standby's page opens the elected one's and posts it the token, so no address has one.
 
 ## What failed
 

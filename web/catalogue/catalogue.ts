@@ -4,7 +4,7 @@ import { Api, type Lecture } from "../player/api.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
 import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
 import { part, Shelf } from "./shelf.js";
-import { findSignIn } from "./token.js";
+import { findSignIn, signOut } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
 const STREAM_LINE_MS = 500;
@@ -26,6 +26,13 @@ function showTitle(lecture: Lecture, shelf: Shelf): void {
   shelf.update(lecture);
 }
 
+/** Once a link's moment has played, a reload goes on from the student's place. */
+function forgetMoment(): void {
+  const address = new URL(location.href);
+  address.searchParams.delete("t");
+  history.replaceState(history.state, "", address);
+}
+
 /** Shows the lecture that the address names, if any. */
 function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   const id = new URLSearchParams(location.search).get("lecture");
@@ -41,12 +48,15 @@ function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
   player.addEventListener("ready", (event) =>
     showTitle((event as CustomEvent<Lecture>).detail, shelf),
   );
+  player.addEventListener("play", forgetMoment);
   part("#stage").append(player);
   player.focus({ preventScroll: true });
   return player;
 }
 
 async function run(token: string, launched: boolean): Promise<void> {
+  part("#sign-out").hidden = false;
+  part("#sign-out").onclick = signOut;
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api, launched);
   void keepLinkIfRefused(api);

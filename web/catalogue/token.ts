@@ -40,6 +40,12 @@ function signIn(token: string): void {
   }
 }
 
+/** In every tab of this browser, and every page of their history. */
+export function signOut(): void {
+  makeLatest();
+  location.replace("./");
+}
+
 /** Each page of the history has the token under which it was opened, as each course has its own. */
 function keptToken(): string | undefined {
   const [own, newest] = [history.state as unknown, newestOfTab()].map((token) =>

@@ -14,7 +14,7 @@ import { Release } from "./release.js";
 import { serverAddress } from "./server-address.js";
 import { Session, type SessionOptions } from "./session.js";
 import { StartMoment } from "./start-moment.js";
-import { clientNumber, openChannel } from "./storage.js";
+import { clientNumber, offersPutAway, openChannel } from "./storage.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
 import { Device } from "./ui/device.js";
 import {
@@ -369,6 +369,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       departures,
       sockets,
       client: clientNumber(),
+      putAway: offersPutAway(),
       onTick: () => this.onTick(),
       onTrouble: (trouble) => this.onTrouble(trouble),
     };

@@ -28,6 +28,8 @@ export interface SessionOptions {
   sockets: PageSockets;
   /** See `Save`. */
   client?: number;
+  /** The viewings whose offers the student has closed in this browser. */
+  putAway?: number[];
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
@@ -100,8 +102,7 @@ export class Session implements Environment {
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
-    this.others = new OtherPlaces(lecture.frames);
-    this.others.learn(start.places ?? [], false);
+    this.others = new OtherPlaces(lecture.frames, start.places ?? [], options.putAway);
     if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
       window.setInterval(() => this.tick(), TICK_MS),
@@ -185,6 +186,7 @@ export class Session implements Environment {
   takeOffer(frame: number): void {
     this.retire();
     this.releaseDevice();
+    this.others.leaveViewing();
     this.startAt(frame);
     this.chosenFrom = frame;
   }

@@ -1,6 +1,9 @@
 // What the player remembers on the device. An embedded page may be denied storage, and then
 // remembers for as long as it is open.
 
+const PUT_AWAY = "convoy.put-away";
+const MOST_PUT_AWAY = 500;
+
 const unstored = new Map<string, unknown>();
 
 /** Undefined if there is none. The caller checks it, as any script of the site can write here. */
@@ -32,6 +35,16 @@ export function clientNumber(): number {
   // With no storage, the size of the screen still tells a phone from a laptop.
   if (unstored.has(key)) unstored.set(key, screen.width * screen.height + 1);
   return recall(key) as number;
+}
+
+/** Names them by their viewings. */
+export function offersPutAway(): number[] {
+  const known = recall(PUT_AWAY);
+  return Array.isArray(known) ? known.map(Number) : [];
+}
+
+export function putOffersAway(viewings: number[]): void {
+  remember(PUT_AWAY, [...new Set([...viewings, ...offersPutAway()])].slice(0, MOST_PUT_AWAY));
 }
 
 /** To the site's other tabs and frames. Firefox denies it wherever it denies storage. */

@@ -221,6 +221,23 @@ test("a pause within an outage is kept, and no other device is blamed", async (t
   assert(Math.abs(at - pressed_ms! - page.plays[0]!.at) < 50, "it misdates the press");
 });
 
+test("nor is one blamed for the place that an offer left within an outage", async (t) => {
+  const page = returning(t);
+  const session = await pausedAt(page, 500);
+  const left = session.position;
+  page.a.saveFailure = "no_quorum";
+  session.takeOffer(3000);
+  await play(page, session);
+  await pause(page, session);
+  page.a.saveFailure = undefined;
+  await page.run(10_000);
+  assert.deepEqual(new Set(page.store.frames), new Set([left, session.position]));
+  assert.deepEqual(
+    session.offers.map(({ frame, later }) => [frame, later]),
+    [[left, false]],
+  );
+});
+
 describe("after an erasure", () => {
   async function erased(page: Page): Promise<Session> {
     const session = await page.watch(1000);

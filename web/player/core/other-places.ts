@@ -6,19 +6,35 @@ const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
 export interface Offer extends KeptPlace {
   /** Another tab or device has saved it since this one last played. */
   later: boolean;
+  /** The student has watched further since, or put it away on an earlier visit. */
+  stale: boolean;
 }
 
 /** What the store keeps of the student's viewings, as an edge last told it. */
 export class OtherPlaces {
-  /** The latest first. */
-  kept: KeptPlace[] = [];
   private ownWasFirst = false;
   private overtaken = false;
 
-  constructor(private readonly lectureFrames: number) {}
+  private readonly stale = new Set<number>();
+
+  /** `kept` has the latest first. `putAway` names viewings. */
+  constructor(
+    private readonly lectureFrames: number,
+    public kept: KeptPlace[],
+    putAway: number[] = [],
+  ) {
+    for (const { frame, viewing } of kept.slice(1))
+      if (frame < kept[0]!.frame || putAway.includes(viewing)) this.stale.add(viewing);
+  }
+
+  /** The page's next viewing has not been first yet, so nobody can have overtaken it. */
+  leaveViewing(): void {
+    this.ownWasFirst = this.overtaken = false;
+  }
 
   learn(kept: KeptPlace[], ownIsFirst: boolean): void {
     this.kept = kept;
+    if (!ownIsFirst && kept[0]) this.stale.delete(kept[0].viewing);
     this.ownWasFirst ||= ownIsFirst;
     this.overtaken = this.ownWasFirst && !ownIsFirst;
   }
@@ -33,7 +49,11 @@ export class OtherPlaces {
       if (frame === 0 || frame >= this.lectureFrames) continue;
       const taken = [position, ...offers.map((offer) => offer.frame)];
       if (taken.every((other) => Math.abs(frame - other) > SAME_PLACE_FRAMES))
-        offers.push({ ...place, later: this.overtaken && index === 0 });
+        offers.push({
+          ...place,
+          later: this.overtaken && index === 0,
+          stale: this.stale.has(viewing),
+        });
     }
     return offers;
   }

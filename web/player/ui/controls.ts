@@ -104,6 +104,9 @@ export class Controls implements Commands {
       "has-sound": Boolean(session?.lecture.sound),
       "sound-only": session?.lecture.picture === null && !session.lecture.synthetic,
     };
+    // The keys would stop working if the button vanished with the focus.
+    if (!flags.inviting && this.root.activeElement === this.part("start"))
+      this.frame.focus({ preventScroll: true });
     for (const [name, on] of Object.entries(flags)) this.frame.classList.toggle(name, on);
     setAttribute(this.part("play"), "aria-label", paused ? "Play" : "Pause");
     setAttribute(this.part("mute"), "aria-pressed", String(flags.muted));

@@ -1,6 +1,7 @@
 import type { Offer } from "../core/other-places.js";
 import { SAVE_INTERVAL_MS } from "../core/timing.js";
 import type { Session } from "../session.js";
+import { putOffersAway } from "../storage.js";
 import { setAttribute, setText } from "./dom.js";
 import { MESSAGES } from "./messages.js";
 import { formatTime } from "./time.js";
@@ -9,8 +10,8 @@ import { formatTime } from "./time.js";
 export class Offers {
   private readonly buttons: HTMLButtonElement[];
   private offers: Offer[] = [];
-  /** The viewings whose places the student has put away. Any other opens the line again. */
-  private dismissed: number[] = [];
+  /** By viewing, what the student has chosen. Any other place opens the line, unless it is stale. */
+  private readonly wanted = new Map<number, boolean>();
   private checkAt = 0;
 
   constructor(
@@ -47,11 +48,14 @@ export class Offers {
   }
 
   private get open(): boolean {
-    return this.offers.some(({ viewing }) => !this.dismissed.includes(viewing));
+    return this.offers.some(({ viewing, stale }) => this.wanted.get(viewing) ?? !stale);
   }
 
   private flip(): void {
-    this.dismissed = this.open ? this.offers.map(({ viewing }) => viewing) : [];
+    const { open } = this;
+    const viewings = this.offers.map(({ viewing }) => viewing);
+    for (const viewing of viewings) this.wanted.set(viewing, !open);
+    if (open) putOffersAway(viewings);
   }
 
   private words(): string {

@@ -57,6 +57,8 @@ async function leaveOffAt(viewer: Viewer, seconds: number): Promise<number> {
   await viewer.until(() => player.duration > 0);
   await viewer.page.evaluate((time) => (player.currentTime = time), seconds);
   await viewer.play();
+  // Only a viewing that plays can make its place the latest.
+  await viewer.until(() => player.diagnostics?.saved !== undefined);
   return viewer.pauseAndSave();
 }
 
@@ -107,7 +109,10 @@ test("a student with one device steps back from their place, and Play plays", as
   await leaveOffAt(viewer, 120);
   await viewer.page.reload();
   await viewer.page.getByRole("button", { name: "Play from 2:00" }).focus();
-  for (const key of ["j", "k"]) await viewer.page.keyboard.press(key);
+  await viewer.page.keyboard.press("j");
+  await viewer.page.locator("#start").waitFor({ state: "hidden" });
+  await viewer.until(() => painted.length > 0);
+  await viewer.page.keyboard.press("k");
   await viewer.watch(25);
   assert(await viewer.page.getByLabel("Other saved places").isHidden());
   const saved = await viewer.pauseAndSave();
@@ -176,6 +181,40 @@ test("offers can be put away, brought back and taken with the keyboard", async (
   await viewer.until(() => player.currentTime > 300 && player.currentTime < 310);
   await page.keyboard.press("k");
   await viewer.until(() => player.paused);
+});
+
+test("a place that was passed or put away waits behind the bookmark", async (t) => {
+  const token = await newToken();
+  const viewer = await embed(t, `lecture="3" token="${token}"`);
+  const { page } = viewer;
+  const bookmark = page.getByRole("button", { name: "Other saved places" });
+  const opensWithOffers = async (): Promise<boolean> => {
+    await page.reload();
+    await bookmark.waitFor();
+    return (await bookmark.getAttribute("aria-expanded")) === "true";
+  };
+  await leaveOffAt(viewer, 300);
+  await page.reload();
+  await leaveOffAt(viewer, 600);
+  assert(!(await opensWithOffers()), "5:00 has been passed");
+  await leaveOffAt(viewer, 60);
+  assert(await opensWithOffers(), "10:00 lies ahead");
+  await bookmark.click();
+  assert(!(await opensWithOffers()), "it has been put away");
+  await bookmark.click();
+  await page.getByRole("button", { name: "Continue from 10:00" }).click();
+  await viewer.until(() => player.currentTime > 600);
+});
+
+test("a reload of the catalogue goes on from the place, once a link's moment has played", async (t) => {
+  const link = `${cluster.origin}/?lecture=3&t=83#token=${await newToken()}`;
+  const viewer = await Viewer.open(browser, link);
+  t.after(() => viewer.close());
+  await viewer.play();
+  await viewer.page.keyboard.press("5");
+  await viewer.pauseAndSave();
+  await viewer.page.reload();
+  assert.match(await viewer.page.getByText("Play from").innerText(), /30:00/);
 });
 
 test("a pause within an outage of the store is kept, and so is the place from before", async (t) => {

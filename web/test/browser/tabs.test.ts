@@ -224,3 +224,21 @@ test("a student who is signed out while watching is told so", async (t) => {
   await cluster.convoy("sign-out", "zoe");
   await page.locator("convoy-player").getByText("You have been signed out").first().waitFor();
 });
+
+test("Sign out ends the sign-in in every tab, and in their history", async (t) => {
+  const device = await newDevice(t);
+  const [page, other] = [await device.newPage(), await device.newPage()];
+  for (const tab of [page, other]) {
+    await tab.goto(await linkFor("ada"));
+    await expectStudent(tab, "ada");
+  }
+  await page.locator("#home").click();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  for (const tab of [page, other]) await expectNobody(tab);
+  await page.goBack();
+  await expectNobody(page);
+  await page.reload();
+  await expectNobody(page);
+  await page.goto(await linkFor("ada"));
+  await expectStudent(page, "ada");
+});
