@@ -62,6 +62,7 @@ What they protected, that the other place survives, is in `web/test/places.test.
 | When is a place too near to offer? | Within 3 s of the last acknowledged position | Of the screen: with two devices in step the offer would come and go between answers |
 | How does a paused page stay current? | It asks on focus, and every 5 s while an offer is open and the page is drawn | Focus alone: a laptop beside the phone never loses it |
 | How does an offer stay available without covering slides? | Its line fades during play and can be closed, and a button on the bar brings it back | Dismissing for good would strand a kept place |
+| Which places open the line at a later visit? | Those ahead of the latest, until the student closes it on them | All: three links or clicks on the bar left three offers at every opening, for good. Only other browsers': a short look at a link would hide the student's real place |
 | What names a browser that denies storage? | The size of its screen | A fresh number: ten reloads would push another device's place out |
 
 A paused tab used to save again when it was hidden or closed. That did no harm while such a save lost. Now it would bring back a place that another device had continued from, so an
