@@ -19,12 +19,12 @@ constexpr std::size_t kPagesAtOnce = 4;
 }  // namespace
 
 Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
-                   Peer peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
+                   const Peer& peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
                    std::shared_ptr<OwnChanges> own_changes)
     : surroundings_(surroundings),
       keeper_(keeper),
       self_(self),
-      peer_(std::move(peer)),
+      peer_(peer),
       ranges_(std::move(ranges)),
       cursor_(saved_cursor),
       keep_from_(saved_cursor.value_or(Mark()).offset),

@@ -31,8 +31,8 @@ class Follower : public std::enable_shared_from_this<Follower> {
   };
 
   // Dropping it ends it.
-  Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self, Peer peer,
-           std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
+  Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
+           const Peer& peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
            std::shared_ptr<OwnChanges> own_changes);
 
   const Peer& peer() const { return peer_; }

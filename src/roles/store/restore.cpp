@@ -230,7 +230,7 @@ bool Restore::apply_erasure(PositionRecord& backed_up, WallTime erased) const {
 
 Places Restore::joined(const PositionRecord& stored, const PositionRecord& backed_up) const {
   const bool later = own_ && backed_up.revision > stored.revision;
-  const Places preferred = (later ? backed_up : stored).shown();
+  Places preferred = (later ? backed_up : stored).shown();
   const Places other = (later ? stored : backed_up).shown();
   // Within one generation nothing was lost, so a later list has left out only what it replaced.
   // But clocks that are behind begin no generation, and then its first place is not the later one.

@@ -43,6 +43,7 @@ StudentData::StudentData(Session& session, Action action, StudentId student, Opt
 
 void StudentData::read(Time now) {
   std::vector<KeyRange> slots;
+  slots.reserve(ids_.size());
   for (const StudentId& id : ids_) {
     slots.push_back({slot_boundary(slot_for(id)), slot_boundary(slot_for(id) + 1)});
   }
