@@ -50,10 +50,13 @@ std::optional<Step> await_sound(const Layout& layout, const Caller::Replies& rep
   return Step{kWait, fmt::format("waiting for {}", fmt::join(waits, ", and "))};
 }
 
-// Nothing unless the shard is stuck, and has members that the others would not copy.
+// Nothing unless the shard is stuck, and would go on if its members could copy those with new
+// disks. The word stays on those disks, so it is not given in vain.
 std::optional<Step> vouch(const Shard& shard, const Roll& roll) {
   const std::vector<Address> empty = addresses_at(shard, roll.present & ~roll.sources);
-  if (!roll.stuck || empty.empty()) return std::nullopt;
+  if (!roll.stuck || empty.empty() || !is_enough_to_copy(shard, roll.present, roll.serving)) {
+    return std::nullopt;
+  }
   return Step{.kind = kVouch,
               .text = fmt::format("accepting the loss of what {} held", fmt::join(empty, ", ")),
               .vouched = empty};
@@ -101,6 +104,11 @@ Step call_off_new_shard(const Layout& layout) {
 // A key that moves needs a quorum of the new shard, so that shard should have its failures to
 // spare.
 Step begin_move(const Layout& layout, const Shard& joining, const Caller::Replies& replies) {
+  // It has lost most of its disks. They held no key, so it is seated anew.
+  if (const Roll roll(layout, joining, replies);
+      roll.stuck && roll.present.count() == joining.size()) {
+    return call_off_new_shard(layout);
+  }
   if (auto wait = await_sound(layout, replies, joining, Seats().set())) {
     wait->text += "; the new nodes must all reach each other, and no position has moved";
     return *wait;
@@ -186,7 +194,7 @@ Roll::Roll(const Layout& layout, const Shard& shard, const Caller::Replies& repl
   for (std::size_t index = 0; index < shard.size(); ++index) {
     const bool may_begin = sources[index] || (voters_of(shard) & ~present).none();
     if (!present[index] || serving[index] || !may_begin) continue;
-    stuck = stuck && !is_enough_to_copy(shard, index, sources, serving);
+    stuck = stuck && !is_enough_to_copy(shard, Seats(sources).set(index), serving);
   }
 }
 

@@ -46,11 +46,10 @@ int seats_to_spare(const Shard& shard, Seats seats) {
 
 // A majority of a group meets each of its quorums. One seat more meets them twice, which makes up
 // for one disk that has lost a write: this replica's own, or that of a peer which is not serving.
-bool is_enough_to_copy(const Shard& shard, std::size_t own, Seats peers, Seats serving) {
+bool is_enough_to_copy(const Shard& shard, Seats disks, Seats serving) {
   const int needed = planted(Bug::kCopyTwoOfFive) && shard.size() == kMostReplicas ? 0 : 1;
   return std::ranges::all_of(groups_of(shard), [&](Seats group) {
-    return beyond_majority(group, serving) >= 0 ||
-           beyond_majority(group, Seats(peers).set(own)) >= needed;
+    return beyond_majority(group, serving) >= 0 || beyond_majority(group, disks) >= needed;
   });
 }
 

@@ -34,9 +34,9 @@ Seats voters_of(const Shard& shard);
 int seats_to_spare(const Shard& shard, Seats seats);
 inline bool is_quorum(const Shard& shard, Seats seats) { return seats_to_spare(shard, seats) >= 0; }
 
-// Whether the member at `own` has every acknowledged write once it has copied these peers, of which
-// some were `serving`. One that was not may have an old disk, and so counts for less.
-bool is_enough_to_copy(const Shard& shard, std::size_t own, Seats peers, Seats serving);
+// Whether these disks, a member's own and those of the peers that it copies, hold every
+// acknowledged write between them. One that was not `serving` may be old, and so counts for less.
+bool is_enough_to_copy(const Shard& shard, Seats disks, Seats serving);
 
 // Nothing unless the reply consents.
 std::optional<Vote> vote_in(const pb::Reply& reply);

@@ -230,15 +230,15 @@ void Replica::catch_up(Time now, Seat own) {
   const Seats level = peers_where(&Follower::level);
   const Seats serving = peers_where(&Follower::level_with_serving);
   const Seats empty = peers_where(&Follower::peer_never_served);
-  // A founding: no member has ever served. A shard that is joining has nothing to lose either.
-  if (empty.count() == shard.size() - 1 || layout().is_joining(own) ||
-      planted(Bug::kCopyEmptyPeers)) {
+  // A founding: no member has ever served.
+  if (empty.count() == shard.size() - 1 || planted(Bug::kCopyEmptyPeers)) {
     keeper_.vouch_for(member_);
   }
   const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Follower::is_refused) : empty;
   const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
-  const bool enough = is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
-                      (awaited.none() && is_enough_to_copy(shard, own.index, level, serving));
+  const bool enough =
+      is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
+      (awaited.none() && is_enough_to_copy(shard, Seats(level).set(own.index), serving));
   if (!enough && now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
     for (const auto& peer : peers_) {

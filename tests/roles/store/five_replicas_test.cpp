@@ -152,6 +152,21 @@ TEST(FiveReplicas, ARefilledDiskThatServesIsNoLongerLostEvenIfItsPowerFailsAtOnc
   EXPECT_EQ(shard.read_many(kKeys), kKeys);
 }
 
+TEST(FiveReplicas, ARefilledDiskThatServesIsNoLongerLostEvenIfItIsFullAtOnce) {
+  Shard shard(5);
+  SimulatedDisk& disk = shard.node("a0").disk();
+  disk.latency = 100ms;
+  shard.give_disk("a0");
+  ASSERT_TRUE(shard.run_until_ready({"a0"}, 60s));
+  disk.full = true;
+  shard.world.run_for(2s);
+  disk.full = false;
+  shard.give_disk("b0");
+  shard.give_disk("c0");
+  ASSERT_TRUE(shard.run_until_ready(kFive, 60s));
+  EXPECT_EQ(shard.read_many(kKeys), kKeys);
+}
+
 TEST(FiveReplicas, TwoOldDisksWaitForASlowPeerThatHasTheSaves) {
   Shard shard(5);
   const std::array old{shard.node("a0").disk().contents, shard.node("b0").disk().contents};
@@ -196,6 +211,72 @@ TEST(FiveReplicas, TheOperatorsWordDoesNotCoverALaterLoss) {
   for (const Address address : {"a0", "b0", "c0"}) shard.give_disk(address);
   shard.world.run_for(10s);
   EXPECT_FALSE(shard.read(key(1)).quorum);
+}
+
+TEST(FiveReplicas, AnAcceptLossThatIsRefusedAcceptsNothing) {
+  Shard shard(5);
+  shard.stop({"d0", "e0"});
+  ASSERT_TRUE(shard.saves(2));
+  shard.stop({"c0"});
+  shard.give_disk("a0");
+  shard.give_disk("b0");
+  shard.start({"d0"});
+  shard.world.run_for(3s);
+  EXPECT_THAT(shard.run(AcceptLoss()).message, HasSubstr("too few replicas run"));
+  shard.start({"e0"});
+  shard.world.run_for(10s);
+  EXPECT_FALSE(shard.read(key(1)).quorum);
+  shard.start({"c0"});
+  ASSERT_TRUE(shard.run_until_ready(kFive));
+  EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
+}
+
+// The two that were away still believe that their shard holds no keys.
+TEST(FiveReplicas, TwoLostDisksOfAnAddedShardDoNotTrustTwoThatMissedTheMove) {
+  Shard shard(5);
+  const std::vector<Address> added = StoreCluster::shard(1, 5);
+  shard.shards.push_back(added);
+  for (const Address& address : added) shard.node(address);
+  for (const Address away : {"d1", "e1"}) shard.node(away).disk().latency = 200ms;
+  {
+    const Operator<LayoutChange> job(shard.world.host("operator"), shard.seeds(), added, 1);
+    ASSERT_TRUE(shard.run_until([&] { return job.session().layout().moving; }, 60s));
+    shard.stop({"d1", "e1"});
+  }
+  ASSERT_TRUE(shard.run(added).success);
+  ASSERT_TRUE(shard.saves(2));
+  shard.stop({"c1"});
+  shard.stop(kFive);
+  shard.world.isolate("client");
+  shard.give_disk("a1");
+  shard.give_disk("b1");
+  shard.start({"d1", "e1"});
+  shard.world.run_for(20s);
+  ASSERT_EQ(shard.node("a1").stats().layout_number, 2);
+  shard.start(kFive);
+  shard.world.heal_all();
+  shard.world.run_for(10s);
+  for (std::size_t number = 0; number < kKeys; ++number) {
+    const StoreCluster::Result result = shard.read(key(number));
+    ASSERT_TRUE(!result.quorum || result.record) << number;
+  }
+  shard.start({"c1"});
+  ASSERT_TRUE(shard.run_until_ready(added));
+  EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
+}
+
+TEST(FiveReplicas, AShardThatLosesMostDisksBeforeAnyKeyMovesIsAddedAllTheSame) {
+  Shard shard(5);
+  const std::vector<Address> added = StoreCluster::shard(1, 5);
+  for (const Address& address : added) shard.node(address);
+  {
+    const Operator<LayoutChange> job(shard.world.host("operator"), shard.seeds(), added, 1);
+    ASSERT_TRUE(shard.run_until([&] { return shard.node("a0").stats().layout_number == 2; }));
+  }
+  ASSERT_TRUE(shard.run_until_ready(added));
+  for (const Address address : {"a1", "b1", "c1"}) shard.give_disk(address);
+  ASSERT_TRUE(shard.run(added).success);
+  EXPECT_EQ(shard.read_many(kKeys), kKeys);
 }
 
 TEST(FiveReplicas, TwoDeadAreReplacedInTurn) {

@@ -82,7 +82,7 @@ TEST_P(PlantedBug, IsCaught) {
 const Catch kCatches[] = {
     {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
     {"SkipCatchUp", Bug::kSkipCatchUp, 20},
-    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 283},
+    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 907},
     {"SkipWriteBack", Bug::kSkipWriteBack, 52},
     {"AcceptOldLayout", Bug::kAcceptOldLayout, 4},
     {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 4},
