@@ -84,7 +84,8 @@ async function click(view: Frame, id: string): Promise<void> {
 async function leaveOffAt(view: Frame, seconds: number): Promise<number> {
   await view.evaluate(`player.currentTime = ${seconds}`);
   await click(view, "start");
-  await until(view, `player.currentTime > ${seconds}`);
+  // Only a viewing that plays can make its place the latest.
+  await until(view, `player.currentTime > ${seconds} && player.diagnostics.saved >= ${seconds}`);
   return pauseAndSave(view);
 }
 
