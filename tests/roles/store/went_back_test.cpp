@@ -101,7 +101,8 @@ class TwoTabs : private PositionStore {
 
   std::vector<Frame> places() {
     std::vector<Frame> frames;
-    for (const Place& place : store.read(kAda).record.value().shown()) frames.push_back(place.frame);
+    for (const Place& place : store.read(kAda).record.value().shown())
+      frames.push_back(place.frame);
     return frames;
   }
 

@@ -32,8 +32,8 @@ class SimulatedStoreNode {
   SimulatedDisk& disk() { return disk_; }
 
   Day today = 0;
-  std::uint64_t clock = 0;        // As an epoch. It stands still.
-  Day retention_days = 0;  // From the next start.
+  std::uint64_t clock = 0;  // As an epoch. It stands still.
+  Day retention_days = 0;   // From the next start.
 
  private:
   World& world_;
