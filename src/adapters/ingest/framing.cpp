@@ -36,15 +36,24 @@ bool is_made_up(std::uint64_t size) {
          size >= 1ULL << 62U;
 }
 
+// Where an ID3v1 tag begins, which programs append to a file of any format. With none, its size.
+std::uint64_t start_of_tag(const fs::path& path) {
+  constexpr std::uint64_t kTagBytes = 128;
+  const std::uint64_t size = fs::file_size(path);
+  const bool tagged = size > kTagBytes && File(path, O_RDONLY).read(size - kTagBytes, 3) == "TAG";
+  return tagged ? size - kTagBytes : size;
+}
+
 class Walk {
  public:
   using Step = Length (Walk::*)();
 
-  explicit Walk(const fs::path& file) : file_(file, O_RDONLY), size_(fs::file_size(file)) {}
+  explicit Walk(const fs::path& file)
+      : file_(file, O_RDONLY), size_(fs::file_size(file)), tag_(start_of_tag(file)) {}
 
   Framing run(Step step) {
     // The last part may lack the byte that makes its length even.
-    while (at_ + 1 < size_) {
+    while (at_ + 1 < tag_) {
       head_ = file_.read(at_, std::min(kHeadBytes, size_ - at_));
       if (head_.find_first_not_of('\0') >= kZeroHeadBytes) {
         found_.zeros = more_is_due_ || at_ < found_.stated_bytes;
@@ -214,6 +223,7 @@ class Walk {
 
   File file_;
   std::uint64_t size_;
+  std::uint64_t tag_;
   std::uint64_t at_ = 0;
   std::string head_;
   Framing found_;
@@ -249,14 +259,16 @@ Framing read_framing(const fs::path& file, const std::string& format, std::uint6
   // FFmpeg itself complains of zeros there.
   if (name == "matroska") return {.stated_bytes = stated_matroska_bytes(file)};
   // FFmpeg finds its way back into these after any flaw, so the end of a walk tells nothing.
-  const auto made_of = [size = fs::file_size(file)](std::uint64_t unit) {
-    return size % unit == 0;
+  const std::uint64_t size = start_of_tag(file);
+  const auto made_of = [&](std::uint64_t unit) {
+    return size % unit == 0 || fs::file_size(file) % unit == 0;
   };
-  const bool torn = (name == "mpeg" && Walk(file).run(&Walk::mpeg).torn) ||
-                    (name.ends_with("ac3") && Walk(file).run(&Walk::ac3).torn) ||
+  const Framing packs = name == "mpeg" ? Walk(file).run(&Walk::mpeg) : Framing();
+  const bool torn = packs.torn || (name.ends_with("ac3") && Walk(file).run(&Walk::ac3).torn) ||
                     (name == "mpegts" && !made_of(188) && !made_of(192) && !made_of(204)) ||
                     (name == "dv" && !made_of(120'000) && !made_of(144'000));
-  return {.torn = torn, .zeros = has_block_of_zeros(file, first_packet)};
+  // Where every part is in its place, zeros are stuffing.
+  return {.torn = torn, .zeros = packs.end < size && has_block_of_zeros(file, first_packet)};
 }
 
 // By a search, as a take may break off within a page.

@@ -144,6 +144,20 @@ TEST_F(IngestTest, AWavFileWhoseSizeCountsItsHeaderIsNoCut) {
   }
 }
 
+TEST_F(IngestTest, AnId3TagAfterTheRecordingIsNoDamage) {
+  for (const char* name : {"a.avi", "a.ts"}) {
+    const fs::path file = ordinary(name);
+    write_file(file, read_file(file) + "TAGWeek 1" + std::string(119, '\0'));
+    add(file);
+  }
+}
+
+TEST_F(IngestTest, StuffingWithinLargePacketsIsNoDamage) {
+  add(make("a.mpg",
+           "-f lavfi -i color=s=96x64:d=1 -b:v 3M -minrate 3M -maxrate 3M -bufsize 1M "
+           "-c:v mpeg2video -packetsize 16384"));
+}
+
 TEST_F(IngestTest, ABlockOfZerosIsDamageWhereNoSilenceCouldBe) {
   for (const char* name : {"a.aac", "a.ac3", "a.wma", "a.ogg", "a.mpg"}) {
     SCOPED_TRACE(name);
