@@ -116,8 +116,8 @@ std::string during(std::span<const Span> spans) {
                      during(spans.subspan(half)));
 }
 
-// A filter that brings sound above full scale down, as a whole. A bang, in under a tenth of the
-// seconds, is left to the limiter, or it would make the voice faint.
+// A filter that brings sound above full scale down, as a whole. A bang, in one second or a tenth
+// of them, is left to the limiter, or it would make the voice faint.
 std::string within_full_scale(const std::vector<Second>& seconds, Warnings& warnings) {
   std::vector<double> peaks{0};
   for (const Second& second : seconds) {
@@ -128,7 +128,7 @@ std::string within_full_scale(const std::vector<Second>& seconds, Warnings& warn
     warnings.push_back(fmt::format("its sound goes {} dB above full scale, and is clipped there",
                                    kHeadroomDecibels));
   }
-  return fmt::format("volume={:.2f}dB", -peaks[peaks.size() * 9 / 10]);
+  return fmt::format("volume={:.2f}dB", -peaks[seconds.size() * 9 / 10]);
 }
 
 // Filters that end in a comma.

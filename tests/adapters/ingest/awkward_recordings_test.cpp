@@ -146,6 +146,17 @@ TEST_F(AwkwardRecordingTest, SoundAboveFullScaleIsBroughtDownAndOtherSoundKeepsI
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("clipped")));
 }
 
+TEST_F(AwkwardRecordingTest, OneWildSampleDoesNotMakeAShortRecordingFaint) {
+  convert(
+      make("a.wav",
+           "-f lavfi -i aevalsrc='if(eq(n,70000),0/0,0.5*sin(2*PI*300*t))':d=3 -c:a pcm_f32le"));
+  const std::string bytes =
+      read_file(make("a.raw", "-t 1 -af pan=mono|c0=c0 -f f32le", scratch / "sound.mp4"));
+  std::vector<float> samples(bytes.size() / sizeof(float));
+  std::memcpy(samples.data(), bytes.data(), bytes.size());
+  EXPECT_NEAR(std::ranges::max(samples), 0.5 * std::sqrt(0.5), 0.05);
+}
+
 TEST_F(AwkwardRecordingTest, ALostSignalKeepsItsTime) {
   convert(talk("a.ts", 24,
                "-c:v libx264 -af aselect='not(between(t,4,19))' -vf select='not(between(t,4,19))' "
