@@ -362,6 +362,10 @@ class BucketTest(unittest.TestCase):
         rows.write_text(f"file\n{source.name}\n")
         refusal = json.loads(self.cluster.run("ingest", "--list", rows, "--json", check=False).stdout)["error"]
         self.assertIn("--vouch", refusal)
+        self.cluster.run("lectures", "remove", 100000, "--media", old)
+        removed = self.cluster.json("ingest", "--list", rows, "--media", old)
+        self.assertEqual(removed["status"], "removed")
+        self.assertIn("only samples", removed["warnings"][0])
         self.assertEqual(self.cluster.json("ingest", "--list", rows, "--vouch")["status"], "present")
         self.assertEqual(self.cluster.json("ingest", "--list", rows)["status"], "present")
 

@@ -69,23 +69,23 @@ bool surely_made_from(const Lecture& lecture, const Fingerprint& file) {
   return std::ranges::any_of(lecture.sources, [&](auto& source) { return file.is(source); });
 }
 
-// Among several, the samples stay, as their place does not tell that the lecture holds the file
-// now.
+// The samples go, so that no other file can be vouched for.
 Lecture vouch(const Storage& storage, LectureId id, const Fingerprint& file) {
   return storage.change(id, Storage::Draft(storage), [&](Lecture& latest) {
     const auto samples = std::ranges::find(latest.sources, file.samples);
     if (samples == latest.sources.end()) throw std::runtime_error("its lecture changed; try again");
-    latest.sources.insert(samples, file.digest);
-    if (latest.sources.size() == 2) latest.sources.pop_back();
+    *samples = latest.sources.size() == 1 ? file.digest : file.unordered();
   });
 }
 
 bool has_captions(const Storage& storage, const Lecture& lecture, const CaptionFile& captions) {
   const auto track =
       std::ranges::find(lecture.captions, captions.language, &CaptionTrack::language);
+  Warnings told_at_ingest;
   return track != lecture.captions.end() &&
          storage.read(lecture.id, track->file) ==
-             to_webvtt(read_captions(captions.file, Storage::Draft(storage).path()));
+             to_webvtt(
+                 read_captions(captions.file, Storage::Draft(storage).path(), told_at_ingest));
 }
 
 Warnings differences(const Storage& storage, const IngestRequest& request, const Lecture& lecture) {
@@ -305,7 +305,7 @@ class ListRun {
     for (const auto& [id, lecture] : catalogue_->lectures) {
       if (std::ranges::any_of(lecture->sources, matches)) traces.lectures.push_back(*lecture);
     }
-    for (const std::string& source : {file.samples, file.digest}) {
+    for (const std::string& source : {file.samples, file.unordered(), file.digest}) {
       for (auto [note, end] = removed_.equal_range(source); note != end; ++note) {
         // A removal that fails leaves its notes.
         if (catalogue_->find(note->second)) continue;

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "adapters/ingest/character_reference.h"
+#include "adapters/ingest/closed_captions.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/timed_text.h"
 #include "adapters/ingest/ttml.h"
@@ -23,16 +24,16 @@ namespace {
 namespace fs = std::filesystem;
 using boost::regex;
 
-constexpr const char* kOtherFormats = "ass,sami,scc,lrc,stl,mpl2,realtext";
+constexpr const char* kOtherFormats = "ass,sami,lrc,stl,mpl2,realtext";
 
 const std::string kTime = R"((?:(\d{1,3}):)?(\d{1,3}):(\d{1,2})(?:[.,](\d{1,9}))?)";
+const std::string kPlaceAndWords =
+    R"((?:\s+(?:vertical|line|position|size|align|region|[XY][12]|[DLTSA]):\S+)*(?:\s+(.*))?)";
 // Word processors turn the arrow's hyphens into dashes.
-const regex kTiming(
-    kTime + R"(\s*(?:(?:-|–|—)+ ?>|→)\s*)" + kTime +
-    R"((?:\s+(?:vertical|line|position|size|align|region|[XY][12]|[DLTSA]):\S+)*(?:\s+(.*))?)");
+const regex kTiming(kTime + R"(\s*(?:(?:-|–|—)+ ?>|→)\s*)" + kTime + kPlaceAndWords);
 // SubViewer's, which YouTube calls SBV.
 const std::string kFullTime = R"((\d{1,3}):(\d{1,2}):(\d{1,2})\.(\d{1,9}))";
-const regex kCommaTiming(kFullTime + R"(\s*,\s*)" + kFullTime);
+const regex kCommaTiming(kFullTime + R"(\s*,\s*)" + kFullTime + kPlaceAndWords);
 // More exact than a time of day or a ratio in somebody's words.
 const regex kExactTime(R"(\d:\d\d[.,:]\d|\d\.\d\d\.\d\d[.,]\d)");
 const regex kMeantAsTiming(
@@ -168,6 +169,13 @@ bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cu
          (cues.empty() || (!cues.back().text.empty() && (alone || next == at + 1)));
 }
 
+// It is times alone, with text below.
+bool may_open_a_cue(const std::vector<std::string>& lines, std::size_t at) {
+  boost::smatch parts;
+  return is_timing(lines[at], parts) && !parts[9].matched && at + 1 < lines.size() &&
+         !lines[at + 1].empty();
+}
+
 Cues with_text_in_order(Cues cues) {
   std::erase_if(cues, [](const Cue& cue) { return cue.text.empty(); });
   if (cues.empty()) throw std::runtime_error("it has no cue with times and text");
@@ -193,8 +201,6 @@ std::string with_stand_ins(std::string text) {
   replace("<(?![A-Za-z/!?])|<(?=[^<>!]*<)", "\uFDD4");
   // In SAMI, this clears the screen whatever follows it.
   replace(R"(>\s*(?:&nbsp;\s*)++(?=[^<]|<(?i:[biu]>|font)))", ">");
-  // SCC, whose last words show only once they are cleared.
-  if (text.starts_with("Scenarist_SCC")) return text + "\n\n24:00:00:00\t942c\n";
   if (!has(R"(^\[\d+:\d+[.\d]*\])")) return text;
   // LRC, in which a line lasts until the next.
   replace(R"((?<=\])\[(?!\d+:\d+[.\d]*\]))", "\uFDD3");
@@ -253,6 +259,10 @@ Cues parse_captions(const std::string& text) {
       }
     } else if (!words && boost::regex_match(line, kMeantAsTiming)) {
       fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
+    } else if (words && !cues.back().text.empty() && may_open_a_cue(lines, at)) {
+      fail(at,
+           "this may be a cue's times or its words; write times as 00:01:02.000, or put a word "
+           "beside them");
     } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
       std::string shown = as_cue_text(line, habits.styled);
       if (habits.subviewer) shown = boost::regex_replace(shown, kLineBreaks, "\n");
@@ -287,10 +297,11 @@ Cues convert_captions(Arguments arguments, const fs::path& scratch, const std::s
   return cues;
 }
 
-Cues read_captions(const fs::path& file, const fs::path& scratch) {
+Cues read_captions(const fs::path& file, const fs::path& scratch, Warnings& warnings) {
   const std::string text = read_text(file, kMaxCaptionBytes);
   if (boost::all(text, boost::is_space())) throw std::runtime_error("it is empty");
-  if (is_ttml(text)) return made_strict(parse_ttml(text));
+  if (is_ttml(text)) return made_strict(parse_ttml(text, warnings));
+  if (is_scc(text)) return read_scc(text, scratch, warnings);
   // The others have no line that begins with a time and goes on with an arrow or a comma alone.
   static const regex read_here(
       R"(^\h*(?:WEBVTT|[\d:.,]+[:.,]\d+\h*(?:(?:-|–|—)+ ?>|→)\h*\d|[\d:]+\.\d+\h*,\h*\d+:))");

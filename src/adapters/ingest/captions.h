@@ -20,7 +20,8 @@ Cues parse_captions(const std::string& text);
 
 // Reads those and TTML, and through FFmpeg the other usual formats. `scratch` is a folder to work
 // in.
-Cues read_captions(const std::filesystem::path& file, const std::filesystem::path& scratch);
+Cues read_captions(const std::filesystem::path& file, const std::filesystem::path& scratch,
+                   Warnings& warnings);
 // Of the one stream that these arguments of FFmpeg's open and choose.
 Cues convert_captions(Arguments arguments, const std::filesystem::path& scratch,
                       const std::string& codec = "");

@@ -15,4 +15,8 @@ struct CaptionService {
 std::vector<CaptionService> find_closed_captions(const std::filesystem::path& pictures,
                                                  Frame frames);
 
+// SCC is a file of CEA-608's codes. Only its first channel is read. Throws, naming the line.
+bool is_scc(const std::string& text);
+Cues read_scc(const std::string& text, const std::filesystem::path& scratch, Warnings& warnings);
+
 }  // namespace convoy::media

@@ -17,10 +17,13 @@ struct Fingerprint {
   // Quick, for a file of any size.
   static std::string samples_of(const std::filesystem::path& file);
 
+  // The digest, for a source whose place among several does not tell if it is the present one.
+  std::string unordered() const { return digest + "-unordered"; }
+
   // Both take one of a lecture's `sources`.
-  bool may_be(const std::string& source) const { return source == digest || source == samples; }
+  bool may_be(const std::string& source) const { return is(source) || source == samples; }
   bool is(const std::string& source) const {
-    return source == digest || (all_sampled && source == samples);
+    return source == digest || source == unordered() || (all_sampled && source == samples);
   }
 };
 

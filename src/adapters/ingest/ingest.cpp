@@ -131,12 +131,16 @@ class Changes {
     if (has_language(language)) {
       throw std::runtime_error(fmt::format("two caption files have the language {}", language));
     }
+    const auto about_it = [&](std::string_view problem) {
+      return fmt::format("the captions {:?}: {}", captions.file.string(), problem);
+    };
+    Warnings warnings;
     try {
-      cues_.emplace_back(language, read_captions(captions.file, draft_.path()));
+      cues_.emplace_back(language, read_captions(captions.file, draft_.path(), warnings));
     } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("the captions {:?}: {}", captions.file.string(), error.what()));
+      throw std::runtime_error(about_it(error.what()));
     }
+    std::ranges::transform(warnings, std::back_inserter(warnings_), about_it);
   }
 
   void extract(const std::string& name, const std::string& tag, Frame frames,

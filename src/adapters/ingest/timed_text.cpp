@@ -120,13 +120,17 @@ Cues read_ttml_track(const Source& source, const Track& track, const fs::path& s
   std::string_view rest = bytes;
   const std::int64_t shift_ms = packets.empty() ? 0 : std::llround(packets[0].shown_at * 1000);
   std::set<std::tuple<std::int64_t, std::int64_t, std::string>> seen;
+  Warnings found;
   Cues cues;
   for (const ListedPacket& packet : packets) {
-    for (Cue& cue : parse_ttml(std::string(take(rest, packet.bytes)))) {
+    for (Cue& cue : parse_ttml(std::string(take(rest, packet.bytes)), found)) {
       if (!seen.emplace(cue.begin_ms, cue.end_ms, cue.text).second) continue;
       cues.push_back({std::max<std::int64_t>(cue.begin_ms + shift_ms, 0),
                       std::max<std::int64_t>(cue.end_ms + shift_ms, 0), std::move(cue.text)});
     }
+  }
+  for (const std::string& warning : std::set(found.begin(), found.end())) {
+    warnings.push_back(fmt::format("subtitle track {}: {}", track.number, warning));
   }
   return cues;
 }

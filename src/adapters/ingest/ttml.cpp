@@ -22,11 +22,15 @@ constexpr double kNoEndSeconds = double{kMaxLectureFrames} / kFramesPerSecond;
 struct Face {
   const char* attribute;
   const char* value;
-  char tag;
+  char tag;  // 0 if it hides the text.
 };
-constexpr std::array<Face, 3> kFaces{{{"fontWeight", "bold", 'b'},
+constexpr std::array<Face, 5> kFaces{{{"fontWeight", "bold", 'b'},
                                       {"fontStyle", "italic", 'i'},
-                                      {"textDecoration", "underline", 'u'}}};
+                                      {"textDecoration", "underline", 'u'},
+                                      {"display", "none", 0},
+                                      {"visibility", "hidden", 0}}};
+
+bool is_blank(const std::string& text) { return boost::all(text, boost::is_space()); }
 
 std::string local_name(std::string_view name) {
   return std::string(name.substr(name.rfind(':') + 1));
@@ -88,46 +92,100 @@ class Clock {
   double second_ = 1;
 };
 
-// A cue is the outermost paragraph or span that has times of its own, or else a paragraph.
+// The pieces of a paragraph's text, each with its own times.
+class Paragraph {
+ public:
+  void add(const Span& span, std::string text) {
+    Cue piece{std::llround(span.begin * 1000), std::llround(span.end * 1000), std::move(text)};
+    if (!pieces_.empty() && pieces_.back().begin_ms == piece.begin_ms &&
+        pieces_.back().end_ms == piece.end_ms) {
+      extend(pieces_.back().text, piece.text);
+    } else {
+      pieces_.push_back(std::move(piece));
+    }
+  }
+
+  bool empty() const { return pieces_.empty(); }
+  bool ends_in_space() const { return !empty() && pieces_.back().text.ends_with(' '); }
+
+  // A cue for each time that its words change, or a blank one if it has none. Takes their bytes
+  // from `room`.
+  void move_to(Cues& cues, std::size_t& room) {
+    const Cues pieces = std::exchange(pieces_, {});
+    const std::size_t first = cues.size();
+    std::map<std::int64_t, std::vector<std::size_t>> turns;  // The pieces that begin or end then.
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      turns[pieces[at].begin_ms].push_back(at);
+      turns[pieces[at].end_ms].push_back(at);
+      // It never shows, which check_captions() tells.
+      if (pieces[at].begin_ms == pieces[at].end_ms) cues.push_back(pieces[at]);
+    }
+    std::set<std::size_t> shown;
+    for (std::int64_t since = 0; const auto& [time, turning] : turns) {
+      std::string text;
+      for (const std::size_t at : shown) {
+        if (pieces[at].text.size() >= room) throw std::runtime_error("its cues are too long");
+        room -= pieces[at].text.size() + 1;
+        extend(text, pieces[at].text);
+      }
+      if (!is_blank(text)) cues.push_back({since, time, std::move(text)});
+      for (const std::size_t at : turning) {
+        if (shown.erase(at) == 0) shown.insert(at);
+      }
+      since = time;
+    }
+    if (cues.size() == first && !pieces.empty()) cues.push_back(pieces.front());
+  }
+
+ private:
+  static void extend(std::string& text, const std::string& more) {
+    text += text.ends_with(' ') ? boost::trim_left_copy_if(more, boost::is_any_of(" ")) : more;
+  }
+
+  Cues pieces_;
+};
+
+// Text between two paragraphs is read as one more.
 class Reader {
  public:
   void open(const std::string& name, Attributes attributes) {
     const Element parent = open_.back();
     Element element{.span = parent.span,
                     .faces = parent.faces,
-                    .cue = parent.cue,
-                    .in_timed_cue = parent.in_timed_cue,
+                    .language = parent.language,
+                    .block = name == "p" || name == "div" || name == "body",
                     .keeps_lines = attributes.contains("space")
                                        ? attributes.at("space") == "preserve"
                                        : parent.keeps_lines};
     apply_styles(attributes, element.faces);
     if (name == "tt") clock_ = Clock(attributes);
     if (name == "style") styles_[value_of(attributes, "id")] = element.faces;
-    if (name == "div" && !value_of(attributes, "lang").empty()) {
-      languages_.insert(value_of(attributes, "lang"));
+    if (const std::string tag = value_of(attributes, "lang"); !tag.empty() && name != "span") {
+      element.language = boost::to_lower_copy(tag.substr(0, tag.find('-')));
+      if (name == "div") divisions_.insert(tag);
     }
-    if (languages_.size() > 1) {
+    if (divisions_.size() > 1) {
       throw std::runtime_error(
-          fmt::format("it has the languages {}; give each a file", fmt::join(languages_, " and ")));
+          fmt::format("it has the languages {}; give each a file", fmt::join(divisions_, " and ")));
     }
-    if (name == "br" && parent.cue) cues[*parent.cue].text += '\n';
+    if (!parent.remark && (name == "image" || attributes.contains("backgroundImage"))) {
+      warnings_.emplace("its images are left out, with any words in them");
+    }
     static const std::set<std::string> remarks{"head",  "metadata", "desc",
                                                "title", "image",    "audio"};
     element.remark = parent.remark || remarks.contains(name);
-    const bool timed = read_times(attributes, parent, element);
-    const bool holds_text = name == "p" || name == "span";
-    if (holds_text && !element.remark && !parent.in_timed_cue && (timed || !parent.cue)) {
-      element.cue = cues.size();
-      element.in_timed_cue = timed;
-      cues.push_back(
-          {std::llround(element.span.begin * 1000), std::llround(element.span.end * 1000), ""});
-    }
+    element.timed = read_times(attributes, parent, element) || parent.timed;
+    if (element.block) paragraph_.move_to(cues, room_);
+    // An empty paragraph still ends one that has no end.
+    if (!element.remark && name == "p") paragraph_.add(element.span, "");
+    if (!element.remark && boost::iequals(name, "br")) paragraph_.add(element.span, "\n");
     open_.push_back(element);
   }
 
   void close() {
     const Element element = open_.back();
     open_.pop_back();
+    if (element.block || open_.size() == 1) paragraph_.move_to(cues, room_);
     // With no end of its own, it lasts as long as what it holds.
     const double end = element.has_end ? element.span.end : element.filled_until;
     Element& parent = open_.back();
@@ -137,20 +195,35 @@ class Reader {
 
   void add_text(std::string text) {
     const Element& element = open_.back();
-    if (!element.cue || element.remark) return;
+    if (element.remark || text.empty()) return;
     static const boost::regex blanks("[ \t\n]+");
     if (!element.keeps_lines) text = boost::regex_replace(text, blanks, " ");
-    std::string& cue = cues[*element.cue].text;
-    if (cue.ends_with(' ')) boost::trim_left_if(text, boost::is_any_of(" "));
+    if (is_blank(text)) {
+      if (!paragraph_.empty()) paragraph_.add(element.span, text);
+      return;
+    }
     boost::replace_all(text, "&", "&amp;");
     boost::replace_all(text, "<", "&lt;");
     boost::replace_all(text, "{\\", "&#123;\\");  // It would pass for SubRip's styling.
+    if (paragraph_.ends_in_space()) boost::trim_left_if(text, boost::is_any_of(" "));
     for (std::size_t at = 0; at < kFaces.size(); ++at) {
-      if (element.faces[at].value_or(false) && !boost::all(text, boost::is_space())) {
-        text = fmt::format("<{0}>{1}</{0}>", kFaces[at].tag, text);
+      if (!element.faces[at].value_or(false)) continue;
+      if (kFaces[at].tag == 0) {
+        warnings_.emplace("its hidden text is left out");
+        return;
       }
+      text = fmt::format("<{0}>{1}</{0}>", kFaces[at].tag, text);
     }
-    cue += text;
+    if (!element.timed) warnings_.emplace("it has text with no times, which shows from the start");
+    if (!element.language.empty()) languages_.insert(element.language);
+    paragraph_.add(element.span, std::move(text));
+  }
+
+  void report(Warnings& warnings) const {
+    warnings.insert(warnings.end(), warnings_.begin(), warnings_.end());
+    if (languages_.size() < 2) return;
+    warnings.push_back(fmt::format("its paragraphs in the languages {} are shown together",
+                                   fmt::join(languages_, " and ")));
   }
 
   Cues cues;
@@ -161,11 +234,12 @@ class Reader {
   struct Element {
     Span span{0, kNoEndSeconds};
     std::optional<double> turn;  // Where its next child begins, if they follow each other.
+    bool timed = false;          // It has times, or something round it has.
     bool has_end = false;
     double filled_until = 0;  // The latest end among its children.
     Faces faces;
-    std::optional<std::size_t> cue;
-    bool in_timed_cue = false;
+    std::string language;  // Of its paragraph.
+    bool block = false;
     bool keeps_lines = false;
     bool remark = false;
   };
@@ -200,7 +274,12 @@ class Reader {
 
   Clock clock_;
   std::map<std::string, Faces> styles_;
-  std::set<std::string> languages_;
+  std::set<std::string> divisions_;  // Their languages.
+  std::set<std::string> languages_;  // Of the paragraphs.
+  std::set<std::string> warnings_;
+  Paragraph paragraph_;
+  // Words that appear one by one are repeated in each later cue of their paragraph.
+  std::size_t room_ = 4 * kMaxCaptionBytes;
   std::vector<Element> open_{1};
 };
 
@@ -247,7 +326,7 @@ bool is_ttml(const std::string& text) {
   return boost::regex_search(text, first_sign) && boost::regex_search(text, root);
 }
 
-Cues parse_ttml(const std::string& text) {
+Cues parse_ttml(const std::string& text, Warnings& warnings) {
   Parse parse;
   XML_Parser parser = parse.parser.get();
   XML_SetUserData(parser, &parse);
@@ -274,6 +353,7 @@ Cues parse_ttml(const std::string& text) {
   // XML allows nothing before its declaration.
   const std::string_view xml = std::string_view(text).substr(std::min(text.find('<'), text.size()));
   if (XML_Parse(parser, xml.data(), static_cast<int>(xml.size()), XML_TRUE) == XML_STATUS_OK) {
+    parse.reader.report(warnings);
     return each_ended_by_the_next(std::move(parse.reader.cues));
   }
   if (parse.problem.empty()) {

@@ -8,7 +8,8 @@ namespace convoy::media {
 
 bool is_ttml(const std::string& text);
 
-// Takes UTF-8. Keeps times, line breaks, bold, italics and underlining. Throws, naming the line.
-Cues parse_ttml(const std::string& text);
+// Takes UTF-8. Keeps times, line breaks, bold, italics and underlining. It warns of what cues
+// cannot hold, and throws at a fault, naming the line.
+Cues parse_ttml(const std::string& text, Warnings& warnings);
 
 }  // namespace convoy::media

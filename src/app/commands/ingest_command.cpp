@@ -37,7 +37,8 @@ void print_row(const ListRow& row, const RowOutcome& outcome, bool json) {
   if (json) {
     nlohmann::json line = failed ? nlohmann::json{{"error", outcome.error}}
                           : outcome.kind == Kind::kRemoved
-                              ? nlohmann::json{{"id", outcome.result.lecture.id}}
+                              ? nlohmann::json{{"id", outcome.result.lecture.id},
+                                               {"warnings", outcome.result.warnings}}
                               : to_json(outcome.result);
     line.update({{"line", row.line}, {"file", file}, {"status", status}});
     for (const std::string& warning : row.warnings) line["warnings"].push_back(warning);

@@ -16,12 +16,14 @@ class CaptionsTest : public IngestTest {
  protected:
   std::string stored(const std::string& bytes) {
     write_file(scratch / "given", bytes);
-    return to_webvtt(read_captions(scratch / "given", scratch));
+    return to_webvtt(read_captions(scratch / "given", scratch, file_warnings));
   }
 
   std::string text_of(const std::string& line) {
     return parse_captions("00:01.000 --> 00:02.000\n" + line).at(0).text;
   }
+
+  Warnings file_warnings;
 };
 
 TEST_F(CaptionsTest, FilesAsPeopleSaveThemReadLikeACleanOne) {
@@ -125,7 +127,7 @@ Olá ñ <i>José</i> and <b>you</b>
   for (const fs::path& file : {scratch / "a.mp4", make("a.webm", copy, scratch / "a.vtt")}) {
     const Lecture lecture = add(file);
     const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
-    const Cues given = read_captions(scratch / "a.vtt", scratch);
+    const Cues given = read_captions(scratch / "a.vtt", scratch, file_warnings);
     ASSERT_EQ(cues.size(), given.size()) << file;
     for (std::size_t at = 0; at < cues.size(); ++at) {
       EXPECT_EQ(cues[at].text, given[at].text) << file;
@@ -155,7 +157,7 @@ TEST_F(CaptionsTest, EveryFormatKeepsBracketsAndArrows) {
         "[ar:Ana]\n[00:01.00]@\n"s, "<SAMI><BODY><SYNC Start=1000><P>&nbsp;@\n</BODY></SAMI>"s}) {
     for (const std::string& line : lines) {
       write_file(scratch / "given", boost::replace_first_copy(form, "@", line));
-      const Cues cues = read_captions(scratch / "given", scratch);
+      const Cues cues = read_captions(scratch / "given", scratch, file_warnings);
       ASSERT_EQ(cues.size(), 1) << form << line;
       EXPECT_EQ(cues[0].text,
                 boost::replace_all_copy(boost::replace_all_copy(line, "<", "&lt;"), ">", "&gt;"))
@@ -169,6 +171,38 @@ TEST_F(CaptionsTest, TheLastLineOfAnSccFileIsKept) {
   EXPECT_THAT(stored("Scenarist_SCC V1.0\n\n00:00:01:00\t9425 9470 c1c2\n"), HasSubstr("\nAB\n"));
 }
 
+TEST_F(CaptionsTest, PaintedCaptionsOfAnSccFileShowWhenTheyAreSent) {
+  // The second is painted below the first, and the third over the second.
+  const Cues cues = parse_captions(
+      stored("Scenarist_SCC V1.0\n\n00:00:05:00\t9429 9429 94d0 94d0 c1c2\n\n"
+             "00:00:07:00\t9470 9470 43c4\n\n00:00:09:00\t9470 9470 4546\n\n"
+             "00:00:11:00\t942c 942c\n\n00:00:20;00\t9429 9470 c7c8\n\n00:00:22:00\t942c\n"));
+  const Cues sent{
+      {5000, 7000, "AB"}, {7000, 9000, "AB\nCD"}, {9000, 11'000, "AB\nEF"}, {20'000, 22'000, "GH"}};
+  ASSERT_EQ(cues.size(), sent.size()) << to_webvtt(cues);
+  for (std::size_t at = 0; at < cues.size(); ++at) {
+    EXPECT_EQ(cues[at].text, sent[at].text);
+    EXPECT_NEAR(cues[at].begin_ms, sent[at].begin_ms, 150);
+    EXPECT_NEAR(cues[at].end_ms, sent[at].end_ms, 150);
+  }
+}
+
+TEST_F(CaptionsTest, APaintedRowThatEndsInAnOrderKeepsItsLetters) {
+  EXPECT_THAT(stored("Scenarist_SCC V1.0\n\n00:00:01:00\t9429 94d0 c1c2 9120 9470 43c4\n"),
+              HasSubstr("\nAB\nCD\n"));
+}
+
+TEST_F(CaptionsTest, AnSccFilesLoadedCaptionsShowAtTheFrameOfTheirOrder) {
+  EXPECT_EQ(stored("Scenarist_SCC V1.0\n\n00:00:00:27\t9420 9470 c1c2 942f\n\n"
+                   "00:00:02:26\t9420 9470 43c4 942c 942f\n\n00:00:04:00\t942c\n"),
+            "WEBVTT\n\n00:00:01.000 --> 00:00:02.957\nAB\n\n00:00:03.000 --> 00:00:04.000\nCD\n");
+}
+
+TEST_F(CaptionsTest, WordsMayFollowTheTimesOfSbv) {
+  EXPECT_EQ(stored("0:00:01.000,0:00:03.000 Café\n\n0:00:04.590,0:00:06.000 X1:1\nSecond line\n"),
+            kClean);
+}
+
 TEST_F(CaptionsTest, TtmlKeepsItsWordsLinesAndFaces) {
   EXPECT_EQ(stored(R"(<?xml version="1.0" encoding="UTF-16"?>
 <t:tt xmlns:t="http://www.w3.org/ns/ttml" xmlns:s="http://www.w3.org/ns/ttml#styling"><t:head>
@@ -176,7 +210,7 @@ TEST_F(CaptionsTest, TtmlKeepsItsWordsLinesAndFaces) {
   <t:p begin="1s" end="2s">
     x &lt;b&gt; &amp;amp;
     <t:span style="a">caf&#233;</t:span> <t:br/><t:br/>
-    <t:metadata>Unsaid</t:metadata><t:span begin="0.5s" s:fontWeight="bold">{\an8}</t:span>
+    <t:metadata>Unsaid</t:metadata><t:span s:fontWeight="bold">{\an8}</t:span>
   </t:p>
   <t:p begin="3s" end="4s" xml:space="preserve">One
 two</t:p></t:div></t:body></t:tt>)"),
@@ -217,6 +251,48 @@ TEST_F(CaptionsTest, ATtmlCueWithNoEndLastsUntilTheNext) {
             kClean);
 }
 
+TEST_F(CaptionsTest, TtmlTextOutsideAParagraphIsKept) {
+  EXPECT_EQ(stored(ttml("",
+                        "<div begin='1s' end='3s'>Café</div>"
+                        "<div begin='4.59s' end='6s'>Second <span>line</span></div>")),
+            kClean);
+}
+
+TEST_F(CaptionsTest, ATtmlLineBreakInCapitalsStillPartsWords) {
+  EXPECT_THAT(stored(ttml("", "<p begin='1s'>One<BR/>two</p>")), HasSubstr("One\ntwo"));
+}
+
+TEST_F(CaptionsTest, TtmlSpansShowAtTheirOwnTimes) {
+  EXPECT_EQ(stored(ttml("",
+                        "<p begin='0s' end='9s'><span begin='1s' end='3s'>Café</span> "
+                        "<span begin='4.59s' end='6s'>Second line</span></p>")),
+            kClean);
+  EXPECT_EQ(stored(ttml("", "<p begin='1s' end='3s'>It is <span begin='1s'>42</span></p>")),
+            "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nIt is\n"
+            "\n00:00:02.000 --> 00:00:03.000\nIt is 42\n");
+}
+
+TEST_F(CaptionsTest, WhatTtmlHoldsAndCaptionsCannotIsNamed) {
+  const LectureId id = add(make("a.wav", "-f lavfi -i sine=d=3")).id;
+  const auto warnings_of = [&](const std::string& more) {
+    write_file(scratch / "a.xml", ttml("xml:lang='en'", "<p begin='1s' end='2s'>A</p>" + more));
+    return amend(folder, id, {.captions = {{scratch / "a.xml"}}}).warnings;
+  };
+  for (const auto& [more, warning] : std::vector<std::pair<std::string, std::string>>{
+           {"<div begin='2s' end='3s' smpte:backgroundImage='a.png'/>", "images"},
+           {"<div begin='2s' end='3s'><image src='a.png'/></div>", "images"},
+           {"<p>B</p>", "no times"},
+           {"<p xml:lang='fr' begin='1s' end='2s'>B</p>", "en and fr"},
+           {"<p begin='1s' tts:visibility='hidden'>B</p>", "hidden"},
+           {"<p begin='1s'><span tts:display='none'>B</span></p>", "hidden"}}) {
+    EXPECT_THAT(warnings_of(more), ::testing::ElementsAre(HasSubstr(warning))) << more;
+  }
+  EXPECT_THAT(folder.read(id, folder.describe(id).captions.at(0).file),
+              ::testing::Not(HasSubstr("\nB")));
+  EXPECT_THAT(warnings_of("<p xml:lang='en-GB'> <span begin='2s' xml:lang='fr'>B</span> </p>"),
+              ::testing::IsEmpty());
+}
+
 TEST_F(CaptionsTest, AnMp4FilesTrackOfTtmlBecomesCaptions) {
   write_file(scratch / "a.vtt", kClean);
   const Lecture lecture = add(make(
@@ -232,6 +308,10 @@ TEST_F(CaptionsTest, AFaultIsGivenItsLine) {
            {kClean + "\n00:07.000 - 00:09.000\nDash\n"s, "line 9: write a cue's times"},
            {kClean + "\n00:09.000 --> 00:08.000\nBackwards\n"s, "line 9: the cue ends before"},
            {kClean + "\n00:00:75.000 --> 00:00:80.000\nLate\n"s, "line 9: a time has more than 59"},
+           {kClean + "00:07 --> 00:09\nWhose?\n"s,
+            "line 8: this may be a cue's times or its words"},
+           {"Scenarist_SCC V1.0\n\n00:00:01:00\t9425 9470 c1c2\n\n00:00:02:00\t94ad c1c\n",
+            "line 5: write a line of SCC"},
            {ttml("", "<p begin='soon'>A</p>"), "line 2: write a time as"},
            {ttml("", "<p begin='00:00:01:500'>A</p>"),
             "line 2: \"00:00:01:500\" counts 500 frames"},

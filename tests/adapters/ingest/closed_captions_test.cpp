@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <bit>
 
 #include "adapters/ingest/captions.h"
@@ -72,6 +74,37 @@ TEST_F(ClosedCaptionsTest, WordsThatRollUpOrArePaintedShowNoEarlierThanTheyAreSe
     EXPECT_THAT(cues[1].text, ::testing::EndsWith("Two."));
     EXPECT_NEAR(cues[1].begin_ms, 2767, 70);
   }
+}
+
+TEST_F(ClosedCaptionsTest, ARecordingThatBeginsInMidLineKeepsTheRestOfIt) {
+  const auto first_cue = [&](char field, const std::string& pairs) {
+    const Lecture lecture = add(captioned(field, pairs));
+    return parse_captions(folder.read(lecture.id, lecture.captions.at(0).file)).at(0);
+  };
+  EXPECT_EQ(first_cue('\xFC', "late").text, "late");
+  EXPECT_EQ(first_cue('\xFC', "late\x1C\x25\x1C\x2D\x1C\x70Next").text, "late");
+  // While a caption is loaded, to be shown later.
+  const Cue loaded = first_cue('\xFC', "late\x14\x70Next" + std::string(20, '\0') + "\x14\x2F");
+  EXPECT_EQ(loaded.text, "late\nNext");
+  EXPECT_NEAR(loaded.begin_ms, 2500, 70);
+  // The end of a programme's details is no caption.
+  EXPECT_EQ(first_cue('\xFD', "News\x0F\x1D\x15\x25\x14\x70Next").text, "Next");
+}
+
+TEST_F(ClosedCaptionsTest, WhatTheTypistTakesBackIsNotShown) {
+  // Each order is sent twice, and counts once.
+  const std::string back = "\x14\x21\x14\x21";
+  const Lecture lecture = add(captioned('\xFC', "\x14\x25\x14\x70It is 45" + back + back + "54"));
+  EXPECT_EQ(parse_captions(folder.read(lecture.id, lecture.captions.at(0).file)).at(0).text,
+            "It is 54");
+}
+
+using KnownBugOfClosedCaptions = ClosedCaptionsTest;
+
+TEST_F(KnownBugOfClosedCaptions, SignsThatSpellATagOfWebVttAreTakenForIt) {
+  const Lecture lecture = add(captioned('\xFC', "\x14\x25\x14\x70x<b>yz"));
+  const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cues.at(0).text, "x&lt;b&gt;yz"), "x<b>yz");
 }
 
 TEST_F(ClosedCaptionsTest, PaddingIsNoneAndWhatCannotBeReadIsNamed) {

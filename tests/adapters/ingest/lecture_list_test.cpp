@@ -268,6 +268,18 @@ TEST_F(OlderLecture, IsNotSharedOnAWordIfItHasHadSeveralRecordings) {
             (Kinds{Kind::kPresent, Kind::kFailed}));
 }
 
+TEST_F(OlderLecture, IsVouchedForOnceEvenIfItHasHadSeveralRecordings) {
+  folder.change(100'000, Storage::Draft(folder), [](Lecture& lecture) {
+    lecture.sources.insert(lecture.sources.begin(), "9-0123456789abcdef");
+  });
+  EXPECT_EQ(run(list, {.vouch = true}), Kinds{Kind::kPresent});
+  EXPECT_EQ(run("file,title,course\nb.wav,A,STAFF", {.vouch = true}), Kinds{Kind::kFailed});
+  EXPECT_EQ(run(list), Kinds{Kind::kPresent});
+  folder.remove(100'000);
+  EXPECT_EQ(run(list), Kinds{Kind::kRemoved});
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
 TEST_F(LectureListTest, ACourseThatASpreadsheetRewroteOrLeftEmptyIsPointedOut) {
   write_file(scratch / "a", "");
   const auto rows =
