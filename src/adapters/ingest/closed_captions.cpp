@@ -34,6 +34,24 @@ std::int64_t frame_at(double seconds) {
   return static_cast<std::int64_t>(std::max(seconds, 0.0) * 30);
 }
 
+// FFmpeg would pass "<b>" on as markup. So that sign goes through it as the solid block, and the
+// other way round.
+unsigned with_signs_swapped(unsigned bytes) {
+  constexpr unsigned kLess = 0xBC;
+  constexpr unsigned kBlock = 0x7F;
+  const auto swap = [](unsigned byte) {
+    const unsigned letter = byte & 0x7FU;
+    return letter == '<' ? kBlock : letter == kBlock ? kLess : byte;
+  };
+  const bool letters = (bytes & 0x6000U) != 0;
+  return letters ? swap(bytes >> 8U) << 8U | swap(bytes & 0xFFU) : bytes;
+}
+
+std::string with_signs_swapped_back(const std::string& text) {
+  static const boost::regex either("(&lt;)|█");
+  return boost::regex_replace(text, either, "(?1█:&lt;)", boost::format_all);
+}
+
 // One channel of CEA-608, as a file in the format SCC. FFmpeg begins a cue at the last return or
 // clearing, however long before its words. So orders wait for the words that they place, and a cue
 // is ended as those come to a blank screen, or are painted in a new place.
@@ -77,13 +95,14 @@ class Channel {
   // Words that are still on the screen last until `end`. FFmpeg would lose them.
   Cues read(double end, const fs::path& folder) const {
     std::string text = "Scenarist_SCC V1.0\n" + line({0, first_mode_});
-    for (const Pair& pair : sent_) text += line(pair);
+    for (const Pair& pair : sent_) text += line({pair.frame, with_signs_swapped(pair.bytes)});
     write_file(folder / "captions.scc", text + line({frame_at(end), kClear}));
     Arguments input = input_arguments(folder / "captions.scc", "scc");
     input.insert(input.begin(), "-copyts");
     Cues cues = convert_captions(input, folder);
     // Between two orders that waited together. Their words are in the cue before.
     std::erase_if(cues, [](const Cue& cue) { return cue.begin_ms == cue.end_ms; });
+    for (Cue& cue : cues) cue.text = with_signs_swapped_back(cue.text);
     return cues;
   }
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <bit>
 
 #include "adapters/ingest/captions.h"
@@ -99,12 +97,10 @@ TEST_F(ClosedCaptionsTest, WhatTheTypistTakesBackIsNotShown) {
             "It is 54");
 }
 
-using KnownBugOfClosedCaptions = ClosedCaptionsTest;
-
-TEST_F(KnownBugOfClosedCaptions, SignsThatSpellATagOfWebVttAreTakenForIt) {
-  const Lecture lecture = add(captioned('\xFC', "\x14\x25\x14\x70x<b>yz"));
+TEST_F(ClosedCaptionsTest, SignsThatSpellATagOfWebVttStayText) {
+  const Lecture lecture = add(captioned('\xFC', "\x14\x25\x14\x70x<b>y\x7F"));
   const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cues.at(0).text, "x&lt;b&gt;yz"), "x<b>yz");
+  EXPECT_EQ(cues.at(0).text, "x&lt;b&gt;y█");
 }
 
 TEST_F(ClosedCaptionsTest, PaddingIsNoneAndWhatCannotBeReadIsNamed) {
