@@ -33,12 +33,12 @@ A folder's conditional write is a rename under `edits.lock`, as before. A remova
 | Every lecture's number in the map or the reports | 100,000 lectures at 25 bytes are 2.5 MB for each of 1,000 nodes |
 | The command calls each edge | It tells nothing to an edge that starts later, and needs a way to every edge |
 | Numbers in etcd | etcd holds only what can be rebuilt, and edges do not read it |
-| **The last 500 changes and 500 closings, merged by maximum through the director** | At most 25 kB for a node that joins, then only news. A node confirms with one number. Every edge, stream server and director has a copy, so none needs to survive |
+| **The last 500 changes and 500 closings, merged by maximum through the director** | At most 30 kB for a node that joins, then only news. A node confirms with one number. Every edge, stream server and director has a copy, so none needs to survive |
 
 Two lists, because a bulk ingest would push the closings out of one. A node applies news after a scan and not before it. Otherwise taking a lecture out of one course would refuse it to the
 others for as long as a read takes.
 
-A bucket's log names the last 50 editions too, for commands and for nodes with no director. That makes each look at a full log about 5.5 kB, where it was 1.5 kB.
+A bucket's log names the last 50 editions too, for commands and for nodes with no director. That makes each look at a full log about 6.7 kB, where it was 1.5 kB.
 The sizes here are computed: nothing was run with 1,000 nodes.
 
 Left: an edge that starts with a library more than 500 closings old can serve the older ones. So can one that was down at a closing, and starts with an old library and no director.
@@ -60,9 +60,24 @@ An independent tester (a model) found these.
 - A 404 with the mark of a removal put the lecture above the generation. So one read that lagged behind a restore kept it removed for good. After a restore, only a removal's own number is final in a bucket.
 - `copy` kept the edition and dropped its token. Edges then ignored a closing by 0.4.0's command.
 - Stream servers heeded closings, although they check no courses. With an old copy of the folder they cut off the viewers of the lecture's other courses.
-  The cost is that a replacement does not stop a server that cannot read it yet. An edition would need a number for its last replacement too.
+  But heeding none let a replaced recording stream on from a server that could not read the new one. See below.
 - A removal whose command found no director never reached an edge with an old copy. A node that sees one now passes it on.
 - The command took a refused connection for a stopped edge, also on a loopback address that was another machine's. And it passed over edges that a new director had never heard of.
+
+## A replacement
+
+A stream server must tell a replacement from the other closings, without reading the new description.
+
+| Design | Verdict |
+|---|---|
+| Heed every closing | The first version. It cuts off the viewers of other courses |
+| A number for the last replacement | The recordings that a server keeps for a start without the store have no numbers, so their format would change. A replacement by 0.4.0 would never get one |
+| **The edition names its recording** | One comparison, for descriptions and kept recordings alike. It adds 5 bytes to an edition between nodes, and 1.2 kB to a full log |
+
+With every stream server's reads held back, a viewer got 75 more frames after the command returned, which were those already read ahead. The same check drops a
+removed lecture from the kept recordings of a server that starts without the store.
+
+Left: the command waits for edges only. A stream server that hears no director and cannot read the change goes on with the streams that it has.
 
 ## Conditions
 

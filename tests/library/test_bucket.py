@@ -8,6 +8,7 @@ import json
 import re
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import sys
@@ -307,6 +308,13 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(self.description(), original)
         self.cluster.run("lectures", "replace", 100000, self.recording("b", 2))
         self.assertIn("differs", self.cluster.run("lectures", "copy", old).stderr)
+
+    def test_a_copy_keeps_the_folders_generation(self):
+        old = shutil.copytree(FORMAT_2, self.folder / "old")
+        self.cluster.run("lectures", "restored", "--media", old)
+        self.cluster.run("lectures", "copy", old)
+        log = json.loads(self.store.request("GET", "lectures/changed").stdout)
+        self.assertEqual(log["generation"], int((old / "generation").read_text()))
 
     def test_a_second_copy_tells_what_it_does_not_carry_over(self):
         cluster, old = self.cluster, shutil.copytree(COURSES, self.folder / "old")
@@ -639,6 +647,37 @@ class BucketTest(unittest.TestCase):
         freeze()
         self.cluster.run("lectures", "remove", 100000)
         self.assertEqual(self.status_at_the_edge(), 404)
+
+    def test_stream_servers_drop_a_replaced_recording_although_every_read_lags(self):
+        stale = {}
+        self.start_behind(lambda request: stale.get(request.line))
+
+        def kept():
+            return {path.name for path in self.cluster.folder.glob("library/caches/*+recordings/100000-*")}
+
+        wait_until("they have it", kept)
+        old = kept()
+        for key in ("changed", "descriptions/100000"):
+            stale[f"GET {key}"] = 200, self.store.request("GET", f"lectures/{key}").stdout.encode()
+        self.cluster.run("lectures", "replace", 100000, self.recording("b", 2))
+        wait_until("they have dropped it", lambda: not kept())
+        stale.clear()
+        wait_until("they have the new one", lambda: kept() - old)
+
+    def test_a_closing_names_an_edge_that_the_director_never_heard_of_unless_it_is_stopped(self):
+        self.start_behind(lambda request: None)
+        cluster, elsewhere = self.cluster, self.meddler(lambda request: 503)
+        with socket.socket() as closed:
+            closed.bind(("127.0.0.1", 0))
+            refusing = f"127.0.0.1:{closed.getsockname()[1]}"
+            # Both have the same loopback address for operators, each on its own machine.
+            edges = {"edge-cut": f"127.0.0.1:{elsewhere.port}", "edge-stopped": refusing}
+            with cluster.config.open("a") as config:
+                for name, address in edges.items():
+                    config.write(f'\n[nodes.{name}]\nrole = "edge"\nlisten = "{address}"\nadmin_listen = "{refusing}"\n')
+            result = cluster.run("lectures", "remove", 100000, check=False)
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertIn("until they read it: edge-cut\n", result.stderr)
 
     def test_a_restored_bucket_counts_from_its_new_generation(self):
         self.start_behind(lambda request: None)

@@ -295,7 +295,8 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
     editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
     if (entry.behind) catalogue.behind.insert(id);
     if (entry.removed || !listed) continue;
-    if (entry.outdated || !entry.lecture || (heed_closings_ && entry.place < entry.newest.closed)) {
+    if (entry.outdated || !entry.lecture || entry.replaced() ||
+        (heed_closings_ && entry.place < entry.newest.closed)) {
       catalogue.unreadable.insert(id);
     } else {
       catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, entry.lecture);

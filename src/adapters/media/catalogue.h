@@ -34,7 +34,8 @@ struct Catalogue {
 // none below one that it has had, and serves none below the last closing that it knows of.
 class CatalogueScanner {
  public:
-  // A node that does not decide who may watch has no need to heed closings.
+  // A node that does not decide who may watch has no need to heed closings. It still serves no
+  // recording that it knows to be replaced.
   explicit CatalogueScanner(const Storage& storage, bool heed_closings = true)
       : storage_(storage), heed_closings_(heed_closings) {}
 
@@ -65,6 +66,10 @@ class CatalogueScanner {
     bool removed = false;
 
     bool lacks_newest() const { return !removed && (!lecture || place < newest.number); }
+    // Requires a lecture. An edit by release 0.4.0 may be newer than the newest edition.
+    bool replaced() const {
+      return place < newest.number && newest.rules_out(lecture->recording.standard().salt);
+    }
     bool operator==(const Entry&) const = default;
   };
 

@@ -132,10 +132,17 @@ class DiskLibrary::State : public BlockSource {
   }
 
   // A stream server decides nothing by a description, and refuses a recording that is not the one
-  // asked for. So it may go by an old one.
+  // asked for. So it may go by an old one, unless the recording is known to be withdrawn.
   Catalogue with_kept_recordings(Catalogue latest) const {
+    const auto withdrawn = [editions = latest.editions](const Lecture& lecture) {
+      const auto newest = editions->lectures.find(lecture.id);
+      return newest != editions->lectures.end() &&
+             (newest->second.removed ||
+              newest->second.rules_out(lecture.recording.standard().salt));
+    };
     if (!latest.listed) {
       Catalogue recalled = kept_->recall();
+      std::erase_if(recalled.lectures, [&](const auto& entry) { return withdrawn(*entry.second); });
       recalled.trouble = latest.trouble;
       recalled.editions = latest.editions;
       return recalled;
@@ -144,7 +151,8 @@ class DiskLibrary::State : public BlockSource {
     const auto before = catalogue.load();
     const Catalogue known = before->listed ? *before : kept_->recall();
     for (const LectureId id : latest.unreadable) {
-      if (auto lecture = known.find(id)) latest.lectures[id] = std::move(lecture);
+      auto lecture = known.find(id);
+      if (lecture && !withdrawn(*lecture)) latest.lectures[id] = std::move(lecture);
     }
     return latest;
   }

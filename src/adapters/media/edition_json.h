@@ -6,6 +6,6 @@
 
 namespace convoy {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Edition, number, closed, removed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Edition, number, closed, removed, recording)
 
 }  // namespace convoy

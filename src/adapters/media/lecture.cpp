@@ -118,7 +118,10 @@ bool Lecture::in_course(const std::string& course) const {
 void Lecture::follow(const Lecture& before, EditionNumber generation) {
   const EditionNumber number = number_after(std::max(before.edition.number, generation));
   edition = before.edition;
-  edition.merge({.number = number, .closed = shuts_out(before, *this) ? number : 0}, generation);
+  edition.merge({.number = number,
+                 .closed = shuts_out(before, *this) ? number : 0,
+                 .recording = recording.standard().salt},
+                generation);
   edits.push_back(static_cast<std::uint32_t>(number));
   if (edits.size() > kEditsKept) edits.erase(edits.begin());
 }

@@ -105,8 +105,9 @@ bool tell_edges(const Config& config, const std::string& order) {
 }  // namespace
 
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition) {
-  const char* effect = edition.removed ? "removes" : "closes";
-  return tell_edges(config, fmt::format("{}/{}/{}", edition.closed, effect, id));
+  if (edition.removed) return tell_edges(config, fmt::format("{}/removes/{}", edition.closed, id));
+  // A replacement is a closing, so the recording is still that of the last closing.
+  return tell_edges(config, fmt::format("{}/closes/{}/{}", edition.closed, id, edition.recording));
 }
 
 bool tell_edges_of_generation(const Config& config, EditionNumber generation) {

@@ -23,9 +23,9 @@ auto lowest_kept(const Editions& editions, EditionNumber Edition::*field) {
 
 bool Edition::merge(const Edition& other, EditionNumber generation) {
   const Edition before = *this;
-  if (std::tie(other.number, other.removed) > std::tie(number, removed)) {
-    number = other.number;
-    removed = other.removed;
+  auto own = std::tie(number, removed, recording);
+  if (const auto others = std::tie(other.number, other.removed, other.recording); others > own) {
+    own = others;
   }
   closed = std::max(closed, other.closed);
   if (closed < generation) closed = 0;

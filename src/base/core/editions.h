@@ -18,7 +18,9 @@ struct Edition {
   // Of the last change that shut somebody out. No description below it may be served.
   EditionNumber closed = 0;
   bool removed = false;
+  std::uint32_t recording = 0;  // As in LectureInfo. 0 if that is not known.
 
+  bool rules_out(std::uint32_t other) const { return recording != 0 && recording != other; }
   // Becomes the newer of the two, less what is from before `generation`. True if that changed it.
   bool merge(const Edition& other, EditionNumber generation);
   bool operator==(const Edition&) const = default;

@@ -260,6 +260,7 @@ Editions encode(const convoy::Editions& editions) {
     entry.set_number(edition.number);
     entry.set_closed(edition.closed);
     entry.set_removed(edition.removed);
+    entry.set_recording(edition.recording);
   }
   return message;
 }
@@ -267,7 +268,8 @@ Editions encode(const convoy::Editions& editions) {
 convoy::Editions decode(const Editions& message) {
   convoy::Editions editions{.generation = message.generation()};
   for (const Edition& entry : message.lectures()) {
-    editions.lectures[entry.lecture()] = {entry.number(), entry.closed(), entry.removed()};
+    editions.lectures[entry.lecture()] = {entry.number(), entry.closed(), entry.removed(),
+                                          entry.recording()};
   }
   return editions;
 }

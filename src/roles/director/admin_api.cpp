@@ -165,18 +165,21 @@ json describe_editions(const Editions& known) {
           {"highest_lecture", known.lectures.empty() ? 0 : known.lectures.rbegin()->first}};
 }
 
-// The order is NUMBER/generation, NUMBER/closes/LECTURE or NUMBER/removes/LECTURE.
+// The order is NUMBER/generation, NUMBER/closes/LECTURE[/RECORDING] or NUMBER/removes/LECTURE.
 AdminResponse serve_edition(Leader& leader, Time now, const std::string& order) {
   const std::vector<std::string> words = absl::StrSplit(order, '/');
   EditionNumber number = 0;
   LectureId lecture = 0;
+  std::uint32_t recording = 0;
   std::optional<std::uint64_t> receipt;
   if (!absl::SimpleAtoi(words[0], &number) || number == 0) return fail(404, "no such path");
   if (words.size() == 2 && words[1] == "generation") {
     receipt = leader.editions().announce_generation(number);
-  } else if (words.size() == 3 && (words[1] == "closes" || words[1] == "removes") &&
+  } else if ((words.size() == 3 || (words.size() == 4 && absl::SimpleAtoi(words[3], &recording))) &&
+             (words[1] == "closes" || words[1] == "removes") &&
              absl::SimpleAtoi(words[2], &lecture)) {
-    receipt = leader.editions().announce(lecture, {number, number, words[1] == "removes"});
+    receipt =
+        leader.editions().announce(lecture, {number, number, words[1] == "removes", recording});
   } else {
     return fail(404, "no such path");
   }

@@ -172,6 +172,30 @@ TEST_F(CachedLibraryTest, ACachedLectureStopsWhenItIsRemovedOrReplacedButNotWhen
   EXPECT_EQ(library->failed_reads(), 0);
 }
 
+TEST_F(CachedLibraryTest, WhileTheStoreIsAwayNoRecordingPlaysThatIsKnownToBeWithdrawn) {
+  const std::array ids{add(9), add(9), add(9)};
+  start();
+  store->absent = true;
+  ASSERT_TRUE(eventually([&] { return !library->counts().reachable; }));
+  const Storage::Draft draft(folder);
+  const auto put_off = [](Lecture& lecture) { lecture.release = 1LL << 34; };
+  const auto replace = [&](Lecture& lecture) { lecture.recording = make_up(draft, 2); };
+  const Editions told{.lectures = {{ids[0], folder.change(ids[0], draft, put_off).edition},
+                                   {ids[1], folder.change(ids[1], draft, replace).edition},
+                                   {ids[2], folder.remove(ids[2])}}};
+  fs::copy(scratch / "cache+recordings", scratch / "kept");
+  for (const char* when : {"running", "restarted"}) {
+    library->learn(told, 7);
+    ASSERT_TRUE(eventually([&] { return library->learned() == 7; }));
+    EXPECT_TRUE(library->find(ids[0])) << when;
+    EXPECT_FALSE(library->find(ids[1])) << when;
+    EXPECT_FALSE(library->find(ids[2])) << when;
+    fs::copy(scratch / "kept", scratch / "cache+recordings",
+             fs::copy_options::skip_existing | fs::copy_options::recursive);
+    start();
+  }
+}
+
 TEST_F(CachedLibraryTest, ADamagedChunkIsFetchedAgain) {
   const LectureId id = add(200);
   start();

@@ -1,7 +1,6 @@
 #include "adapters/media/disk_library.h"
 
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "adapters/media/description.h"
@@ -289,17 +288,32 @@ TEST_F(DiskLibraryTest, AStreamServerWithAnOldCopyPlaysOnThroughAClosingButNotAR
   EXPECT_FALSE(server.find(ids[1]));
 }
 
-using KnownBugOfAnOldCopy = ScratchTest;
-
-TEST_F(KnownBugOfAnOldCopy, AReplacedRecordingStreamsOnUntilItsServerReadsTheNewOne) {
-  const LectureId id = publish(1);
-  fs::copy(scratch / "media", scratch / "copy", fs::copy_options::recursive);
-  DiskLibrary server({.folder = scratch / "copy"}, "stream-1");
+TEST_F(DiskLibraryTest, AStreamServerWithAnOldCopyStopsAReplacedRecordingAndNoOther) {
+  const LectureId replaced = publish(500);
+  const LectureId moved = publish(1, {.courses = {"A", "B"}});
   const Storage::Draft draft(folder);
   const auto replace = [&](Lecture& lecture) { lecture.recording = make_up(draft, 2); };
-  server.learn({.lectures = {{id, folder.change(id, draft, replace).edition}}}, 7);
+  folder.change(moved, draft, replace);
+  fs::copy(scratch / "media", scratch / "copy", fs::copy_options::recursive);
+  DiskLibrary server({.folder = scratch / "copy"}, "stream-1");
+  const auto reader = server.open(replaced, 0);
+  folder.change(replaced, draft, replace);
+  Editions told;
+  for (const LectureId id : {replaced, moved}) {
+    told.lectures[id] =
+        folder.change(id, draft, [](Lecture& lecture) { lecture.courses = {"B"}; }).edition;
+  }
+  server.learn(told, 7);
   ASSERT_TRUE(eventually([&] { return server.learned() == 7; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(server.find(id)), "server.find");
+  EXPECT_TRUE(server.find(moved));
+  EXPECT_FALSE(server.find(replaced));
+  int frames = 0;
+  ASSERT_TRUE(eventually([&] { return reader->next() ? ++frames == 500 : reader->failing(); }));
+  EXPECT_LE(frames, 3 * kFramesPerSecond);
+  fs::copy(scratch / "media", scratch / "copy",
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_TRUE(
+      eventually([&] { return server.find(replaced).value_or(LectureInfo()).frames == 2; }));
 }
 
 using CatalogueScannerTest = ScratchTest;
@@ -334,7 +348,7 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_FALSE(soon(scanner)->lectures.at(ids[0])->released());
   EXPECT_EQ(scanner.scan()->lectures.size(), 1);
   EXPECT_EQ(scanner.scan()->behind, (std::set{ids[0], ids[1], later}));
-  folder.begin_generation(0, later);
+  folder.begin_generation(scanner.scan()->editions->highest(), later);
   const auto restored = scanner.scan();
   EXPECT_TRUE(restored->lectures.at(ids[0])->released());
   EXPECT_TRUE(restored->find(ids[1]));
@@ -353,6 +367,17 @@ TEST_F(CatalogueScannerTest, ARemovalThatOneNodeSeesReachesAnOldCopy) {
   folder.remove(id);
   stale.learn(*soon(current)->editions);
   EXPECT_FALSE(stale.scan()->find(id));
+}
+
+TEST_F(CatalogueScannerTest, AReplacementByTheLastReleaseIsNotTakenForAnOldRecording) {
+  const LectureId id = publish(1);
+  CatalogueScanner server(folder, false);
+  Lecture lecture = *server.scan()->lectures.at(id);
+  lecture.recording = folder.describe(publish(2)).recording;
+  lecture.edition = {};
+  lecture.edits.push_back(1);
+  write_file(folder.path_of(id) / "lecture.json", encode(lecture));
+  EXPECT_EQ(soon(server)->lectures.at(id)->recording.frames, 2);
 }
 
 TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {

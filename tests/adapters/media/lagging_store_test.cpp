@@ -45,6 +45,7 @@ class ScriptedStore : public Bucket {
     if (!given.contains(id)) throw NoSuchLecture(id, name());
     const std::uint32_t version = given.at(id);
     Lecture lecture{.id = id, .title = std::to_string(version), .edition = edition_of(version)};
+    lecture.recording.renditions.emplace_back();
     if (closed == version) lecture.release = std::numeric_limits<std::int32_t>::max();
     if (damaged) throw Damaged("a bad block", lecture.title);
     for (std::uint32_t edit = 0; edit <= version; ++edit) {
