@@ -17,7 +17,7 @@ as well, a node gets the very answers of a store with no edit.
 A description also carries the number of its last closing. So a node that cannot read the newest edition knows whether the one in hand will do.
 
 0.4.0 drops fields that it does not know, but keeps `edits`. A description with no number that has a known number's token is placed just after it. That
-fails after 16 such edits in a row. The node then keeps to what it had, or refuses, and says so. Format 3 would have stopped 0.4.0's commands, but its nodes too.
+fails after 16 such edits in a row. A node that had an earlier description then refuses the lecture, and says so, until a numbered edit or `lectures restored`. At first it kept to what it had, and so missed a closing. Format 3 would have stopped 0.4.0's commands, but its nodes too.
 
 ## A removal
 
@@ -76,6 +76,8 @@ A stream server must tell a replacement from the other closings, without reading
 
 With every stream server's reads held back, a viewer got 75 more frames after the command returned, which were those already read ahead. The same check drops a
 removed lecture from the kept recordings of a server that starts without the store.
+
+A server also looked a lecture up twice, to check its recording and to open it, so a replacement in between gave a stream the other's frames. It now checks again after opening.
 
 Left: the command waits for edges only. A stream server that hears no director and cannot read the change goes on with the streams that it has.
 

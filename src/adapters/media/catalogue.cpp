@@ -31,6 +31,12 @@ std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, Lec
   }
 }
 
+// Release 0.4.0 may have edited it so often that `edits` no longer shows a known number.
+bool may_follow(const Lecture& unplaced, const Lecture& held) {
+  return unplaced.edition.number == 0 && unplaced.edits.size() == kEditsKept &&
+         !held.edits_since(unplaced.edits.back());
+}
+
 std::string name_some(const std::set<LectureId>& ids) {
   return fmt::format("lecture {}{}", *ids.begin(),
                      ids.size() > 1 ? fmt::format(" and of {} more", ids.size() - 1) : "");
@@ -249,7 +255,10 @@ void CatalogueScanner::take_description(Entry& entry, std::shared_ptr<const Lect
   const EditionNumber place = place_of(*lecture, entry.newest);
   const bool goes_back = place < entry.place || (entry.newest.removed && !lecture->edition.removed);
   entry.behind = goes_back || place < entry.newest.number;
-  if (goes_back) return;
+  if (goes_back) {
+    if (entry.lecture && may_follow(*lecture, *entry.lecture)) entry.lecture = nullptr;
+    return;
+  }
   entry.place = place;
   entry.removed = lecture->edition.removed;
   if (!same) entry.lecture = entry.removed ? nullptr : std::move(lecture);

@@ -246,18 +246,25 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const bool valid = held && request.first() < lecture->frames &&
                      is_offered_speed(request.speed()) && !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
-  if (!valid || !has_room(edge, millislots, request)) {
+  const auto refuse = [&] {
     ++stats_.refused;
     delivery_.add_refused(request.stream());
-    return;
-  }
+  };
+  if (!valid || !has_room(edge, millislots, request)) return refuse();
   const Frame from =
       request.first() - (request.lead_in() ? request.first() % lecture->key_interval : 0);
+  auto reader = library_.open(request.lecture(), from, rendition);
+  // Another thread may have replaced the recording since it was found.
+  if (const auto opened = library_.find(request.lecture(), rendition);
+      !opened || opened->recording != lecture->recording) {
+    delivery_.add_starving(request.stream());
+    return refuse();
+  }
   const Work work = work_of_sending(*lecture, request.speed());
   const double rate = nominal_frames_per_second(request.speed());
   // Streams that open together, as after a failure, take turns with their runs.
   const Time runs_from = now + kRunsFromAge + stats_.opened % (kRun / kTick + 1) * kTick;
-  edge.streams[request.stream()] = {.reader = library_.open(request.lecture(), from, rendition),
+  edge.streams[request.stream()] = {.reader = std::move(reader),
                                     .lecture_seconds = &seconds_by_lecture_[request.lecture()],
                                     .millislots = millislots,
                                     .work = work,

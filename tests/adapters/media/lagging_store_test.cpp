@@ -265,6 +265,20 @@ TEST_F(LaggingStoreTest, AnEditByTheLastReleaseFollowsTheNumberedOneBeforeIt) {
   EXPECT_EQ(title_after(1), "3");
 }
 
+TEST_F(LaggingStoreTest, ALectureIsRefusedAfterMoreEditsByTheLastReleaseThanCanBePlaced) {
+  ASSERT_EQ(title_after(1), "0");
+  store.unnumbered = {kEditsKept};
+  store.write(kId, kEditsKept);
+  EXPECT_EQ(title_after(1), "none");
+  EXPECT_TRUE(scanner.scan()->complaint());
+  store.write(kId, kEditsKept + 1);
+  const std::string numbered = std::to_string(kEditsKept + 1);
+  EXPECT_EQ(title_after(1), numbered);
+  store.log.begin(2, kId);
+  store.given[kId] = kEditsKept;
+  EXPECT_EQ(title_after(2), numbered) << "that one is known to be older";
+}
+
 TEST_F(LaggingStoreTest, ALectureWithNoNumberOutlastsReadsThatLackIt) {
   store.unnumbered = {0};
   scanner.scan();
