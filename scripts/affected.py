@@ -38,7 +38,8 @@ def affected_sources(
 
 def data_of(source: build_graph.Source) -> list[str]:
     """Its own folder, and the files and folders that its macros name."""
-    return [os.path.dirname(source.path), *re.findall(r'-D\w+=\\"(/[^\\]+)', source.command)]
+    named = re.findall(r'-D\w+=\\"(/[^\\]+)', source.command)
+    return [os.path.dirname(source.path), *map(os.path.realpath, named)]
 
 
 def affected_tests(build: Path, changed: set[str]) -> list[str]:

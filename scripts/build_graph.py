@@ -23,7 +23,7 @@ def _ninja(build: Path, *words: str) -> list[str]:
 
 
 def _absolute(build: Path, path: str) -> str:
-    return os.path.normpath(build.absolute() / path)
+    return os.path.realpath(build / path)
 
 
 def sources(build: Path) -> list[Source]:
@@ -37,11 +37,11 @@ def sources(build: Path) -> list[Source]:
     found = []
     for entry in json.loads((build / "compile_commands.json").read_text()):
         output = entry["command"].split(" -o ")[1].split()[0]
-        output = os.path.relpath(Path(entry["directory"], output), build)
-        paths = frozenset([entry["file"], *(absolute[path] for path in reads.get(output, []))])
-        found.append(
-            Source(entry["file"], entry["command"], _absolute(build, output), output in reads, paths)
-        )
+        made = os.path.realpath(Path(entry["directory"], output))
+        output = os.path.relpath(made, build.resolve())
+        file = os.path.realpath(entry["file"])
+        paths = frozenset([file, *(absolute[path] for path in reads.get(output, []))])
+        found.append(Source(file, entry["command"], made, output in reads, paths))
     return found
 
 

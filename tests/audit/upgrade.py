@@ -94,6 +94,7 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     cluster.await_ready(*stores)
     operate(cluster, "restore", cluster.folder / "lost.backup")
     operate(cluster, "add-shard", *map(address_of, stores[3:]))
+    time.sleep(5)  # Edges follow a new store within seconds.
     save(cluster, dict(list(positions.items())[::2]) | {(RETURNED, 7): 6, (ERASED, 0): 8})
     positions[RETURNED, 7] = 6
     require_all(cluster, positions | {("only-opened", 7): 0})

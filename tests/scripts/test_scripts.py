@@ -32,12 +32,17 @@ PROJECT = {
 
 class Scripts(unittest.TestCase):
     def setUp(self):
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (scratch / "real").mkdir()
+        # CMake keeps the path by which the folder was entered.
+        self.folder = scratch / "link"
+        self.folder.symlink_to("real")
         for name, text in PROJECT.items():
             (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
             (self.folder / name).write_text(text + "\n")
         for command in ("cmake -G Ninja -B build", "ninja -C build"):
-            subprocess.run(command.split(), cwd=self.folder, check=True, capture_output=True)
+            subprocess.run(command.split(), cwd=self.folder, check=True, capture_output=True,
+                           env={**os.environ, "PWD": str(self.folder)})
 
     def script(self, command, files):
         name, *words = command.split()
@@ -61,7 +66,7 @@ class Scripts(unittest.TestCase):
 
     def test_a_header_affects_the_sources_that_include_it(self):
         run = self.script("affected.py sources build", "src/inner.h")
-        self.assertEqual(run.stdout.split(), [str(self.folder / "src/low.cpp")])
+        self.assertEqual(run.stdout.split(), [str(self.folder.resolve() / "src/low.cpp")])
 
     @unittest.skipUnless(shutil.which("clang-tidy-16"), "only the linters' packages have clang-tidy")
     def test_a_pass_holds_until_a_header_changes_and_a_failure_is_never_kept(self):
