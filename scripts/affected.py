@@ -39,7 +39,7 @@ def affected_sources(
 def data_of(source: build_graph.Source) -> list[str]:
     """Its own folder, and the files and folders that its macros name."""
     named = re.findall(r'-D\w+=\\"(/[^\\]+)', source.command)
-    return [os.path.dirname(source.path), *map(os.path.realpath, named)]
+    return [os.path.dirname(source.path), *(os.path.realpath(path) for path in named)]
 
 
 def affected_tests(build: Path, changed: set[str]) -> list[str]:

@@ -89,7 +89,7 @@ TEST(Updates, AdvanceOnlyAPlaceThatIsListedAndNeverSetItBack) {
 }
 
 TEST(Room, IsMadeByTheClientWithMostPlacesAndOtherwiseByTheLast) {
-  const auto viewings_left = [](std::vector<std::uint32_t> clients) {
+  const auto viewings_left = [](const std::vector<std::uint32_t>& clients) {
     std::vector<Place> places;
     places.reserve(clients.size());
     for (const std::uint32_t client : clients)
