@@ -141,6 +141,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
 | [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
 | [Changed tests](changed-tests.md) | A verdict on each test and promise that the bug fixes changed |
+| [Changed tests in 0.5.0](changed-tests-0.5.0.md) | The same for kept places, five replicas and ordered edits |
+| [A check of saves](independent-check-of-saves.md) | A second client and judge, on real processes under faults |
 | [The load generator](load-generator.md) | It checks every frame, and measures its own lag with a message to itself |
 | [Cheaper players](cheap-players.md) | Connections stay in an `epoll` set of their own, and memory is fetched early |
 | [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |

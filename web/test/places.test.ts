@@ -282,7 +282,8 @@ describe("after an erasure", () => {
 });
 
 test("no order of presses, links, offers and devices stops a player or loses a place", async (t) => {
-  for (let seed = 1; seed <= 20; seed++) {
+  let overtaken = 0;
+  for (let seed = 1; seed <= 40; seed++) {
     const page = new Page(t, seed * 7919);
     const pick = <Item>(...items: Item[]): Item => items[Math.floor(page.random() * items.length)]!;
     const anyFrame = (): number => 1000 + Math.floor(page.random() * 80_000);
@@ -298,6 +299,7 @@ test("no order of presses, links, offers and devices stops a player or loses a p
         assert(session.viewing?.playhead.moving, `seed ${seed} does not play`);
         await pause(page, session);
         assert.equal(page.stored, session.position, `seed ${seed} does not save`);
+        if (before.some(({ frame }) => frame === latest)) overtaken++;
         const start = page.plays.filter(({ reason }) => reason === "start").at(-1)!;
         return begins ? (start.frame ?? latest) : undefined;
       };
@@ -319,6 +321,7 @@ test("no order of presses, links, offers and devices stops a player or loses a p
     }
     t.mock.reset();
   }
+  assert(overtaken > 100, `only ${overtaken} presses took the first place from another viewing`);
 });
 
 describe("after a final refusal has ended a paused viewing", () => {

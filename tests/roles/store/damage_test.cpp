@@ -198,7 +198,8 @@ TEST_F(DamagedDisk, TwoBadBlocksAmongOneStudentsPlacesCostOnlyThemselves) {
   std::string entries;
   for (LectureId lecture = 0; lecture < 100'000; ++lecture) {
     const std::string stored = encode_key({"ada", lecture});
-    append_entry(entries, stored, written[stored].emplace_back(encode_value(record(1, lecture))));
+    const Value value = encode_value(record(1, lecture));
+    append_entry(entries, stored, written[stored].emplace_back(value));
   }
   ASSERT_TRUE(merge(entries));
   ASSERT_TRUE(await<bool>([&](auto done) { disk->forget_changes(~0ULL, done); }));

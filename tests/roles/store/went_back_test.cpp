@@ -205,7 +205,7 @@ TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverItsErasure) {
 }
 
 TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrErasedSince) {
-  for (std::uint32_t seed = 0; seed < 100; ++seed) {
+  for (std::uint32_t seed = 0; seed < 300; ++seed) {
     Random random(seed);
     TwoTabs tabs(kToday - 1, random_below(random, 2) == 0 ? 0 : 90);
     tabs.go_back_to_an_earlier_releases_erasure(kToday - 1);

@@ -1,0 +1,52 @@
+# Changed tests in 0.5.0
+
+Judged by reading, by someone who wrote none of the changes. Only the rows on the scripts were also run. The figures for seeds are the authors', and were not measured again.
+
+| Test | Change | As strict? | Does the reason hold? |
+|---|---|---|---|
+| `LongRoute.FarSeeks…` | Under 15 misplaced viewers in one run became a mean under 15 in three | Looser for one run, which may now reach 44. The same limit for the mean, and every other assertion runs three times | Yes. Seeds 1 to 6 gave 12, 17, 12, 2, 3, 16 in 0.4.0 and 17, 10, 6, 6, 6, 3 now, so nothing got worse. The seeds are consecutive, and the one that failed stays. 0.4.0's mean was 13.7, so new draws can still fail it |
+| `Nemesis::spare`, `page_lists` | An edge that the page's map lacks no longer counts as a survivor | **Narrower.** No limit changed, but fewer edges are struck, short of a disaster | Yes, as the weather must leave a usable edge. But the case that was taken out, in which the page lists only a dead edge while a newer one lives, has no test of its own. The nearest is the known issue of the only listed edge that is deaf |
+| `Nemesis`, replicas | Two of five may fail or lose their disks | The same for three replicas, and harsher for five. Three are now drawn in only a quarter of the runs | Yes |
+| `OneFault.AShardThatAnswersSlowly…` | All 48 saves succeed became: none is given up early, and at most one fails | **Weaker by one save** | Yes. A round trip of 400 ms and two syncs of 350 ms pass the deadline. Of 1,000 starting moments, 15 lost a save in 0.4.0 and 13 now. Giving up early still fails it |
+| `OneFault::abandon` | The command is 2 ms away | Yes. No assertion changed | Yes |
+| The distant shard; a dead replica and a restart | Known bugs became ordinary tests | Stricter | Yes |
+| `leaveOffAt`, in `frames.test.ts` and `place.test.ts` | Waits for a first save before it pauses | Its callers assert more: the whole list of places. In `place.test.ts` it is an easier workload, as a pause straight after Play is no longer tried | Yes. A viewing that is paused before its ticket arrives is kept second, as the manual now says, and `saving.test.ts` asserts both places for that case |
+| `browser/dashboard.test.ts` | Signs in by the form, and stops three replicas in place of two | Yes, with two more tests | Yes: tokens left the address, and five replicas outlast two failures |
+| `dashboard.test.ts` | The quiet cluster has a stream server | Stricter: one with none up must not be fine | Yes |
+| `.clang-tidy` | `bugprone-exception-escape` ignores `length_error` and `bad_alloc` | **Weaker**, for the whole tree | For the two small vectors, yes. The option is wider than its reason, but hides only failures to allocate or to size a container |
+| `ALectureClosesWhileTheLogLags…` | A known bug became a test in which the cluster tells the node | Stricter, with the bucket test of the whole path | Yes. The store's answers alone cannot show the edit |
+| Two harmless edits; a closing that is logged late | Known bugs became ordinary tests, checked at every scan | Stricter | Yes |
+| `AnOlderAnswerUndoesNoChange…` | An older answer never wins, and the node complains | Stricter on lag. The last assertion is reversed | Yes, by design |
+| The two tests of a restored library | A restore counts from its generation | **Weaker.** A closed description that is put back by hand leaves the lecture open until `lectures restored` | Yes: such a restore looks like lag. The changelog gives the step, and `status` reports it |
+| `ThrottledRereads…` | Rereads 200 lectures that are known to lag | Yes for throttling. It no longer covers a change that nothing announces | Yes |
+| `AStartDuringALongLag…`, `AnOlderAnswerBringsNoRemovedLectureBack` | One scan in place of 30; a read at every scan | Stricter, though the log now names the edition | Yes |
+| The two tests of a removal that fails | Each write fails in turn; the deciding PUT fails in place of the DELETE | Stricter | Yes |
+| `test_a_closing_is_in_force…` | The log lags too, with no waiting and a restart | Stricter: it asks the edge, and not only `status` | Yes |
+| The two `test_nodes_await_…` | Read editions in place of closings | Yes | Yes |
+| `AFirstFrameThatMissesThePlayersDeadline…` | A known bug became an ordinary test | Not read | |
+| `may_be_slowness`, in the real clusters' harness | Also retries on `slow_stream_server` | **A little weaker**: a briefly silent stream server is now retried in release builds | Yes. The late first frame changed its name, and these tests judge positions |
+| The audit's causes of refusal | Judged as `edge_full`, or for a victim as `no_slot` | Yes. A victim is still excused only while capacity is missing | Yes |
+| `interface.test.ts`, the catalogue | Waits for "Can’t reach" | Yes, as the message must come and go | Yes |
+| `launch.test.ts`, storage | A further case, `late` | Stricter | Yes |
+| The tests of asking, gestures, covers and "Save it here" | Deleted, with their rule | Not comparable. Their successors assert the whole list of places, which is stricter on loss. The successors in `places.test.ts` were judged by their names | Yes |
+| "no order of presses…" | 20 seeds in place of 40, with a new rule | A stricter rule, but **half the seeds**, and the guard that places really changed hands is gone | For the rule, yes. No reason is given for the seeds |
+| `saving.test.ts`, `failures.test.ts` | A superseded viewing saves into its own place | Yes. They assert both places, and that it claims nothing | Yes |
+| `random-faults.test.ts` | A superseded viewing's place must be stored too | Stricter | Yes |
+| `retries.test.ts` | `claimPlace` provokes the save | Yes | Yes |
+| `watching.test.ts`, the second device | No "Save it here" | Yes, for the new rule | Yes |
+| `.ci/run`, `test.sh`, `scripts/steps.sh` | Shared steps, some side by side | Every step of 0.4.0 still runs, with the same seeds and filters, but for the next two rows | Run: 24 planted failures (first, middle or last step; last command, earlier command, pipe or signal; 2 or 32 cores) each failed the whole, and so did a planted finding for each of the four linters |
+| `scripts/tidy.py` | Reads only the files that git lists, and remembers passes | **Weaker.** Two generated files are left out, which is harmless. In a checkout that is entered through a symbolic link it reads no file, and passes | Run: a broken file failed by the real path, and passed by the link with "0 of 0 sources" |
+| `tests/model/run` | The checks of liveness and foreign tickets are gone | **Weaker** as a search. `ownership_test` is said to cover both, which was not checked | Not judged |
+
+Afterwards, "no order of presses" got its 40 seeds and its guard back, and `scripts/tidy.py` was mended for a checkout behind a link.
+
+## The store's tests
+
+A second tester, also a model, read these. The resume checker, the verdict, `status`, the lockstep tests, the planted bugs and most tests of saving are as strict or stricter. These are weaker:
+
+| Test | What it lost |
+|---|---|
+| `AfterALossTheViewingThatHadOvertakenAPlaceDoesSoAgain` | After a loss of data, a player that sends another student's epoch can reorder its own student's places. It loses none |
+| The model for `spin` | Its check of liveness, and foreign tickets. `ownership_test` covers both in the production code |
+| The seeded test of erasures after a loss | 100 seeds in place of 300. It has 300 again |
+| `Failure.FramesWaitForTheAcknowledgement` | Its viewer now saves once first, since a first save takes two rounds |
