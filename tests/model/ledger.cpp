@@ -9,6 +9,10 @@ namespace {
 
 void raise(std::uint64_t& number, std::uint64_t to) { number = std::max(number, to); }
 
+bool lists(const Places& places, const Place& place) {
+  return std::ranges::count(places, place.viewing, &Place::viewing) != 0;
+}
+
 }  // namespace
 
 void Ledger::on_continued(std::uint64_t viewing, Frame frame) {
@@ -42,13 +46,23 @@ void Ledger::on_told(const std::vector<wire::KeptPlace>& places) {
   }
 }
 
-void Ledger::on_write(const PositionRecord& record) {
-  if (record.places.size() < kMostPlaces) return;
-  for (const auto& [save, when] : first_sent_) {
-    if (std::ranges::count(record.places, save.first, &Place::viewing) == 0) {
-      raise(excused_[save.first], save.second);
-    }
-  }
+// When a fifth comes, the browser with the most places loses its oldest. The first place and the
+// new one always stay.
+void Ledger::on_write(const Places& before, const Places& after) {
+  std::vector<Place> all(after.begin(), after.end());
+  std::ranges::copy_if(before, std::back_inserter(all),
+                       [&](const Place& place) { return !lists(after, place); });
+  if (after.size() != kMostPlaces || all.size() != kMostPlaces + 1) return;
+  const Place& gone = all.back();
+  const auto crowd = [&](const Place& place) {
+    return std::ranges::count(all, place.client, &Place::client);
+  };
+  const auto should_go_instead = [&](const Place& place) {
+    return lists(before, place) &&
+           (crowd(place) > crowd(gone) || (place.client == gone.client && place.time < gone.time));
+  };
+  if (std::any_of(after.begin() + 1, after.end(), should_go_instead)) return;
+  raise(excused_[gone.viewing], gone.sequence);
 }
 
 void Ledger::on_answer(const Floor& floor, const PositionRecord& record) {

@@ -26,7 +26,8 @@ class Ledger {
   void on_sent(std::uint64_t viewing, const wire::Save& save);
   void on_stored(std::uint64_t viewing, std::uint64_t sequence, bool first);
   void on_told(const std::vector<wire::KeptPlace>& places);
-  void on_write(const PositionRecord& record);
+  // An edge that had read the list `before` writes `after`.
+  void on_write(const Places& before, const Places& after);
   const Floor& floor() const { return floor_; }
   void on_answer(const Floor& floor, const PositionRecord& record);
   void complain(std::string problem) { problems_.push_back(std::move(problem)); }
@@ -44,8 +45,8 @@ class Ledger {
   std::map<Frame, std::set<std::pair<std::uint64_t, std::uint64_t>>>
       saves_of_;  // Viewing, sequence.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> first_sent_;
-  // Each viewing's highest sequence that may be gone: somebody continued from it, or a full list
-  // left it out.
+  // Each viewing's highest sequence that may be gone: somebody continued from it, or a fifth
+  // place pushed it out.
   std::map<std::uint64_t, std::uint64_t> excused_;
   std::map<Frame, std::set<std::uint64_t>> continued_;
   std::uint64_t last_first_ = 0;

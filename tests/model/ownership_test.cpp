@@ -1,5 +1,5 @@
 // One student's devices race over production edges, store clients and replicas, while links hold
-// messages back, processes freeze and restart, and disks are lost.
+// messages back, processes freeze and restart, disks are lost and the shard grows.
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -11,6 +11,8 @@
 #include "base/core/synthetic_library.h"
 #include "model/device.h"
 #include "roles/edge/bench.h"
+#include "roles/store/layout_change.h"
+#include "roles/store/operator.h"
 #include "roles/store/store_client.h"
 
 #include "support/store/simulated_node.h"
@@ -20,12 +22,14 @@ namespace {
 
 constexpr int kSteps = 60;
 const std::vector<Address> kReplicas{"r0", "r1", "r2", "r3", "r4"};
+const std::vector<Address> kFirstThree{"r0", "r1", "r2"};
 
 // Each breaks the store's side of the rules, as an edge sees it.
-enum class Bug : std::uint8_t { kNone, kHideReservations, kForgetKeptPlaces };
+enum class Bug : std::uint8_t { kNone, kHideReservations, kForgetKeptPlaces, kPushOutAnother };
 
 struct Conditions {
   bool foreign_tickets = false;
+  bool grows = false;  // From three replicas to five, during the race.
   Bug bug = Bug::kNone;
   int devices = 0;  // 0 draws a number.
 };
@@ -54,9 +58,13 @@ class Site : private PositionStore {
   Host& host;
 
  private:
-  void write(Time now, const PositionKey& key, const store::Written& written,
+  void write(Time now, const PositionKey& key, const store::Written& given,
              Callback done) override {
-    if (const auto* record = std::get_if<PositionRecord>(&written)) ledger_.on_write(*record);
+    store::Written written = given;
+    if (auto* record = std::get_if<PositionRecord>(&written)) {
+      if (bug_ == Bug::kPushOutAnother) push_out_another(record->places);
+      ledger_.on_write(last_answer_, record->places);
+    }
     const bool update = std::holds_alternative<PlaceUpdate>(written);
     client_.value().write(now, key, written,
                           judged([=, this, done = std::move(done)](Time then, Result result) {
@@ -70,7 +78,9 @@ class Site : private PositionStore {
 
   Callback judged(Callback done) {
     return [this, floor = ledger_.floor(), done = std::move(done)](Time now, const Result& result) {
-      if (result.quorum) ledger_.on_answer(floor, result.record.value_or(PositionRecord()));
+      const PositionRecord record = result.record.value_or(PositionRecord());
+      if (result.quorum) ledger_.on_answer(floor, record);
+      last_answer_ = record.places;
       done(now, result);
     };
   }
@@ -78,10 +88,20 @@ class Site : private PositionStore {
     if (bug_ == Bug::kHideReservations && to_update) answer.reserved = answer.revision;
     if (bug_ == Bug::kForgetKeptPlaces && answer.places.size() > 2) answer.places.pop_back();
   }
+  // The list stays full, but the place that should have gone takes the last one's room.
+  void push_out_another(Places& places) const {
+    if (places.size() < kMostPlaces || std::ranges::count(last_answer_, places.back()) == 0) return;
+    for (const Place& old : last_answer_) {
+      if (std::ranges::count(places, old.viewing, &Place::viewing) != 0) continue;
+      places.back() = old;
+      return;
+    }
+  }
 
   Ledger& ledger_;
   Duration clock_error_;
   Bug bug_;
+  Places last_answer_;  // A list is written from the callback of the answer that it is made from.
   SyntheticLibrary library_;
   FakeDirectory directory_;
   std::optional<store::StoreClient> client_;
@@ -92,15 +112,20 @@ struct Totals {
   std::uint64_t acknowledgements = 0;
   std::uint64_t takeovers = 0;
   std::uint64_t kept = 0;
+  std::uint64_t growths = 0;  // That ended while the devices still raced.
   std::vector<std::string> problems;
 };
 
 class Race {
  public:
   Race(std::uint32_t seed, Conditions conditions)
-      : seed_(seed), foreign_tickets_(conditions.foreign_tickets), world_(seed), random_(seed) {
+      : seed_(seed),
+        foreign_tickets_(conditions.foreign_tickets),
+        growing_(conditions.grows),
+        world_(seed),
+        random_(seed) {
     for (const Address& address : kReplicas) {
-      replicas_.emplace_back(world_, address, std::vector(1, kReplicas));
+      replicas_.emplace_back(world_, address, std::vector(1, growing_ ? kFirstThree : kReplicas));
     }
     for (const char* name : {"e0", "e1", "e2"}) {
       const auto clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
@@ -118,7 +143,9 @@ class Race {
     // Hurried runs find races, and slow ones let deadlines pass.
     const Duration pace = any_of<Duration>({3ms, 10ms, 40ms, 300ms});
     const std::uint64_t steps_to_a_fault = any_of({4, 8, 1000});
+    const int first_growing_step = growing_ ? any_of({0, kSteps / 8, kSteps / 3}) : kSteps;
     for (int step = 0; step < kSteps; ++step) {
+      if (step >= first_growing_step && growing_ && grow()) ++totals.growths;
       chance(steps_to_a_fault) ? strike(pace) : act(pick(devices_));
       if (foreign_tickets_ && chance(10)) pick(devices_).hold_foreign_ticket(1000 * (step + 1));
       world_.run_for(random_between(random_, 0s, pace));
@@ -168,7 +195,24 @@ class Race {
     return items[random_below(random_, items.size())];
   }
   const Address& any_edge() { return pick(sites_).host.address(); }
-  bool all_serve() const { return std::ranges::all_of(replicas_, &SimulatedStoreNode::ready); }
+  bool all_serve() const {
+    const auto members = std::ssize(growing_ ? kFirstThree : kReplicas);
+    return std::ranges::all_of(replicas_.begin(), replicas_.begin() + members,
+                               &SimulatedStoreNode::ready);
+  }
+
+  // Runs the command until it succeeds, and says whether it has.
+  bool grow() {
+    if (growth_ && growth_->session().outcome()) {
+      growing_ = !growth_->session().outcome().value_or(store::Session::Outcome()).success;
+      growth_.reset();
+    }
+    if (growing_ && !growth_) {
+      growth_ = std::make_unique<Operator<store::LayoutChange>>(
+          world_.host("operator"), kFirstThree, store::Growth{"r0", {"r3", "r4"}}, random_());
+    }
+    return !growing_;
+  }
 
   template <typename Condition>
   bool run_until(Condition holds) {
@@ -228,7 +272,7 @@ class Race {
         return replica.start();
       default:
         if (!all_serve()) return;
-        for (SimulatedStoreNode* lost : {&replica, &pick(replicas_)}) {
+        for (SimulatedStoreNode* lost : {&replica, growing_ ? &replica : &pick(replicas_)}) {
           lost->stop();
           lost->disk().contents = {};
           lost->start();
@@ -239,6 +283,7 @@ class Race {
   // The others pause, but what they have sent, and their last saves, still go on.
   void let_one_device_play_on() {
     world_.run_for(std::max(healed_ - world_.now(), Duration{}));
+    if (!run_until([&] { return grow(); })) return ledger_.complain("the shard never grew");
     if (!run_until([&] { return all_serve(); })) return ledger_.complain("a replica is stuck");
     Device& lone = pick(devices_);
     for (Device& device : devices_) {
@@ -270,12 +315,14 @@ class Race {
 
   std::uint32_t seed_;
   bool foreign_tickets_;
+  bool growing_;  // The shard has yet to get its last two replicas.
   World world_;
   Random random_;
   Ledger ledger_;
   std::deque<SimulatedStoreNode> replicas_;
   std::deque<Site> sites_;
   std::deque<Device> devices_;
+  std::unique_ptr<Operator<store::LayoutChange>> growth_;
   Frame last_position_ = 0;
   Time healed_;
   bool reloaded_ = false;
@@ -289,24 +336,28 @@ std::uint32_t setting(const char* name, std::uint32_t otherwise) {
 void run_races(Conditions conditions) {
   spdlog::set_level(spdlog::level::off);
   const std::uint32_t first = setting("CONVOY_MODEL_FIRST_SEED", 0);
-  const std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", 1000);
+  const std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", conditions.grows ? 400 : 1000);
   Totals totals;
   for (std::uint32_t seed = first; seed < first + seeds; ++seed) Race(seed, conditions).run(totals);
-  fmt::print("{} seeds: {} failed, {} saves were first and {} kept, {} takeovers\n", seeds,
-             totals.problems.size(), totals.acknowledgements, totals.kept, totals.takeovers);
+  fmt::print("{} seeds: {} failed, {} saves were first and {} kept, {} takeovers, {} growths\n",
+             seeds, totals.problems.size(), totals.acknowledgements, totals.kept, totals.takeovers,
+             totals.growths);
   EXPECT_THAT(totals.problems, ::testing::IsEmpty());
   // A rule that always gave way would lose nothing either.
   EXPECT_GE(totals.takeovers, seeds / 2);
   EXPECT_GE(totals.kept, seeds / 2);
+  EXPECT_GE(totals.growths, conditions.grows ? seeds / 4 : 0);
 }
 
 TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races({}); }
 
 TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races({.foreign_tickets = true}); }
 
+TEST(Ownership, HoldsWhileThreeReplicasGrowToFive) { run_races({.grows = true}); }
+
 TEST(Ownership, PlantedBugsLoseAPlace) {
   spdlog::set_level(spdlog::level::off);
-  for (const Bug bug : {Bug::kHideReservations, Bug::kForgetKeptPlaces}) {
+  for (const Bug bug : {Bug::kHideReservations, Bug::kForgetKeptPlaces, Bug::kPushOutAnother}) {
     Totals totals;
     for (std::uint32_t seed = 0; seed < 2000 && totals.problems.empty(); ++seed) {
       Race(seed, {.bug = bug, .devices = 3}).run(totals);

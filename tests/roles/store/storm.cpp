@@ -8,6 +8,7 @@
 #include "roles/store/history.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operator.h"
+#include "roles/store/storm_students.h"
 
 namespace convoy::testing {
 namespace {
@@ -27,8 +28,11 @@ std::vector<std::vector<Address>> first_shards(std::uint32_t seed) {
 
 class Storm {
  public:
-  explicit Storm(std::uint32_t seed)
-      : cluster_(first_shards(seed), seed), groups_(cluster_.shards), lost_(groups_.size() + 1) {
+  Storm(std::uint32_t seed, Workload workload)
+      : workload_(workload),
+        cluster_(first_shards(seed), seed),
+        groups_(cluster_.shards),
+        lost_(groups_.size() + 1) {
     groups_.push_back(StoreCluster::shard(groups_.size(), chance(2) ? 5 : 3));
     growing_ = seed % 3 == 2;
     if (growing_) groups_[0] = StoreCluster::shard(0, 5);
@@ -38,6 +42,7 @@ class Storm {
     while (clients_.size() < kClients) {
       clients_.emplace_back(world().host(fmt::format("client{}", clients_.size())),
                             cluster_.seeds());
+      students_.add_edge(clients_.back().host, clients_.back().store);
     }
     if (chance(2)) changes_.push_back({.name = "add-shard", .start = some_time()});
     if (chance(2)) changes_.push_back({.name = "replace", .start = some_time()});
@@ -46,7 +51,7 @@ class Storm {
   }
 
   StormResult run() {
-    repeat(8ms, [this] { issue_operation(); });
+    repeat(8ms, [this] { workload_ == Workload::kRecords ? issue_operation() : students_.act(); });
     repeat(random_between(random(), 60ms, 400ms), [this] { inject_fault(); });
     while (world().now() < end_) step();
     world().run_for(3s);
@@ -54,9 +59,11 @@ class Storm {
     while (!settled() && world().now() < limit) step();
     if (!settled()) result_.violations.push_back("the store did not settle:" + phases());
     read_everything();
-    result_.violations.insert(result_.violations.end(), history_.violations().begin(),
-                              history_.violations().end());
-    result_.answered = history_.answered();
+    for (const auto& found : {history_.violations(), students_.violations()}) {
+      result_.violations.insert(result_.violations.end(), found.begin(), found.end());
+    }
+    result_.answered = answered();
+    result_.kept = students_.kept();
     result_.layout_number = layouts_.rbegin()->first;
     result_.fingerprint = world().fingerprint();
     return result_;
@@ -330,16 +337,20 @@ class Storm {
     return text;
   }
 
+  std::size_t answered() const { return history_.answered() + students_.answered(); }
+
   void read_everything() {
     world().run_for(3s);
-    const std::size_t before = history_.answered();
-    for (std::size_t number = 0; number < kKeys; ++number) read(number);
+    const std::size_t keys = workload_ == Workload::kRecords ? kKeys : 0;
+    const std::size_t expected = answered() + keys + students_.read_all();
+    for (std::size_t number = 0; number < keys; ++number) read(number);
     world().run_for(1s);
-    if (history_.answered() != before + kKeys || history_.unfinished() != 0) {
+    if (answered() != expected || history_.unfinished() + students_.unfinished() != 0) {
       result_.violations.emplace_back("a healed store left calls unanswered");
     }
   }
 
+  Workload workload_;
   StoreCluster cluster_;
   // Each shard's nodes, the one that may be added included, and which have lost their disks.
   std::vector<std::vector<Address>> groups_;
@@ -354,11 +365,12 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
+  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations};
   StormResult result_;
 };
 
 }  // namespace
 
-StormResult run_storm(std::uint32_t seed) { return Storm(seed).run(); }
+StormResult run_storm(std::uint32_t seed, Workload workload) { return Storm(seed, workload).run(); }
 
 }  // namespace convoy::testing

@@ -19,30 +19,40 @@ std::uint32_t setting(const char* name, std::uint32_t fallback) {
   return text != nullptr ? std::stoul(text) : fallback;
 }
 
-TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
+void run_storms(Workload workload, std::uint32_t seeds) {
   const std::uint32_t first = setting("STORE_FIRST_SEED", 1);
-  const std::uint32_t seeds = setting("STORE_SEEDS", 300);
   std::size_t answered = 0;
+  std::size_t kept = 0;
   std::size_t disks_lost = 0;
   std::size_t disks_damaged = 0;
   std::size_t second_disks = 0;
   std::size_t growths = 0;
   std::size_t layout_changes = 0;
   for (std::uint32_t seed = first; seed < first + seeds; ++seed) {
-    const StormResult result = run_storm(seed);
+    const StormResult result = run_storm(seed, workload);
     EXPECT_THAT(result.violations, ::testing::IsEmpty())
         << "replay with STORE_FIRST_SEED=" << seed << " STORE_SEEDS=1 SPDLOG_LEVEL=info";
     answered += result.answered;
+    kept += result.kept;
     disks_lost += result.disks_lost;
     disks_damaged += result.disks_damaged;
     second_disks += result.second_disks;
     growths += result.growths;
     layout_changes += result.layout_number - 1;
   }
-  std::cout << answered << " answers, " << disks_lost << " lost disks, " << disks_damaged
-            << " damaged ones, " << second_disks << " of them a shard's second, " << layout_changes
-            << " layout changes, " << growths << " growths\n";
+  std::cout << answered << " answers, " << kept << " kept saves, " << disks_lost << " lost disks, "
+            << disks_damaged << " damaged ones, " << second_disks << " of them a shard's second, "
+            << layout_changes << " layout changes, " << growths << " growths\n";
   EXPECT_GT(answered, 100 * seeds);
+  EXPECT_EQ(kept > 10 * seeds, workload == Workload::kPlaces);
+}
+
+TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
+  run_storms(Workload::kRecords, setting("STORE_SEEDS", 300));
+}
+
+TEST(Storm, NoSeedLosesAKeptPlace) {
+  run_storms(Workload::kPlaces, (setting("STORE_SEEDS", 300) + 1) / 2);
 }
 
 TEST(Storm, ASeedReplaysExactly) {
@@ -54,6 +64,7 @@ struct Catch {
   const char* name;
   Bug bug;
   std::uint32_t seed;
+  Workload workload = Workload::kRecords;
 };
 
 void PrintTo(const Catch& known, std::ostream* out) { *out << known.name; }
@@ -67,12 +78,12 @@ class PlantedBug : public ::testing::TestWithParam<Catch> {
 // Any change to the store gives a seed another course, so the search goes on from the recorded one,
 // among the seeds that have shards of the same size.
 TEST_P(PlantedBug, IsCaught) {
-  const auto [name, bug, recorded] = GetParam();
+  const auto [name, bug, recorded, workload] = GetParam();
   // A store that merely stalls would not count.
   const auto symptom = ::testing::Contains(
       ::testing::HasSubstr(bug == Bug::kIgnoreRivalProposals ? "two meanings" : " after "));
   for (std::uint32_t seed = recorded; seed < recorded + 3000; seed += 3) {
-    if (!::testing::Value(run_storm(seed).violations, symptom)) continue;
+    if (!::testing::Value(run_storm(seed, workload).violations, symptom)) continue;
     if (seed != recorded) std::cout << "record seed " << seed << " for " << name << '\n';
     return;
   }
@@ -91,6 +102,10 @@ const Catch kCatches[] = {
     {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 438},
     {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 102},
     {"TrustNewcomers", Bug::kTrustNewcomers, 698},
+    {"PlacesHideReservations", Bug::kNone, 3, Workload::kPlacesWithHiddenReservations},
+    {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 4, Workload::kPlaces},
+    {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 36, Workload::kPlaces},
+    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 536, Workload::kPlaces},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),

@@ -1,0 +1,127 @@
+#include "roles/store/storm_students.h"
+
+#include <fmt/format.h>
+
+#include "roles/store/cluster.h"
+
+namespace convoy::testing {
+namespace {
+
+// Few watch at once, so that their viewings race. Those who have left keep their last saves.
+constexpr std::size_t kWatching = 3;
+constexpr std::size_t kSavesPerStudent = 16;
+
+// No two saves of a student name one frame, so none continues from another's place.
+Frame frame_of(std::uint64_t viewing, std::uint64_t sequence) {
+  return static_cast<Frame>(sequence * kMostPlaces + viewing);
+}
+
+}  // namespace
+
+void Students::act() {
+  const std::size_t earliest = saves_ / kSavesPerStudent;
+  if (chance(4)) return read(key(random_below(random_, earliest + kWatching)));
+  ++saves_;
+  const PositionKey student = key(earliest + random_below(random_, kWatching));
+  const std::uint64_t id = 1 + random_below(random_, kMostPlaces);
+  const bool begins = students_[student][id].sent == 0;
+  if (begins || chance(8)) connect(student, id);
+  save(student, id, /*claim=*/begins || chance(5));
+}
+
+std::size_t Students::read_all() {
+  for (const auto& [student, viewings] : students_) read(student);
+  return students_.size();
+}
+
+// The last connection's saves go on.
+void Students::connect(const PositionKey& key, std::uint64_t id) {
+  Viewing& viewing = students_[key][id];
+  viewing.edge = &some_edge();
+  viewing.writer = std::make_shared<PositionWriter>(
+      viewing.edge->host.now(), *viewing.edge, random_, key, id,
+      [=, this](Time, const wire::EdgeMessage& answer) { hear(key, id, answer); });
+  if (viewing.sent == 0) viewing.writer->on_admitted({.frame = 0}, std::nullopt);
+}
+
+void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
+  Viewing& viewing = students_[key][id];
+  wire::Save save;
+  save.sequence = ++viewing.sent;
+  save.position = frame_of(id, save.sequence);
+  save.epoch = viewing.epoch;
+  save.claim = claim;
+  viewing.edge->host.post({},
+                          [save, writer = viewing.writer](Time now) { writer->save(now, save); });
+}
+
+void Students::hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer) {
+  const auto acknowledge = [&](std::uint64_t sequence) {
+    acknowledged_[key][id] = std::max(acknowledged_[key][id], sequence);
+    read(key);
+  };
+  if (const auto* saved = std::get_if<wire::Saved>(&answer)) acknowledge(saved->sequence);
+  if (const auto* unsaved = std::get_if<wire::Unsaved>(&answer); unsaved && unsaved->kept) {
+    ++kept_;
+    acknowledge(unsaved->sequence);
+  }
+  if (const auto* ticket = std::get_if<wire::Ticket>(&answer); ticket && chance(2)) {
+    students_[key][id].epoch = ticket->epoch;
+    save(key, id, /*claim=*/true);
+  }
+}
+
+void Students::read(const PositionKey& key) {
+  Edge& edge = some_edge();
+  edge.host.post({}, [key, &edge](Time now) {
+    edge.read(now, key, now + kReadTime, [](Time, const PositionStore::Result&) {});
+  });
+}
+
+PositionStore::Callback Students::judged(const PositionKey& key, PositionStore::Callback done) {
+  ++unfinished_;
+  return [this, key, floor = acknowledged_[key], done = std::move(done)](
+             Time now, const PositionStore::Result& result) {
+    --unfinished_;
+    if (result.quorum) judge(key, floor, result.record.value_or(PositionRecord()).places);
+    done(now, result);
+  };
+}
+
+void Students::judge(const PositionKey& key, const Sequences& floor, const Places& places) {
+  ++answered_;
+  for (const Place& place : places) {
+    if (place.sequence > students_[key][place.viewing].sent ||
+        place.frame != frame_of(place.viewing, place.sequence) ||
+        std::ranges::count(places, place.viewing, &Place::viewing) != 1) {
+      violations_.push_back(fmt::format("{}: a place that nobody saved", key.student));
+    }
+  }
+  for (const auto& [id, sequence] : floor) {
+    const auto place = std::ranges::find(places, id, &Place::viewing);
+    const std::uint64_t held = place == places.end() ? 0 : place->sequence;
+    if (held >= sequence) continue;
+    violations_.push_back(
+        fmt::format("{}: viewing {} has sequence {} after {}", key.student, id, held, sequence));
+  }
+}
+
+void Students::Edge::read(Time now, const PositionKey& key, Time deadline, Callback done) {
+  store_.read(now, key, deadline, students_.judged(key, std::move(done)));
+}
+
+void Students::Edge::write(Time now, const PositionKey& key, const store::Written& written,
+                           Callback done) {
+  const bool hide = students_.hide_reservations_ && std::holds_alternative<PlaceUpdate>(written);
+  store_.write(now, key, written,
+               students_.judged(key, [hide, done = std::move(done)](Time then, Result result) {
+                 if (hide && result.record) result.record->reserved = result.record->revision;
+                 done(then, result);
+               }));
+}
+
+WallTime Students::Edge::clock(Time now, const PositionKey& /*key*/) const {
+  return (480'000h + now.time_since_epoch()) / 1us;
+}
+
+}  // namespace convoy::testing

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "roles/edge/position_writer.h"
+#include "support/world/world.h"
+
+namespace convoy::testing {
+
+// Students who save through the production PositionWriter, in up to four viewings each, so that no
+// place may be pushed out. Every answer of the store must show each save that had been acknowledged
+// when its call began, or a later one of that viewing.
+class Students {
+ public:
+  // `hide_reservations` plants a bug: an update is acknowledged though the next list is being made.
+  Students(Random& random, bool hide_reservations)
+      : random_(random), hide_reservations_(hide_reservations) {}
+
+  void add_edge(Host& host, PositionStore& store) { edges_.emplace_back(*this, host, store); }
+  // Somebody saves, or a record is read.
+  void act();
+  // Returns how many there are.
+  std::size_t read_all();
+
+  const std::vector<std::string>& violations() const { return violations_; }
+  std::size_t answered() const { return answered_; }
+  std::size_t unfinished() const { return unfinished_; }
+  // Saves that were acknowledged behind the first place.
+  std::size_t kept() const { return kept_; }
+
+ private:
+  // The store as one edge sees it.
+  class Edge : public PositionStore {
+   public:
+    Edge(Students& students, Host& host, PositionStore& store)
+        : host(host), students_(students), store_(store) {}
+    void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
+    void write(Time now, const PositionKey& key, const store::Written& written,
+               Callback done) override;
+    WallTime clock(Time now, const PositionKey& key) const override;
+
+    Host& host;
+
+   private:
+    Students& students_;
+    PositionStore& store_;
+  };
+  struct Viewing {
+    std::uint64_t sent = 0;
+    std::uint64_t epoch = 0;
+    Edge* edge = nullptr;
+    std::shared_ptr<PositionWriter> writer;
+  };
+  using Sequences = std::map<std::uint64_t, std::uint64_t>;  // By viewing.
+
+  bool chance(std::size_t one_in) { return random_below(random_, one_in) == 0; }
+  Edge& some_edge() { return edges_[random_below(random_, edges_.size())]; }
+  void connect(const PositionKey& key, std::uint64_t id);
+  void save(const PositionKey& key, std::uint64_t id, bool claim);
+  void hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer);
+  void read(const PositionKey& key);
+  PositionStore::Callback judged(const PositionKey& key, PositionStore::Callback done);
+  void judge(const PositionKey& key, const Sequences& floor, const Places& places);
+
+  Random& random_;
+  bool hide_reservations_;
+  std::deque<Edge> edges_;
+  std::map<PositionKey, std::map<std::uint64_t, Viewing>> students_;
+  std::map<PositionKey, Sequences> acknowledged_;
+  std::vector<std::string> violations_;
+  std::size_t saves_ = 0;
+  std::size_t answered_ = 0;
+  std::size_t unfinished_ = 0;
+  std::size_t kept_ = 0;
+};
+
+}  // namespace convoy::testing
