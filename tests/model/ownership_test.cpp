@@ -271,8 +271,10 @@ class Race {
       case 8:
         return replica.start();
       default:
-        if (!all_serve()) return;
-        for (SimulatedStoreNode* lost : {&replica, growing_ ? &replica : &pick(replicas_)}) {
+        // Two disks at a time among five replicas, and one until then, be it a newcomer's.
+        if (!all_serve() || !std::ranges::all_of(lost_, &SimulatedStoreNode::ready)) return;
+        lost_ = {&replica, growing_ ? &replica : &pick(replicas_)};
+        for (SimulatedStoreNode* lost : lost_) {
           lost->stop();
           lost->disk().contents = {};
           lost->start();
@@ -320,6 +322,7 @@ class Race {
   Random random_;
   Ledger ledger_;
   std::deque<SimulatedStoreNode> replicas_;
+  std::vector<SimulatedStoreNode*> lost_;  // The last to lose their disks.
   std::deque<Site> sites_;
   std::deque<Device> devices_;
   std::unique_ptr<Operator<store::LayoutChange>> growth_;
