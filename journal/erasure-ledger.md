@@ -48,4 +48,5 @@ Each of these has a test in `restore_test.cpp` that failed.
 | A mended erasure's time was lowered to the clock, so the ledger later erased saves that followed it | It keeps its time |
 | `erase` wrote to a ledger that `--new-ledger` had replaced | It asks the store each time, and goes on unasked only while that shard is out of reach |
 | Slow clocks begin no generation, so a list made after a loss passed for a later one and the backup's place was dropped | Its first place must be the later one too |
-| A fifth place pushed out a live one, by the edge's rule about browsers | The last in the restore's order gives way |
+| A fifth place pushed out a live one, by the edge's rule about browsers | A backup's place takes only free room, unless the backup's goes first. Going by time alone still cost 14 of 300 students a place in a healthy store |
+| A ledger that was cut within its last line passed for a failed write, and lost that erasure | It is refused. A write that fails takes its bytes back |

@@ -443,6 +443,16 @@ void RocksDisk::scan(KeyRange range, std::size_t max_bytes, Scanned done) {
   });
 }
 
+void RocksDisk::verify(Saved done) {
+  boost::asio::post(scanners_, [this, done = std::move(done)] {
+    const std::shared_lock lock(database_mutex_);
+    const rocksdb::Status status =
+        database_ ? database_->VerifyChecksum() : rocksdb::Status::IOError("it is not open");
+    if (!status.ok()) fail(status);
+    report([done, sound = status.ok()](Time now) { done(now, sound); });
+  });
+}
+
 std::nullopt_t RocksDisk::fail(const rocksdb::Status& status) {
   spdlog::error("store: {}", status.ToString());
   if (is_damage(status)) damaged_ = true;

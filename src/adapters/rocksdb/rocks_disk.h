@@ -37,6 +37,7 @@ class RocksDisk final : public Disk {
   std::uint64_t identity() const override { return identity_; }
   void merge(std::string entries, Merged done) override;
   void scan(KeyRange range, std::size_t max_bytes, Scanned done) override;
+  void verify(Saved done) override;
   void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) override;
   void forget_changes(std::uint64_t before_offset, Saved done) override;
   void set_expiry(Expiry expiry) override;

@@ -55,6 +55,8 @@ class Disk {
   virtual void merge(std::string entries, Merged done) = 0;
   // Stops at the first entry that takes the page to `max_bytes`.
   virtual void scan(KeyRange range, std::size_t max_bytes, Scanned done) = 0;
+  // Checks every block of its files, also those that hold no position.
+  virtual void verify(Saved done) = 0;
   // Like a scan, of what merges have changed. It stops after the commit that reaches `max_bytes`.
   // With no mark it starts at the oldest change that is not forgotten.
   virtual void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) = 0;

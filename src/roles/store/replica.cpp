@@ -153,7 +153,11 @@ void Replica::check_files(KeyRange range) {
     if (!seat_ || asked_as != incarnation_) return;
     if (!page) return on_disk_error(now);
     if (page->end < range.to) return check_files({page->end, range.to});
-    files_checked_ = true;
+    disk_.verify([this, asked_as](Time then, bool sound) {
+      if (!seat_ || asked_as != incarnation_) return;
+      if (!sound) return on_disk_error(then);
+      files_checked_ = true;
+    });
   };
   disk_.scan(std::move(range), settings_.pull.log_page_bytes(), go_on);
 }

@@ -15,9 +15,8 @@ constexpr Duration kRetryPause = 100ms;
 
 bool is_live(const Place& place) { return place.client != kRestoredClient; }
 
-// Each list keeps its order. Between them live places come first, and then later ones. The last
-// ones give way if there are too many.
-Places interleaved(std::span<const Place> preferred, std::span<const Place> other) {
+// Each list keeps its order. Between them live places come first, and then later ones.
+std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const Place> other) {
   const auto rank = [](std::span<const Place> list) {
     return std::tuple(!list.empty(), std::ranges::any_of(list, is_live),
                       list.empty() ? 0 : list.front().time);
@@ -34,7 +33,20 @@ Places interleaved(std::span<const Place> preferred, std::span<const Place> othe
       *same = {next.viewing, next.sequence, next.frame, next.time, same->client};
     }
   }
-  all.resize(std::min(all.size(), kMostPlaces));
+  return all;
+}
+
+// Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
+// ones that the student has gone on from, so they push out no live place.
+Places trimmed(std::vector<Place> all, const Places& stored) {
+  const auto is_held = [&](const Place& place) {
+    return std::ranges::count(stored, place.viewing, &Place::viewing) > 0;
+  };
+  while (all.size() > kMostPlaces) {
+    auto last = std::prev(all.end());
+    while (is_held(all.front()) && is_held(*last) && is_live(*last)) --last;
+    all.erase(last);
+  }
   return with_room(std::move(all));
 }
 
@@ -238,7 +250,8 @@ Places Restore::joined(const PositionRecord& stored, const PositionRecord& backe
                            stored.revision.generation != 0 && stored.revision > backed_up.revision;
   if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
     return preferred;
-  return interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()});
+  return trimmed(interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()}),
+                 stored.shown());
 }
 
 // The store's erasure is taken from each answer, as `erase` may run meanwhile.

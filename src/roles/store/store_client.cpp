@@ -28,6 +28,11 @@ bool answers(const std::vector<Value>& values, const auto& operations) {
   });
 }
 
+// An erased student's record has no day where the erasure is known, and gets one anywhere else.
+bool agree(const Value& one, const Value& other) {
+  return one == other || dated(one, day_of(other)) == dated(other, day_of(one));
+}
+
 }  // namespace
 
 StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
@@ -309,7 +314,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
       operation.value = quorum.front()->values[i];
       for (const Vote* vote : quorum) {
         const Value& value = vote->values[i];
-        unanimous = unanimous && value == operation.value;
+        unanimous = unanimous && agree(value, operation.value);
         operation.value = merged(operation.value, value);
       }
     }

@@ -212,6 +212,22 @@ TEST_F(DamagedDisk, TwoBadBlocksAmongOneStudentsPlacesCostOnlyThemselves) {
   expect_salvaged(written.size() - 200);
 }
 
+// The log of changes follows the positions in a table.
+TEST_F(DamagedDisk, ABadBlockThatNoScanReadsIsFoundByVerifying) {
+  const auto verify = [&] { return await<bool>([&](auto done) { disk->verify(done); }); };
+  for (const std::uint64_t sequence : {3, 4, 5, 6, 7, 8}) fill(sequence, kKeys, 1);
+  open();
+  EXPECT_TRUE(verify());
+  disk.reset();
+  damage(".sst", 0.7);
+  open();
+  EXPECT_FALSE(scan(kEverything, SIZE_MAX).entries.empty());
+  EXPECT_FALSE(verify());
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(verify());
+  expect_salvaged(kKeys);
+}
+
 TEST_F(DamagedDisk, ABadFirstBlockOfATableCostsOnlyItself) {
   open();
   disk.reset();

@@ -94,6 +94,17 @@ TEST_F(Erasure, FindsNoStudentLeftOnAReplacedNodeThoughThatWasAway) {
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 }
 
+// So it is with the new shard of a move that was interrupted, too.
+TEST_F(Erasure, HerSaveIsAnsweredWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
+  store.set_day(20'000);
+  for (const char* other : {"operator", "a0", "b0"}) store.world.cut(other, "c0");
+  store.erase();
+  store.node("a0").stop();
+  const auto result = store.write({"ada", 99}, PlaceUpdate{{1, 2, 300}});
+  EXPECT_TRUE(result.quorum);
+  EXPECT_EQ(result.place(), std::nullopt);
+}
+
 TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
   store.world.cut("operator", "c0");
   store.world.cut("a0", "c0");

@@ -135,8 +135,7 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
   const std::string file = folder.path() / "backup";
   const fs::path ledger = folder.path() / "erasures.ledger";
   EXPECT_THAT(positions({"backup", file}), HasSubstr("exit 0"));
-  // As a write that failed leaves it, and then as an editor may.
-  std::ofstream(ledger, std::ios::app) << "erased 17";
+  // An editor may drop the end of the last line.
   for (const int number : {3, 4}) {
     const std::string student = fmt::format("{:08x}-000000{}", prefix, number);
     EXPECT_THAT(positions({"erase", student}), HasSubstr("exit 0: erased 5 positions"));
@@ -147,7 +146,14 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
     fs::remove_all(data(name));
   }
   cluster.start_all();
-  fs::rename(ledger, folder.path() / "elsewhere");
+  fs::copy(ledger, folder.path() / "elsewhere");
+  fs::resize_file(ledger, fs::file_size(ledger) - 20);
+  const std::string cut = read_file(ledger);
+  EXPECT_THAT(positions({"backup", folder.path() / "nightly"}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"erase", "ada", "--issuer", "none"}), HasSubstr("is cut short"));
+  EXPECT_THAT(positions({"restore", file}), HasSubstr("is cut short"));
+  EXPECT_EQ(read_file(ledger), cut);
+  fs::remove(ledger);
   EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 2: convoy: this could bring back"));
   EXPECT_THAT(positions({"restore", file, "--ledger", folder.path() / "elsewhere"}),
               ::testing::AllOf(HasSubstr("restored 4990 positions"),

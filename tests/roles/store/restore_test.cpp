@@ -269,6 +269,23 @@ TEST(Restoring, PushesOutNoLivePlaceForAnEarlierOrAnotherStoresOne) {
   }
 }
 
+TEST(Restoring, PushesOutALivePlaceOnlyIfItsOwnGoesOnTop) {
+  for (const bool went_back : {false, true}) {
+    Store store;
+    for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/false);
+    store.take_snapshot();
+    store.play(5);
+    const Pages backup = store.back_up();
+    // From outside, a restart is like a loss.
+    store.world.run_for(1s);
+    went_back ? store.go_back() : store.restart_client();
+    if (!went_back) store.play(6);
+    store.restore(backup);
+    EXPECT_EQ(store.places(),
+              (went_back ? std::vector<Frame>{5, 4, 3, 2} : std::vector<Frame>{6, 3, 2, 1}));
+  }
+}
+
 // The first viewing went on for minutes after the second had begun and ended, in another store.
 TEST(Restoring, BackupsOfUnrelatedStoresRankByTheirSaves) {
   Store one(1, 2);

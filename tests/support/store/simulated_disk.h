@@ -43,6 +43,10 @@ class SimulatedDisk final : public store::Disk {
   std::uint64_t identity() const override { return contents.identity; }
   void merge(std::string entries, Merged done) override;
   void scan(store::KeyRange range, std::size_t max_bytes, Scanned done) override;
+  // Its damage is all among the positions, where a scan finds it.
+  void verify(Saved done) override {
+    host_.post({}, [done = std::move(done)](Time now) { done(now, true); });
+  }
   void read_changes(std::optional<store::Mark> from, std::size_t max_bytes, Changed done) override;
   void forget_changes(std::uint64_t before_offset, Saved done) override;
   void set_expiry(store::Expiry expiry) override;
