@@ -123,7 +123,7 @@ TEST(Replication, MoreShardsEachGetFewerBatches) {
       });
     }
     cluster.world.run_for(1020ms);
-    EXPECT_NEAR(cluster.client.stats().batches / shards, batches, 5);
+    EXPECT_NEAR(static_cast<double>(cluster.client.stats().batches) / shards, batches, 5);
   }
 }
 
