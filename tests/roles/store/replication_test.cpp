@@ -123,7 +123,8 @@ TEST(Replication, MoreShardsEachGetFewerBatches) {
       });
     }
     cluster.world.run_for(1020ms);
-    EXPECT_NEAR(static_cast<double>(cluster.client.stats().batches) / shards, batches, 5);
+    const std::uint64_t each = cluster.client.stats().batches / shards;
+    EXPECT_NEAR(each, batches, 5);
   }
 }
 
