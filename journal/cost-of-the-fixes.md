@@ -72,3 +72,44 @@ Each of these may be slower: `restore`, a replica's start, salvage and `add-shar
 
 The store's random storms now catch two planted bugs later: `kIgnoreCrashVectors` at seed 184, where 3915fcf needed 10, and `kIgnoreGaps` at seed 252, where it needed 16. We did not find out why. Under the
 sanitizers the second takes about seven minutes, and is CI's slowest test.
+
+## 0.5.0 against 0.4.0
+
+```sh
+build/convoy workload release-night --scale 0.8 --seed 8501 --until 150 |
+  build/convoy bench --trace - --tls --from 60 --until 150 --json \
+    --fault 90:kill:stream --fault 110:kill:store --fault 130:freeze:edge
+```
+
+The releases took turns, 0.4.0 first, three runs each with no warm-up, on a fresh virtual machine of 32 AMD EPYC cores and 128 GiB that ran nothing else. These are all the runs.
+Each had 28,571 students, about 24,000 playing at the end, and 17 edges, and used eight or nine cores on average. The generator was never overloaded. 0.4.0 ran three store replicas, and 0.5.0 five.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Processor seconds: store | 86, 83, 79 | **168, 159, 151** |
+| Edges | 559, 518, 501 | 553, 517, 496 |
+| Stream servers | 81, 77, 75 | 78, 74, 71 |
+| Director and etcd | 5.0, 4.8, 4.8 | 4.9, 4.7, 4.5 |
+| Players | 488, 454, 450 | 469, 442, 427 |
+| All | 1,219, 1,138, 1,110 | 1,273, 1,197, 1,151 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Rate violations excused by the faults | 2,374, 2,317, 2,325 | 2,301, 2,373, 2,375 |
+| Refusals | 0, 0, 0 | 0, 0, 0 |
+| First frame, median, ms | 12.0, 11.7, 11.6 | 11.8, 11.5, 11.3 |
+| First frame, p99.9, ms | 170, 35, 57 | 52, 170, 30 |
+| Slowest first frame, ms | 244, 202, 211 | 254, 190, 219 |
+| Save, median, ms | 12.8, 12.6, 12.5 | 12.7, 12.5, 12.4 |
+| Save, p99, ms | 26.2, 26.2, 26.0 | **28.2, 27.9, 27.5** |
+| Save, p99.9, ms | 64, 65, 71 | **102, 76, 122** |
+| Slowest save, ms | 235, 252, 219 | 281, 232, 308 |
+| Slowest recovery, s | 1.19, 1.16, 1.15 | 1.19, 1.15, 1.26 |
+| Streams per playing viewer | 0.908, 0.907, 0.907 | 0.908, 0.909, 0.907 |
+| Handovers | 1,016, 938, 705 | 756, 996, 431 |
+| Seconds spent waiting for the host's processors | 8.7, 0.8, 0.9 | 1.4, 0.9, 0.7 |
+
+**The store takes 91% more processor time**, where the two further replicas alone would suggest 67%. The total's median is 5% higher: that is within the old range, but 0.5.0 was 4 to 5% higher in each pair.
+**The slowest saves are slower**: at p99 and p99.9, every run of 0.5.0 is worse than every run of 0.4.0. The edges show no cost. First frames at p99.9 vary too much to compare.
+
+The changes were measured together, so we do not know what each costs. First saves were not timed apart from the rest of the 448,000. The players bring their own tokens, so exchanging a link for a sign-in was not timed.
+The night was cut at 150 s, while students are still arriving and before the rush on the new lecture begins at 300 s. So few streams have merged, and these figures do not compare with those of longer nights.
+Players and nodes share one machine, so a further round to the store costs less here than over a network.

@@ -71,7 +71,7 @@ test_shipping() {
 
 test_bucket() {
   say "Lectures in a real S3 server"
-  tests/library/run build
+  CORES=$cores tests/library/run build
 }
 
 test_browsers() {

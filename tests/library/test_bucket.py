@@ -5,6 +5,7 @@ import concurrent.futures
 import copy
 import itertools
 import json
+import os
 import re
 import shutil
 import signal
@@ -811,6 +812,12 @@ class BucketTest(unittest.TestCase):
                 wait_until("a start", lambda: cluster.play([(0, "after", lecture, 0)], until=1)["frames_checked"] > 0)
         self.assertEqual({name.split("-")[0] for name in cluster.caches_with(warm)}, {"stream"})
         self.assertFalse([log for log in cluster.folder.rglob("*.log") if b"cannot play lecture" in log.read_bytes()])
+
+
+def load_tests(_loader, classes, _pattern):
+    """With PART=2/4, every fourth test from the second on."""
+    part, parts = map(int, os.environ.get("PART", "1/1").split("/"))
+    return unittest.TestSuite([test for each in classes for test in each][part - 1 :: parts])
 
 
 if __name__ == "__main__":
