@@ -33,3 +33,23 @@ release build with the unit tests and 6,400 seeds took 38, and the browser tests
 The 90 minutes on two cores are worked out from such figures, and have not been timed.
 
 clang-tidy 16's `bugprone-unchecked-optional-access` crashed on two files, so it is off.
+
+## A quick check, and a shorter whole
+
+**Problem.** The whole took 35 minutes on 32 cores, and there was nothing between it and running one test program by hand.
+
+| Option for choosing what to check | Verdict |
+|---|---|
+| A table from folders to tests | It goes stale, and misses headers. Kept only for the steps that are not C++ |
+| Run each test program whose binary has changed since it last passed | The first run in a checkout checks everything |
+| **Ask Ninja which sources read a changed file, and which programs are made of those** | Under a second. A tester found that it chose nothing in a checkout behind a symbolic link, which is mended |
+
+| Change to the whole | Gain on 32 cores |
+|---|---|
+| The storm's planted bugs begin at a recorded seed | The slowest took seven minutes. All now take seconds |
+| The bucket's tests run in four parts | They took 494 s in one, beside 167 s of browsers |
+| `clang-tidy` and the model run beside the sanitized tests | They took three minutes by themselves. The longest sanitized tests leave most cores idle for five |
+| `clang-tidy` remembers which sources passed | Nothing on a new machine. Elsewhere it reads only what has changed |
+
+The recorded seeds take another course in the sanitized build, for a reason that we did not find. Two searches there had not ended after eight minutes, so the planted bugs now run in the release build alone.
+We had guessed that the bucket's tests were shorter than the browsers', and first timed only those.
