@@ -53,3 +53,6 @@ clang-tidy 16's `bugprone-unchecked-optional-access` crashed on two files, so it
 
 The recorded seeds take another course in the sanitized build, for a reason that we did not find. Two searches there had not ended after eight minutes, so the planted bugs now run in the release build alone.
 We had guessed that the bucket's tests were shorter than the browsers', and first timed only those.
+
+With empty caches the whole then took 22.4 minutes in one run, of which the sanitized tests took 7.5. Packages were installed already.
+`./check.sh` took 2.7 minutes for a change to one source of the edge, 1.7 of them in real clusters. A change to a widely included header or to the web player was not timed.

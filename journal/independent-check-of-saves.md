@@ -28,3 +28,7 @@ My mistakes: a closed socket and a deliberate kill counted as failed saves, a br
 The rule for which place a fifth pushes out was loosened three times: within one browser, for restored places, and for a second tab. The restore scenario now allows its limit.
 
 Not tried: loss of unsynced writes (kills keep the page cache), wrong clocks, retention, browsers.
+
+## After the mends
+
+The three open rows were then mended, and a store's own backup now pushes a place out only for one that goes first. At 94c06de9, one run of all twenty scenarios passed, except that of the delayed save, which is a limit.
