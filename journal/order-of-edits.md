@@ -62,6 +62,7 @@ An independent tester (a model) found these.
 - Stream servers heeded closings, although they check no courses. With an old copy of the folder they cut off the viewers of the lecture's other courses.
   But heeding none let a replaced recording stream on from a server that could not read the new one. See below.
 - A removal whose command found no director never reached an edge with an old copy. A node that sees one now passes it on.
+  That still failed after a restore, as a folder's note of a removal did not say whether it came before or after it. The note now holds the removal's number.
 - The command took a refused connection for a stopped edge, also on a loopback address that was another machine's. And it passed over edges that a new director had never heard of.
 
 ## A replacement

@@ -192,11 +192,12 @@ std::pair<Lecture, std::optional<std::string>> Bucket::describe_with_stamp(Lectu
   }
 }
 
-bool Bucket::confirms_removal(LectureId id) const {
+std::optional<EditionNumber> Bucket::removal_of(LectureId id) const {
   try {
-    return get(reader_, claim_key(id)).value_or(s3::Object{}).bytes == kRemoved;
+    if (get(reader_, claim_key(id)).value_or(s3::Object{}).bytes != kRemoved) return std::nullopt;
+    return 0;
   } catch (const Damaged&) {
-    return true;  // Nothing speaks against the read, and a removed lecture must not play on.
+    return 0;  // Nothing speaks against the read, and a removed lecture must not play on.
   }
 }
 

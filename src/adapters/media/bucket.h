@@ -21,7 +21,7 @@ class Bucket : public Storage {
   Summary summary() const override;
   void summarise() const override;
   Removed removed() const override;
-  bool confirms_removal(LectureId id) const override;
+  std::optional<EditionNumber> removal_of(LectureId id) const override;
   Lecture describe(LectureId id) const override;
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;

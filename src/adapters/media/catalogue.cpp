@@ -232,7 +232,7 @@ void CatalogueScanner::take(Reading reading) {
     take_description(entry, std::move(reading.lecture), stamp);
     if (!entry.listed_stamp.empty() && stamp != entry.listed_stamp) suspected_.insert(id);
   } else if (!reading.problem) {
-    take_absence(entry, reading.removed);
+    take_absence(entry, reading.removal);
     if (storage_.remote() && !entry.listed_stamp.empty()) suspected_.insert(id);
   } else if (!entry.removed && (entry.outdated || !entry.lecture || stamp != entry.stamp)) {
     if (entry.behind || !latest_->unreadable.contains(id)) {
@@ -264,7 +264,7 @@ void CatalogueScanner::take_description(Entry& entry, std::shared_ptr<const Lect
   if (!same) entry.lecture = entry.removed ? nullptr : std::move(lecture);
 }
 
-void CatalogueScanner::take_absence(Entry& entry, bool removed) const {
+void CatalogueScanner::take_absence(Entry& entry, std::optional<EditionNumber> removal) const {
   const bool expected = !entry.unlisted && (entry.lecture || entry.outdated || entry.behind);
   entry.stamp.clear();
   entry.outdated = false;
@@ -272,12 +272,12 @@ void CatalogueScanner::take_absence(Entry& entry, bool removed) const {
   // may still tell of a removal that a restore has undone.
   const EditionNumber last = std::max(entry.place, entry.newest.number);
   const bool final = storage_.remote() ? generation_ == 0 : entry.lecture && last >= generation_;
-  if (removed && !entry.removed && final) {
-    entry.place = last + 1;
+  if (removal && !entry.removed && (*removal > generation_ || final)) {
+    entry.place = std::max(*removal, last + 1);
     // The command may not have reached the cluster.
     if (entry.lecture) note(entry, {entry.place, entry.place, true});
   }
-  entry.removed |= removed;
+  entry.removed |= removal.has_value();
   entry.behind = !entry.removed && (expected || entry.place > 0 || entry.newest.number > 0);
   // A read alone may lag behind the lecture's beginning.
   if (!entry.behind || entry.unlisted) entry.lecture = nullptr;

@@ -84,7 +84,7 @@ class CatalogueScanner {
   void take(Reading reading);
   void take_description(Entry& entry, std::shared_ptr<const Lecture> lecture,
                         const std::string& stamp) const;
-  void take_absence(Entry& entry, bool removed) const;
+  void take_absence(Entry& entry, std::optional<EditionNumber> removal) const;
   // True if that is news.
   bool note(Entry& entry, const Edition& edition) const;
   EditionNumber place_of(const Lecture& lecture, const Edition& newest) const;

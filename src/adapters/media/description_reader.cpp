@@ -21,7 +21,7 @@ Reading read_one(const Storage& storage, LectureId id) {
     return {
         .id = id, .lecture = std::make_shared<const Lecture>(std::move(lecture)), .stamp = stamp};
   } catch (const NoSuchLecture&) {
-    return {.id = id, .removed = storage.confirms_removal(id)};
+    return {.id = id, .removal = storage.removal_of(id)};
   } catch (const Damaged& damage) {
     return {.id = id, .problem = damage.what(), .stamp = damage.stamp};
   } catch (const s3::Unavailable&) {

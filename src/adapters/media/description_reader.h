@@ -17,7 +17,7 @@ class DescriptionReader {
     std::shared_ptr<const Lecture> lecture;
     std::optional<std::string> problem;  // With neither, there is no such lecture.
     std::optional<std::string> stamp;
-    bool removed = false;  // The storage confirms that it is gone.
+    std::optional<EditionNumber> removal;  // As Storage::removal_of gives it.
   };
 
   struct Answers {

@@ -30,6 +30,19 @@ std::vector<LectureId> ids_in(const fs::path& folder) {
 
 void sync_to_disk(const fs::path& path) { File(path, O_RDONLY).sync(); }
 
+void write_number(const fs::path& file, EditionNumber number) {
+  write_file(file, fmt::format("{}\n", number));
+  sync_to_disk(file);
+}
+
+// 0 if the file is missing, or holds none.
+EditionNumber number_in(const fs::path& file) {
+  const std::string text = fs::exists(file) ? read_file(file) : "";
+  EditionNumber number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
 // After the rename that decides a change. Nodes see it now, but a power cut could undo it.
 void make_durable(LectureId id, const std::vector<fs::path>& folders) {
   try {
@@ -100,8 +113,14 @@ Storage::Removed MediaFolder::removed() const {
   return removed;
 }
 
-bool MediaFolder::confirms_removal(LectureId id) const {
-  return std::ranges::count(removed(), id, &Removed::value_type::second) != 0;
+std::optional<EditionNumber> MediaFolder::removal_of(LectureId id) const {
+  std::optional<EditionNumber> latest;
+  for (const auto& [source, gone] : removed()) {
+    if (gone != id) continue;
+    const fs::path note = local_folder() / "removed" / removal_note(id, source);
+    latest = std::max(latest.value_or(0), number_in(note));
+  }
+  return latest;
 }
 
 Lecture MediaFolder::describe(LectureId id) const {
@@ -198,7 +217,8 @@ Edition MediaFolder::remove(LectureId id) const {
   const Draft bin(*this);
   const fs::path removed = local_folder() / "removed";
   fs::create_directories(removed);
-  for (const std::string& note : removal_notes(lecture)) write_file(removed / note, "");
+  for (const std::string& note : removal_notes(lecture))
+    write_number(removed / note, removal.number);
   sync_to_disk(removed);
   sync_to_disk(local_folder());
   fs::create_directories(local_folder() / "ids" / std::to_string(id));
@@ -209,11 +229,7 @@ Edition MediaFolder::remove(LectureId id) const {
 
 // A damaged file gives 0, which costs nothing: nodes keep the highest that they have seen.
 EditionNumber MediaFolder::generation() const {
-  const fs::path file = local_folder() / kGenerationFile;
-  const std::string text = fs::exists(file) ? read_file(file) : "";
-  EditionNumber number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number);
-  return number;
+  return number_in(local_folder() / kGenerationFile);
 }
 
 EditionNumber MediaFolder::begin_generation(EditionNumber known, LectureId taken) const {
@@ -225,8 +241,7 @@ EditionNumber MediaFolder::begin_generation(EditionNumber known, LectureId taken
   }
   const EditionNumber number = number_after(std::max(known, generation()));
   const Draft draft(*this);
-  write_file(draft.path() / kGenerationFile, fmt::format("{}\n", number));
-  sync_to_disk(draft.path() / kGenerationFile);
+  write_number(draft.path() / kGenerationFile, number);
   fs::rename(draft.path() / kGenerationFile, local_folder() / kGenerationFile);
   sync_to_disk(local_folder());
   return number;

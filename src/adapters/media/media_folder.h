@@ -28,7 +28,7 @@ class MediaFolder : public Storage {
   Stamps stamps() const override;
   std::vector<LectureId> claimed() const override;
   Removed removed() const override;
-  bool confirms_removal(LectureId id) const override;
+  std::optional<EditionNumber> removal_of(LectureId id) const override;
   Lecture describe(LectureId id) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,

@@ -86,8 +86,9 @@ class Storage {
   // Brings the summary up to date, if it is far behind and may be written. Never throws.
   virtual void summarise() const {}
   virtual Removed removed() const = 0;
-  // Whether a lecture that a read did not find is known to have been removed.
-  virtual bool confirms_removal(LectureId id) const = 0;
+  // Nothing unless a lecture that a read did not find is known to have been removed. Then the
+  // removal's number, or 0 if the storage has not kept that.
+  virtual std::optional<EditionNumber> removal_of(LectureId id) const = 0;
   // Throws NoSuchLecture if there is none.
   virtual Lecture describe(LectureId id) const = 0;
   // The same, with the stamp of what was read, where a read tells it. It may be a removal.

@@ -260,7 +260,7 @@ TEST_F(DiskLibraryTest, OpensLecturesOfRelease040Whole) {
       EXPECT_FALSE(block(lecture, 0).empty());
     }
   }
-  EXPECT_TRUE(folder.confirms_removal(100'002));
+  EXPECT_TRUE(folder.removal_of(100'002));
 }
 
 TEST_F(DiskLibraryTest, AnEdgeKnowsNoLectureUntilItHasHeardWhichAreClosed) {
@@ -367,6 +367,33 @@ TEST_F(CatalogueScannerTest, ARemovalThatOneNodeSeesReachesAnOldCopy) {
   folder.remove(id);
   stale.learn(*soon(current)->editions);
   EXPECT_FALSE(stale.scan()->find(id));
+}
+
+TEST_F(CatalogueScannerTest, ARemovalAfterARestoreReachesAnOldCopy) {
+  const LectureId id = publish(1);
+  folder.begin_generation(folder.describe(id).edition.number, 0);
+  const MediaFolder copy(scratch / "copy");
+  fs::copy(scratch / "media", copy.local_folder(), fs::copy_options::recursive);
+  CatalogueScanner current(folder);
+  CatalogueScanner stale(copy);
+  current.scan();
+  ASSERT_TRUE(stale.scan()->find(id));
+  folder.remove(id);
+  stale.learn(*soon(current)->editions);
+  EXPECT_FALSE(stale.scan()->find(id));
+}
+
+TEST_F(CatalogueScannerTest, ARemovalThatARestoreUndidDoesNotSpreadFromACopyThatLags) {
+  const LectureId id = publish(1);
+  const MediaFolder backup(scratch / "backup");
+  fs::copy(scratch / "media", backup.local_folder(), fs::copy_options::recursive);
+  CatalogueScanner lagging(folder);
+  lagging.scan();
+  const EditionNumber removal = folder.remove(id).number;
+  lagging.learn({.generation = backup.begin_generation(removal, 0)});
+  CatalogueScanner restored(backup);
+  restored.learn(*soon(lagging)->editions);
+  EXPECT_TRUE(restored.scan()->find(id));
 }
 
 TEST_F(CatalogueScannerTest, AReplacementByTheLastReleaseIsNotTakenForAnOldRecording) {

@@ -32,7 +32,9 @@ class ScriptedStore : public Bucket {
   std::string change_mark() const override { return damaged ? "damaged 1" : log.text(); }
   Summary summary() const override { return {}; }
   Removed removed() const override { return {}; }
-  bool confirms_removal(LectureId id) const override { return gone.contains(id); }
+  std::optional<EditionNumber> removal_of(LectureId id) const override {
+    return gone.contains(id) ? std::optional<EditionNumber>(0) : std::nullopt;
+  }
 
   Stamps stamps() const override {
     Stamps stamps;
