@@ -4,7 +4,6 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,6 +17,7 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include "adapters/machine/core_times.h"
 #include "base/core/cores.h"
 
 namespace convoy::machine {
@@ -110,22 +110,9 @@ std::optional<double> bytes_sent_on(const std::string& interface) {
 }  // namespace
 
 std::optional<double> idle_seconds_of_usable_cores() {
-  cpu_set_t usable;
-  sched_getaffinity(0, sizeof usable, &usable);
-  std::ifstream table("/proc/stat");
-  if (!table) return std::nullopt;
-  double ticks = 0;
-  for (std::string line; std::getline(table, line) && line.starts_with("cpu");) {
-    if (line.starts_with("cpu ")) continue;
-    std::istringstream columns(line.substr(3));
-    std::size_t core = 0;
-    std::array<double, 5> times{};  // User, nice, system, idle and waiting for a disk.
-    columns >> core;
-    for (double& time : times) columns >> time;
-    // Work at a lower priority gives way.
-    if (CPU_ISSET(core, &usable)) ticks += times[1] + times[3] + times[4];
-  }
-  return ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+  const std::optional<CoreTimes> times = times_of_usable_cores();
+  if (!times) return std::nullopt;
+  return times->idle + times->low_priority;  // Such work gives way.
 }
 
 MachineGauges::MachineGauges(Time now, const std::string& host, double link_mbit_s,

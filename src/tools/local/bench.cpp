@@ -15,6 +15,7 @@
 #include "tools/local/audience.h"
 #include "tools/local/interruption.h"
 #include "tools/local/local_cluster.h"
+#include "tools/local/machine_use.h"
 #include "tools/local/scratch_folder.h"
 
 namespace convoy::local {
@@ -73,7 +74,7 @@ check::Fault inject(LocalCluster& cluster, const PlannedFault& plan, Time start)
 
 // Returns when the replay is over, with the faults as they happened.
 std::vector<check::Fault> supervise(LocalCluster& cluster, Audience& audience,
-                                    std::vector<PlannedFault> plans) {
+                                    std::vector<PlannedFault> plans, MachineUse& machine) {
   std::ranges::stable_sort(plans, {}, &PlannedFault::at);
   std::vector<check::Fault> faults;
   Duration next_line = kProgressPeriod;
@@ -83,6 +84,9 @@ std::vector<check::Fault> supervise(LocalCluster& cluster, Audience& audience,
     if (const load::Progress progress = audience.progress(); progress.time >= next_line) {
       spdlog::info("{}", load::format_progress(progress));
       next_line += kProgressPeriod;
+    }
+    if (const Time now = net::EventLoop::now(); now >= audience.start()) {
+      if (const auto times = machine::times_of_usable_cores()) machine.add(now, *times);
     }
     const bool pending = faults.size() < plans.size() && audience.start() != kNever;
     const Time due = pending ? audience.start() + plans[faults.size()].at : kNever;
@@ -95,19 +99,26 @@ std::vector<check::Fault> supervise(LocalCluster& cluster, Audience& audience,
   return faults;
 }
 
-load::Report describe(const Sizing& sizing, const std::map<std::string, RoleUsage>& usage) {
-  load::Report cluster{{"cores", usable_cores()},
-                       {"slots", std::reduce(sizing.slots.begin(), sizing.slots.end())},
-                       {"edge_capacity", sizing.edge_capacity}};
+load::Report describe(const Sizing& sizing, const std::map<std::string, RoleUsage>& usage,
+                      const MachineUse::Summary& machine) {
+  const auto rounded = [](double value) { return std::round(value * 100) / 100; };
+  load::Report cluster{
+      {"cores", usable_cores()},
+      {"busy_cores",
+       {{"mean", rounded(machine.busy_cores)}, {"max", rounded(machine.peak_busy_cores)}}},
+      {"most_stolen_percent", rounded(100 * machine.peak_stolen_share)},
+      {"slots", std::reduce(sizing.slots.begin(), sizing.slots.end())},
+      {"edge_capacity", sizing.edge_capacity}};
   for (const auto& [role, used] : usage) {
     cluster["roles"][role] = {{"processes", used.processes},
-                              {"cpu_seconds", std::round(used.cpu_seconds * 100) / 100},
+                              {"cpu_seconds", rounded(used.cpu_seconds)},
                               {"peak_memory_bytes", used.peak_memory_bytes}};
   }
   return cluster;
 }
 
-void print_usage(const std::map<std::string, RoleUsage>& usage) {
+void print_usage(const std::map<std::string, RoleUsage>& usage,
+                 const MachineUse::Summary& machine) {
   constexpr std::string_view kRow = "{:<10}{:>10}{:>13}{:>22}\n";
   std::cout << '\n'
             << fmt::format(kRow, "Role", "Processes", "CPU seconds", "Largest process, MiB");
@@ -115,6 +126,10 @@ void print_usage(const std::map<std::string, RoleUsage>& usage) {
     std::cout << fmt::format(kRow, role, used.processes, fmt::format("{:.1f}", used.cpu_seconds),
                              std::lround(used.peak_memory_bytes / kMebibyte));
   }
+  std::cout << fmt::format(
+      "Of {} cores, {:.1f} were busy, and {:.1f} in the busiest 10 s. The host took at most "
+      "{:.1f}% of any 10 s.\n",
+      usable_cores(), machine.busy_cores, machine.peak_busy_cores, 100 * machine.peak_stolen_share);
 }
 
 }  // namespace
@@ -141,13 +156,14 @@ int run_bench(BenchOptions options) {
   cluster.start_all();
 
   Audience audience(cluster.config(), trace, options.demand.viewers, options.load, folder.path());
-  options.report.faults = supervise(cluster, audience, options.demand.faults);
+  MachineUse machine;
+  options.report.faults = supervise(cluster, audience, options.demand.faults, machine);
   std::map<std::string, RoleUsage> usage = cluster.usage_by_role();
   usage["load"] = audience.usage();
   load::Report report = load::make_report(audience.measurement(), options.report);
-  report["cluster"] = describe(sizing, usage);
+  report["cluster"] = describe(sizing, usage, machine.summary());
   const int code = load::print_report(report, options.json, std::cout);
-  if (!options.json) print_usage(usage);
+  if (!options.json) print_usage(usage, machine.summary());
   if (code != 0 || options.keep_logs) {
     folder.keep_logs();
     spdlog::info("the nodes' logs are in {}", (folder.path() / "logs").string());
