@@ -58,6 +58,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("from", save.from);
   io.optional("client", save.client);
   io.optional("pressed_ms", save.pressed_ago);
+  io.optional("awaited", save.awaited);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 

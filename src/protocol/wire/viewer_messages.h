@@ -35,6 +35,7 @@ struct Save {
   std::optional<Frame> from;  // Of the stored place from which the viewing continued.
   std::uint32_t client = 0;
   std::optional<Duration> pressed_ago;
+  bool awaited = false;  // The screen waits for the answer.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
