@@ -1,4 +1,4 @@
-import type { Sighting } from "./api.js";
+import type { Sighting, Status } from "./api.js";
 import { find } from "./dom.js";
 import { minutes } from "./format.js";
 import { Plot, timeStep } from "./plot.js";
@@ -8,6 +8,8 @@ const SPEEDS = [75, 100, 125, 150, 175, 200];
 const SPANS = [5, 10, 20, 60, 300, 3600];
 const STREAMS_WORTH_SHOWING = 10;
 const GOLDEN_ANGLE = 137.5;
+/** A lecture keeps the picture down to this share of the busiest, so that two equals do not alternate. */
+const NEARLY_BUSIEST = 0.8;
 
 /** The picture of one lecture's streams, and its controls. */
 export class Convergence {
@@ -15,6 +17,7 @@ export class Convergence {
   private readonly speedInput = find<HTMLSelectElement>("#speed");
   private readonly spanInput = find<HTMLSelectElement>("#span");
   private readonly placeInput = find<HTMLInputElement>("#place");
+  private readonly followInput = find<HTMLInputElement>("#follow");
   private readonly hues = new Map<string, number>();
   /** The lecture shown. It changes once a new number is entered, not while one is being typed. */
   lecture?: number;
@@ -27,6 +30,9 @@ export class Convergence {
     this.speedInput.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, `${speed}`)));
     this.speedInput.value = "100";
     this.spanInput.append(...SPANS.map((span) => new Option(minutes(span), `${span}`)));
+    this.lectureInput.oninput = this.speedInput.oninput = () => {
+      this.followInput.checked = false;
+    };
     this.lectureInput.onchange = this.speedInput.onchange = () => this.restart();
     this.spanInput.onchange = () => {
       this.framed = true;
@@ -39,16 +45,33 @@ export class Convergence {
     };
   }
 
-  show(lecture: number, speed: number): void {
-    this.lectureInput.value = `${lecture}`;
-    this.speedInput.value = `${speed}`;
-    this.restart();
+  choose(lecture: number, speed: number): void {
+    this.followInput.checked = false;
+    this.show(lecture, speed);
+  }
+
+  /** Unless the operator has chosen a lecture, shows the busiest, which is listed first. */
+  follow(groups: Status["lectures"]): void {
+    const [busiest] = groups;
+    if (!busiest || !this.followInput.checked) return;
+    const shown = groups.find(
+      ({ lecture, speed }) => lecture === this.lecture && `${speed}` === this.speedInput.value,
+    );
+    if (!shown || shown.receiving < NEARLY_BUSIEST * busiest.receiving) {
+      this.show(busiest.lecture, busiest.speed);
+    }
   }
 
   add(sightings: Sighting[], time: number): void {
     this.traces.add(sightings, time);
     if (sightings.length > 0 && this.hasLostSight()) this.findCrowd();
     this.draw();
+  }
+
+  private show(lecture: number, speed: number): void {
+    this.lectureInput.value = `${lecture}`;
+    this.speedInput.value = `${speed}`;
+    this.restart();
   }
 
   private restart(): void {

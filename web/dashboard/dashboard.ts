@@ -56,7 +56,6 @@ async function refresh(token: string): Promise<void> {
   find("main").hidden = false;
   find("main").classList.remove("stale");
   find("#director").textContent = `Director ${status.director}`;
-  const busiest = status.lectures[0];
   const promises = indicators(moments, status);
   const broken = promises.filter(({ verdict }) => verdict === "check");
   showTroubles(
@@ -65,13 +64,10 @@ async function refresh(token: string): Promise<void> {
   );
   showHistory(moments, status.totals);
   showPromises(promises);
-  showLectures(status.lectures, (chosen) => convergence.show(chosen.lecture, chosen.speed));
+  showLectures(status.lectures, (chosen) => convergence.choose(chosen.lecture, chosen.speed));
   showNodes(status.nodes);
 
-  const typing = document.activeElement === find("#lecture");
-  if (convergence.lecture === undefined && busiest && !typing) {
-    convergence.show(busiest.lecture, busiest.speed);
-  }
+  convergence.follow(status.lectures);
   const lecture = convergence.lecture;
   if (lecture === undefined) return;
   const sightings = await get<Sighting[]>(`streams/${lecture}`, token);

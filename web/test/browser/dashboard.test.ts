@@ -87,6 +87,28 @@ test("a click on a lecture outlasts a refresh", async () => {
   assert.equal(await page.locator("#lecture").inputValue(), lecture);
 });
 
+test("the picture follows the busiest lecture, until the operator chooses one", async () => {
+  const page = await browser.newPage();
+  let busiest = 11;
+  await page.route("**/v1/admin/status", async (route) => {
+    const json = (await (await route.fetch()).json()) as Status;
+    const lectures = [{ lecture: busiest, speed: 100, receiving: 50, streams: 5, edges: 1 }];
+    return route.fulfill({ json: { ...json, lectures } });
+  });
+  await signIn(page, "--monitor", "viewer");
+  await page.waitForRequest("**/streams/11");
+  busiest = 12;
+  await page.waitForRequest("**/streams/12");
+  await page.locator("#lectures button", { hasText: "12" }).click();
+  busiest = 13;
+  await page.locator("#lectures button", { hasText: "13" }).waitFor();
+  assert.equal(await page.locator("#lecture").inputValue(), "12");
+  await page.getByLabel("Follow the busiest").check();
+  await page.waitForRequest("**/streams/13");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+});
+
 test("counts start afresh under a new director", async () => {
   const page = await browser.newPage();
   // The first director has counted for longer. The second follows it without a gap.
