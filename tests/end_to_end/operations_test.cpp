@@ -46,6 +46,11 @@ TEST_F(Operations, NewNodesTakeOverFromDrainedOnes) {
       cluster_.inject(role + "-1", SIGKILL);
     }
   });
+  operate({"forget", "edge-1"});
+  EXPECT_THAT(operate({"status"}), ::testing::Not(::testing::HasSubstr("edge-1")));
+  for (const char* name : {"edge-1", "edge-2"}) {
+    EXPECT_NE(convoy({"forget", name, "--config", cluster_.config_file()}).exit_code, 0) << name;
+  }
 }
 
 TEST_F(Operations, AnEdgeThatRestartsWithNoDirectorServes) {

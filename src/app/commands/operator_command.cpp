@@ -87,14 +87,14 @@ std::string drain_path(const std::string& node) {
 }
 
 // Repeats the order until it will outlast the director, who may change meanwhile.
-json give_order(AdminClient& client, const std::string& method, const std::string& name) {
+json give_order(AdminClient& client, const std::string& method, const std::string& path) {
   constexpr auto kReportDelay = 3s;  // A peer that has just become ready may not have said so yet.
   constexpr auto kPatience = 15s;
   const auto start = std::chrono::steady_clock::now();
   const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
   while (waited() < kPatience) {
     try {
-      json node = client.call(method, drain_path(name));
+      json node = client.call(method, path);
       if (node.value("order_kept", true)) return node;
     } catch (const AdminConflict&) {
       if (waited() >= kReportDelay) throw;
@@ -102,9 +102,8 @@ json give_order(AdminClient& client, const std::string& method, const std::strin
     std::this_thread::sleep_for(100ms);
   }
   throw std::runtime_error(
-      fmt::format("the order is given, but has reached neither etcd nor {}, so a change of "
-                  "director would lose it",
-                  name));
+      "the order is given, but has reached neither etcd nor the node, so a change of director "
+      "would lose it");
 }
 
 void wait_until_drained(AdminClient& client, const std::string& name,
@@ -143,7 +142,7 @@ Command::Action define_drain(CLI::App& app) {
   app.add_flag("--no-wait", options->no_wait, "Give the order and return")->excludes(timeout);
   return [make_client = add_client_options(app), options] {
     AdminClient client = make_client();
-    give_order(client, "PUT", options->node);
+    give_order(client, "PUT", drain_path(options->node));
     if (!options->no_wait) {
       wait_until_drained(client, options->node, std::chrono::seconds(options->timeout_s));
     }
@@ -156,7 +155,20 @@ Command::Action define_undrain(CLI::App& app) {
   app.add_option("node", *name, "The node's name")->required();
   return [make_client = add_client_options(app), name] {
     AdminClient client = make_client();
-    fmt::print("{} is {}\n", *name, text(give_order(client, "DELETE", *name).at("state")));
+    fmt::print("{} is {}\n", *name,
+               text(give_order(client, "DELETE", drain_path(*name)).at("state")));
+    return 0;
+  };
+}
+
+Command::Action define_forget(CLI::App& app) {
+  auto name = std::make_shared<std::string>();
+  app.add_option("node", *name, "The node's name")->required();
+  return [make_client = add_client_options(app), name] {
+    AdminClient client = make_client();
+    client.call("GET", drain_path(*name));  // Fails for a mistyped name.
+    give_order(client, "DELETE", "/v1/admin/nodes/" + net::percent_encode(*name));
+    fmt::print("{} is forgotten\n", *name);
     return 0;
   };
 }
@@ -164,6 +176,7 @@ Command::Action define_undrain(CLI::App& app) {
 const Command status("status", "Shows the cluster's nodes and busiest lectures", define_status);
 const Command drain("drain", "Moves all load off an edge or a stream server", define_drain);
 const Command undrain("undrain", "Lets a drained node take load again", define_undrain);
+const Command forget("forget", "Takes a retired node off the list of nodes", define_forget);
 
 }  // namespace
 }  // namespace convoy

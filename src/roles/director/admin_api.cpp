@@ -145,6 +145,11 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
   return respond(200, node);
 }
 
+AdminResponse serve_forgetting(const Director& director, Leader& leader, const NodeName& name) {
+  if (!leader.roster().forget(name)) return fail(409, "that node is running: stop it first");
+  return respond(200, {{"order_kept", director.has_forgotten(name)}});
+}
+
 // An edge that is down may only be cut off from here, and serve on.
 json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
   json edges{{"unaware", json::array()}, {"others", json::array()}};
@@ -208,6 +213,9 @@ AdminResponse handle_admin(Director& director, Time now, std::string_view method
   if (leader == nullptr) return refer_to_leader(director.member());
   if (!consume(path, "/v1/admin/")) return fail(404, "no such path");
   if (consume(path, "drains/")) return serve_drain(director, *leader, now, method, NodeName(path));
+  if (method == "DELETE" && consume(path, "nodes/")) {
+    return serve_forgetting(director, *leader, NodeName(path));
+  }
   if (method == "PUT" && consume(path, "editions/")) {
     return serve_edition(*leader, now, std::string(path));
   }

@@ -28,6 +28,8 @@ class Director : public Actor, public LinkHandler {
   // Whether the next director would learn the node's latest order: from etcd, or while that is
   // away, from the node.
   bool keeps_order(const Roster::Entry& node) const;
+  // Whether the next director would not learn of that node from etcd.
+  bool has_forgotten(const NodeName& name) const { return record_.lacks(name); }
 
   Time poll(Time now) override;
   void on_open(Time now, LinkId link) override;

@@ -15,6 +15,10 @@ control::Map parse(const std::string& stored) {
   return message;
 }
 
+std::map<NodeName, NodeInfo> nodes_of(const control::Map& record) {
+  return control::decode(record).value_or(ClusterMap{}).nodes;
+}
+
 const control::Note& note_on(const control::Map& record, const NodeName& name) {
   const auto found = std::ranges::find(record.notes(), name, &control::Note::node);
   return found != record.notes().end() ? *found : control::Note::default_instance();
@@ -44,11 +48,14 @@ bool MemberRecord::holds_order(const Roster::Entry& node) const {
   return stored_ && note_on(parse(*stored_), node.info.name).order_version() == node.order_version;
 }
 
+bool MemberRecord::lacks(const NodeName& name) const {
+  return stored_ && !nodes_of(parse(*stored_)).contains(name);
+}
+
 void MemberRecord::poll(Time now, Roster& roster) {
   if (stored_ && !merged_) {
     const control::Map record = parse(*stored_);
-    const ClusterMap recorded = control::decode(record).value_or(ClusterMap{});
-    for (const auto& [name, node] : recorded.nodes) {
+    for (const auto& [name, node] : nodes_of(record)) {
       const control::Note& note = note_on(record, name);
       roster.recall(now, node, note.order_version(), note.leaving());
     }

@@ -21,6 +21,7 @@ class MemberRecord {
   void reset();
   void poll(Time now, Roster& roster);
   bool holds_order(const Roster::Entry& node) const;
+  bool lacks(const NodeName& name) const;
 
  private:
   Etcd& etcd_;

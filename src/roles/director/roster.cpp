@@ -318,6 +318,12 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
   return std::nullopt;
 }
 
+bool Roster::forget(const NodeName& name) {
+  if (entries_.contains(name) && entries_.at(name).alive) return false;
+  if (entries_.erase(name) != 0) spdlog::info("an operator retires {}", name);
+  return true;
+}
+
 void Roster::strand(Time now, const std::set<NodeName>& edges) {
   for (auto& [name, entry] : entries_) {
     if (entry.stranded == edges.contains(name)) continue;

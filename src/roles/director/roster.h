@@ -86,6 +86,8 @@ class Roster {
   // Returns why not, or nothing if the order stands. `clock` is the cluster's.
   std::optional<std::string> order_drain(Time now, const NodeName& name, bool drain,
                                          Duration clock = {});
+  // False if the node is alive. One that starts again joins as a new one.
+  bool forget(const NodeName& name);
   // These edges drain, and no others for that reason.
   void strand(Time now, const std::set<NodeName>& edges);
 

@@ -87,6 +87,24 @@ TEST_F(Membership, TheStandbyTakesOverFromAKilledDirector) {
   expect_standing_placement();
 }
 
+TEST_F(Membership, AForgottenNodeStaysAwayUnderTheNextDirectorUntilItStartsAgain) {
+  plane.admin("PUT", "drains/s7");
+  EXPECT_EQ(plane.admin("DELETE", "nodes/s7").status, 409);
+  plane.kill("s7");
+  plane.world.run_for(5s);
+  const auto is_kept = [&] {
+    return nlohmann::json::parse(plane.admin("DELETE", "nodes/s7").body).at("order_kept") == true;
+  };
+  EXPECT_FALSE(is_kept());
+  ASSERT_LT(plane.run_until(is_kept), 3s);
+  plane.kill(leader);
+  expect_standing_placement();
+  EXPECT_EQ(plane.admin("GET", "drains/s7").status, 404);
+  plane.start("s7");
+  plane.settle();
+  EXPECT_TRUE(shows("s7"));
+}
+
 TEST_F(Membership, AFrozenDirectorStepsDownWhenItWakes) {
   plane.world.host(leader).freeze();
   plane.world.run_for(12s);
