@@ -139,3 +139,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.node }} has failed or damaged data. Check it."
+      - alert: ConvoyBackupOld
+        expr: time() - max(convoy_last_backup_timestamp_seconds) > 26 * 3600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The positions have had no backup for over a day. Check convoy-backup.timer and its service.

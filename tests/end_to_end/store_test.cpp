@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "adapters/backups/backup_file.h"
+#include "adapters/backups/rotation.h"
 #include "end_to_end/harness.h"
 #include "protocol/positions/entry.h"
 
@@ -155,6 +156,33 @@ TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
 
   operate({"positions", "restore", backup});
   EXPECT_EQ(resume(positions_), positions_);
+}
+
+TEST_F(StoreCommands, ABackupIntoAFolderRotatesOnlyItsOwnStoresAndIsReported) {
+  namespace fs = std::filesystem;
+  const fs::path backups = folder_.path() / "backups";
+  const auto files = [&] { return std::set<fs::path>(fs::directory_iterator(backups), {}); };
+  fs::create_directory(backups);
+  EXPECT_EQ(stat("director-1", "last_backup_timestamp_seconds"), 0);
+  const std::uint64_t began = std::time(nullptr);
+  operate({"positions", "backup", backups});
+  EXPECT_GE(stat("director-1", "last_backup_timestamp_seconds"), began);
+
+  const std::string first = *files().begin();
+  const std::string stem = first.substr(0, first.rfind('-'));
+  const fs::path older = stem + "-20200101T000000Z.backup";
+  const fs::path old = stem + "-20200102T000000Z.backup";
+  const fs::path marked = older.string() + ".keep";
+  const fs::path foreign = store::dated_backup(backups, 1, {});
+  for (const fs::path& copy : {older, marked, foreign}) fs::copy(first, copy);
+  fs::rename(first, old);
+  operate({"positions", "backup", backups, "--keep", "2"});
+  EXPECT_THAT(files(), ::testing::ElementsAre(foreign, marked, old, ::testing::_));
+
+  const fs::path newest = *files().rbegin();
+  fs::resize_file(newest, fs::file_size(newest) / 2);
+  EXPECT_THROW(store::rotate_backups(newest, 1), std::runtime_error);
+  EXPECT_TRUE(fs::exists(old));
 }
 
 TEST_F(StoreCommands, ABackupThatNamesNoPlatformIsNotGivenToThePresentOneUnasked) {

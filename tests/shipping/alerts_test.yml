@@ -91,3 +91,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="ConvoyViewersGetNothing"}', value: 1}
           - {labels: '{alertname="ConvoyProxyFails"}', value: 1}
+
+  - name: A backup is missed after a day, whichever director knew of the last
+    interval: 1m
+    input_series:
+      - {series: 'convoy_last_backup_timestamp_seconds{node="a"}', values: 0x1800}
+      - {series: 'convoy_last_backup_timestamp_seconds{node="b"}', values: 7200x1800}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ConvoyBackupOld"})
+        eval_time: 27h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="ConvoyBackupOld", alertstate="firing"})
+        eval_time: 29h
+        exp_samples: [{labels: '{}', value: 1}]

@@ -5,8 +5,10 @@
 
 #include "adapters/auth/sign_in.h"
 #include "adapters/backups/backup_file.h"
+#include "adapters/backups/rotation.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
+#include "app/commands/admin_client.h"
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/store_console.h"
@@ -129,7 +131,7 @@ Ledger ledger_for_backup(const std::filesystem::path& path) try {
           [why = std::string(error.what())](const std::string&) { throw std::runtime_error(why); }};
 }
 
-std::string back_up(Console& console, const std::string& path, const LedgerOptions& options) {
+std::string write_backup(Console& console, const std::string& path, const LedgerOptions& options) {
   Ledger ledger = ledger_for_backup(options.path);
   BackupFileWriter file(path);
   const Backup job(console.session(), ledger, [&](const std::string& entries) {
@@ -141,6 +143,35 @@ std::string back_up(Console& console, const std::string& path, const LedgerOptio
   if (path != kStandardStream) return message;
   std::cerr << message << '\n';
   return {};
+}
+
+std::uint64_t store_identity(const Config& config) {
+  Console console(config);
+  console.session().await_layout([&](Time /*now*/) { console.session().end(true, ""); });
+  console.run();
+  return console.session().layout().store;
+}
+
+void tell_director_of_backup(const Config& config) try {
+  AdminClient(config).call("PUT", "/v1/admin/backup");
+} catch (const std::exception& error) {
+  std::cerr << "the backup is whole, but alerts will not know of it: " << error.what() << '\n';
+}
+
+std::string back_up(const Config& config, const std::string& target,
+                    std::optional<std::size_t> keep, const LedgerOptions& options) {
+  const bool rotates = target != kStandardStream && std::filesystem::is_directory(target);
+  if (keep && !rotates)
+    throw std::runtime_error("--keep needs a folder, which " + target + " is not");
+  const std::string path =
+      rotates
+          ? dated_backup(target, store_identity(config), std::chrono::system_clock::now()).string()
+          : target;
+  Console console(config);
+  std::string message = write_backup(console, path, options);
+  if (keep) rotate_backups(path, *keep);
+  tell_director_of_backup(config);
+  return message;
 }
 
 // An earlier release's backup may not say whose students it holds.
@@ -190,6 +221,7 @@ Command::Action define(CLI::App& app) {
     PositionKey key;
     std::string issuer;
     std::string file;
+    std::optional<std::size_t> keep;
     LedgerOptions ledger;
   };
   auto options = std::make_shared<Options>();
@@ -216,7 +248,11 @@ Command::Action define(CLI::App& app) {
         "The student's course platform, if it is an earlier one. `none` for one with no issuer");
   }
   auto* backup = app.add_subcommand("backup", "Write every position to a new file");
-  backup->add_option("file", options->file, "Or - for standard output")->required();
+  backup->add_option("file", options->file, "Or a folder, or - for standard output")->required();
+  backup
+      ->add_option("--keep", options->keep,
+                   "Then delete all but so many of this store's backups in the folder")
+      ->check(CLI::Range(1, 100'000));
   auto* put_back =
       app.add_subcommand("restore", "Write a backup's positions, beside those that are there");
   put_back->add_option("file", options->file, "Or - for standard input")->required();
@@ -243,7 +279,7 @@ Command::Action define(CLI::App& app) {
         *get        ? show_position(console, {student.stored_id, options->key.lecture})
         : *show     ? export_student(console, student)
         : *erase    ? erase_student(console, student, options->ledger)
-        : *backup   ? back_up(console, options->file, options->ledger)
+        : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
                     : reshape(console);
     if (!message.empty()) std::cout << message << '\n';

@@ -1,5 +1,6 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/etcd/etcd_gateway.h"
+#include "app/node/last_backup.h"
 #include "app/node/node_identity.h"
 #include "app/node/service.h"
 #include "app/site/dashboard.h"
@@ -23,6 +24,7 @@ class DirectorService final : public Service {
         director_(context.loop, etcd_, context.membership(NodeRole::kDirector)) {
     context.loop.listen_nodes(context.addresses.listen, director_);
     context.loop.add(director_);
+    context.loop.add(last_backup_);
   }
 
   std::optional<std::string> obstacle() override {
@@ -45,6 +47,8 @@ class DirectorService final : public Service {
     out.gauge("map_version", map.version, "The version of the map");
     out.gauge("map_nodes", map.nodes.size(), "Nodes in the map");
     out.gauge("placed_groups", map.placements.size(), "Busy merge groups that the map places");
+    out.gauge("last_backup_timestamp_seconds", last_backup_.unix_seconds(),
+              "When the positions were last backed up, or 0");
   }
 
   std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {
@@ -54,6 +58,10 @@ class DirectorService final : public Service {
   std::optional<net::HttpResponse> serve_operator(const net::HttpRequest& request) override {
     if (auto response = dashboard_.serve_operator(request)) return response;
     if (!request.path.starts_with("/v1/admin/")) return std::nullopt;
+    if (request.method == "PUT" && request.path == "/v1/admin/backup") {
+      last_backup_.note(std::time(nullptr));
+      return net::HttpResponse{200, "application/json", "{}"};
+    }
     AdminResponse answer =
         handle_admin(director_, net::EventLoop::now(), request.method, request.path);
     return net::HttpResponse{answer.status, answer.content_type, std::move(answer.body)};
@@ -62,6 +70,7 @@ class DirectorService final : public Service {
  private:
   EtcdGateway etcd_;
   Director director_;
+  LastBackup last_backup_{etcd_};
   Dashboard dashboard_;
   bool leaving_ = false;
 };

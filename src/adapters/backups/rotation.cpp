@@ -1,0 +1,38 @@
+#include "adapters/backups/rotation.h"
+
+#include <fmt/chrono.h>
+
+#include <set>
+
+#include "adapters/backups/backup_file.h"
+
+namespace convoy::store {
+
+namespace fs = std::filesystem;
+
+fs::path dated_backup(const fs::path& folder, std::uint64_t store,
+                      std::chrono::system_clock::time_point time) {
+  return folder / fmt::format("positions-{:016x}-{:%Y%m%dT%H%M%SZ}.backup", store,
+                              fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+void rotate_backups(const fs::path& newest, std::size_t keep) {
+  const BackupFileReader checked(newest);
+  const auto undated = [](const fs::path& file) {
+    std::string name = file.filename();
+    const std::size_t date = name.rfind('-') + 1;
+    std::replace_if(
+        name.begin() + static_cast<std::ptrdiff_t>(date), name.end(),
+        [](char c) { return c >= '0' && c <= '9'; }, '0');
+    return name;
+  };
+  std::set<fs::path> others;
+  for (const fs::path& file : fs::directory_iterator(newest.parent_path())) {
+    if (file.filename() != newest.filename() && undated(file) == undated(newest))
+      others.insert(file);
+  }
+  while (!others.empty() && others.size() >= keep)
+    fs::remove(others.extract(others.begin()).value());
+}
+
+}  // namespace convoy::store
