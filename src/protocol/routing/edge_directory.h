@@ -39,6 +39,9 @@ class EdgeDirectory {
   // The subset of stream servers that this edge uses.
   virtual std::vector<StreamServerEntry> stream_servers() const = 0;
   virtual bool draining() const = 0;
+  // It drains, and takes no newcomers. One that is told to stop while no other edge has room still
+  // does.
+  virtual bool turns_newcomers_away() const { return draining(); }
   // It drains because it cannot save, while other edges can and have room.
   virtual bool stranded() const = 0;
   // While its last save was failing it reached no quorum, and another edge did. So the store is

@@ -76,6 +76,28 @@ void Member::drain_self() {
   ++revision_;
 }
 
+bool Member::has_refuge() const {
+  return std::ranges::any_of(router_.edges(), [this](const NodeInfo& edge) {
+    return edge.name != config_.self.name && !edge.draining && !edge.spent;
+  });
+}
+
+bool Member::turns_newcomers_away() const {
+  return stranded_ || turned_away_ || drain_ordered() || (leaving_ && has_refuge());
+}
+
+double Member::drain_share() const {
+  if (has_refuge()) return 1;
+  double turn = 1;
+  double turns = 1;
+  for (const auto& [name, node] : router_.map().nodes) {
+    if (node.role != NodeRole::kEdge || !node.drain_passes || name == config_.self.name) continue;
+    ++turns;
+    if (name < config_.self.name) ++turn;
+  }
+  return turn / turns;
+}
+
 std::string Member::map_json(Time now) const {
   if (!router_.edges().empty()) return map_to_json(router_.map(), cluster_clock(now));
   return map_to_json({.nodes = {{config_.self.name, config_.self}}}, cluster_clock(now));

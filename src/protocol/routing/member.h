@@ -60,6 +60,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   const NodeName& director() const { return director_; }
   // Asks for this node to be emptied, until the process ends. The caller watches its own load.
   void drain_self();
+  // The share of a drain's time after which this node should stop, empty or not. Edges that have
+  // nowhere to drain to stop in turn, so that the first can be back to take the others' viewers.
+  double drain_share() const;
   const Router& router() const { return router_; }
   const Editions& editions() const { return editions_.known(); }
   std::string map_json(Time now) const;
@@ -73,6 +76,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool draining() const override {
     return leaving_ || stranded_ || turned_away_ || drain_ordered();
   }
+  bool turns_newcomers_away() const override;
   bool stranded() const override { return stranded_; }
   bool others_can_save(Time now) const override;
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
@@ -108,6 +112,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     Time redial{};
   };
 
+  bool has_refuge() const;
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
   Time recall_map(Time now);
   void remember(Time now);

@@ -171,7 +171,12 @@ const Router::Resolved& Router::resolve(GroupKey group) const {
   if (resolved.generation == generation_) return resolved;
 
   resolved.generation = generation_;
-  if (std::exchange(resolved.heirs_generation, generation_) != generation_) resolved.heirs.clear();
+  if (std::exchange(resolved.heirs_generation, generation_) != generation_) {
+    resolved.heirs.clear();
+    resolved.fallbacks.clear();
+    for (const auto edge : ranking(group.lecture, std::min(edges_.size() / 3 + 1, kMostChoices)))
+      resolved.fallbacks.push_back(edges_[edge].address);
+  }
   resolved.frames = 0;
   resolved.bands.clear();
   resolved.herd.reset();
@@ -191,6 +196,7 @@ const Router::Resolved& Router::resolve(GroupKey group) const {
       fingerprint = mix(fingerprint, hash_name(edges_[edge].address));
     }
   }
+  for (const Address& edge : resolved.fallbacks) fingerprint = mix(fingerprint, hash_name(edge));
   if (std::exchange(resolved.fingerprint, fingerprint) != fingerprint) {
     resolved.revision = ++last_revision_;
   }
@@ -228,6 +234,7 @@ wire::Route Router::whole_route(const Resolved& resolved, Duration clock, GroupK
   wire::Route route{.speed = group.speed, .frames = frames};
   if (resolved.frames != frames || bands.size() == 1) {
     route.bands.push_back({.edges = choices(bands.front(), hash, present)});
+    add_fallbacks(route, resolved.fallbacks);
     return route;
   }
   const auto at = [&](Frame phase) { return position_of(phase, clock, group.speed, frames); };
@@ -238,6 +245,7 @@ wire::Route Router::whole_route(const Resolved& resolved, Duration clock, GroupK
   if (present && resolved.herd) {
     keep_far_jumps(route, at(*resolved.herd), edges_[*present].address);
   }
+  add_fallbacks(route, resolved.fallbacks);
   return route;
 }
 
@@ -251,7 +259,9 @@ std::optional<wire::Route> Router::route_for_page(const StudentId& student, Dura
   if (start < kNearby && edges_.size() > 1 + kSuccessors && !map_.placements.contains(group)) {
     const LiveBand band =
         herd_band(group.lecture, 0, ranking(group.lecture, edges_.size() * 2 / 3));
-    return wire::Route{group.speed, frames, {{.edges = choices(band, hash, {})}}};
+    wire::Route route{group.speed, frames, {{.edges = choices(band, hash, {})}}};
+    add_fallbacks(route, resolve(group).fallbacks);
+    return route;
   }
   return whole_route(resolve(group), clock, group, frames, hash, {});
 }

@@ -71,6 +71,8 @@ class Router {
     Heirs heirs;
     std::uint64_t heirs_generation = 0;
     std::vector<LiveBand> bands;
+    // More than a third of the edges, so that no third can fail them all.
+    std::vector<Address> fallbacks;
     std::optional<Frame> herd;
     Frame frames = 0;  // 0 for a hashed group.
     std::uint64_t fingerprint = 0;

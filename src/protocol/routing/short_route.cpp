@@ -42,6 +42,7 @@ std::vector<std::size_t> ranks(const wire::Route& route, const std::vector<std::
 wire::Route shorten(const wire::Route& whole, const std::vector<std::size_t>& homes,
                     const Address& elsewhere) {
   const std::vector<std::size_t> rank = ranks(whole, homes);
+  const std::vector<Address> choices = whole.named_edges(kMostChoices);
   const auto with_nearest = [&](std::size_t count) {
     wire::Route route{.speed = whole.speed, .frames = whole.frames};
     for (std::size_t index = 0; index < rank.size(); ++index) {
@@ -56,6 +57,7 @@ wire::Route shorten(const wire::Route& whole, const std::vector<std::size_t>& ho
         route.bands.push_back({band.start, {edge}});
       }
     }
+    add_fallbacks(route, choices);
     return route;
   };
   const auto more = std::views::iota(std::size_t{1}, rank.size() + 1);
@@ -65,6 +67,18 @@ wire::Route shorten(const wire::Route& whole, const std::vector<std::size_t>& ho
 }
 
 }  // namespace
+
+void add_fallbacks(wire::Route& route, const std::vector<Address>& candidates) {
+  std::vector<Address> named = route.named_edges(candidates.size());
+  std::size_t bytes = 0;
+  for (const Address& edge : candidates) {
+    if (std::ranges::count(named, edge) != 0) continue;
+    bytes += edge.size();
+    if (named.size() == candidates.size() || bytes > kMaxRouteBytes / 4) return;
+    named.push_back(edge);
+    route.fallbacks.push_back(edge);
+  }
+}
 
 wire::Route shorten_for_edge(wire::Route whole, const Address& edge) {
   if (fits(whole)) return whole;

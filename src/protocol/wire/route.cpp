@@ -15,4 +15,14 @@ const std::vector<Address>& Route::edges_for(Frame frame, Duration age) const {
   return after == bands.begin() ? bands.back().edges : std::prev(after)->edges;
 }
 
+std::vector<Address> Route::named_edges(std::size_t most) const {
+  std::vector<Address> named;
+  const auto add = [&](const Address& edge) {
+    if (named.size() < most && std::ranges::count(named, edge) == 0) named.push_back(edge);
+  };
+  for (const Band& band : bands) std::ranges::for_each(band.edges, add);
+  std::ranges::for_each(fallbacks, add);
+  return named;
+}
+
 }  // namespace convoy::wire

@@ -244,10 +244,13 @@ struct Route {
   };
   SpeedPercent speed = kNormalSpeed;
   Frame frames = 0;
-  std::vector<Band> bands;  // At least one, sorted by start.
+  std::vector<Band> bands;         // At least one, sorted by start.
+  std::vector<Address> fallbacks;  // For when all of a band's edges fail together.
 
   // The edges to ask, in order, for `frame`, when the route was received `age` ago.
   const std::vector<Address>& edges_for(Frame frame, Duration age) const;
+  // The first `most` edges that it names, each once: the bands', and then the fallbacks.
+  std::vector<Address> named_edges(std::size_t most) const;
 };
 
 // From `frame` on, the viewer's frames are on this channel too. With none, the last channel's part

@@ -62,6 +62,22 @@ NodeName better(const Router& router, const NodeName& here, double position) {
   return edge != nullptr ? edge->name : "stay";
 }
 
+TEST(Router, ARouteNamesMoreThanAThirdOfTheEdgesOrAsManyAsAVictimCanTry) {
+  for (const int edges : {3, 11, 12, 20, 33, 200}) {
+    ClusterMap busy = cluster(edges);
+    busy.placements[kGroup].frames = kFrames;
+    for (Frame band = 0; band < 90; ++band)
+      busy.placements[kGroup].bands.push_back({band * 1000, {band == 0 ? "e0" : "e1"}});
+    for (const ClusterMap& map : {cluster(edges), banded(edges), busy}) {
+      const Router router(map);
+      const std::size_t least = std::min(edges / 3 + 1, 12);
+      EXPECT_EQ(route_of(router, "e0").named_edges(least).size(), least) << edges;
+      const auto page = router.route_for_page("student", kClock, kGroup, kFrames, 0);
+      EXPECT_EQ(page.value_or(wire::Route{}).named_edges(least).size(), least) << edges;
+    }
+  }
+}
+
 TEST(Router, HasNoRouteWithoutEdges) {
   const Router router(cluster(0, 3));
   EXPECT_FALSE(router.route_for_page("student", kClock, kGroup, kFrames, 0));
