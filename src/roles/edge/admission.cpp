@@ -27,8 +27,8 @@ bool grows(const Viewer& viewer) {
 // have plays on.
 bool jumps(const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
-  return request.can_wait() && request.play.patience == 0s && request.play.feed &&
-         request.play.lead_in && (!request.play.switching || grows(viewer));
+  return request.intent == Intent::kJump && request.play.lead_in &&
+         (!request.play.switching || grows(viewer));
 }
 
 // A lead-in goes out at once, ahead of other viewers' frames.
@@ -98,7 +98,8 @@ Shortage Admission::book(Viewer& viewer) {
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     // A victim has nowhere better to be, whereas one who moves is playing.
-    const bool can_wait = !owed || request.play.reason == wire::PlayReason::kHandover;
+    const bool can_wait =
+        !owed || request.intent == Intent::kHandover || request.intent == Intent::kPausedHandover;
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
   }
 
@@ -111,7 +112,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (load.share() > (owed ? 1 : directory_.newcomer_level())) return tightest;
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
-  if (owed && request.play.reason == wire::PlayReason::kRecover) ++victims_;
+  if (owed && request.intent == Intent::kRecovery) ++victims_;
   return Shortage::kNone;
 }
 

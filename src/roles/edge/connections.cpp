@@ -198,11 +198,12 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
 
 void Connections::serve(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
-  if (play.feed && play.reason != PlayReason::kRecover) return plays_.place(now, viewer);
+  const bool recovers = viewer.request->intent == Intent::kRecovery;
+  if (play.feed && !recovers) return plays_.place(now, viewer);
   const bool past_end = *play.frame >= viewer.request->lecture.frames;
   admit(now, viewer, {});
-  if (play.feed && past_end) sender_.tell(now, viewer, wire::Ended{});
-  if (play.feed && !past_end) recovery_.meet_again(now, viewer, play);
+  if (recovers && past_end) sender_.tell(now, viewer, wire::Ended{});
+  if (recovers && !past_end) recovery_.meet_again(now, viewer, play);
   if (play.save) handle(now, viewer, *play.save);
 }
 

@@ -62,11 +62,8 @@ Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> co
   if (!pass) return Demand::kNew;
   Viewer::Request& request = *viewer.request;
   request.covered = play.frame && pass->covers(clock, *play.frame);
-  const bool moves_paused = play.reason == PlayReason::kHandover && !play.feed;
-  if (moves_paused || only_swaps(viewer)) return Demand::kOwed;
-  const bool goes_on = play.reason != PlayReason::kSeek || play.after_failure || play.patience > 0s;
-  // A booking is an action, which can still be refused.
-  return goes_on && request.covered && !request.books() ? Demand::kOwed : Demand::kNew;
+  if (request.intent == Intent::kPausedHandover || only_swaps(viewer)) return Demand::kOwed;
+  return request.covered && !is_action(request.intent) ? Demand::kOwed : Demand::kNew;
 }
 
 std::string Entitlements::on_admitted(Time now, Viewer& viewer,

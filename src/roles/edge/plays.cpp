@@ -50,19 +50,16 @@ std::uint64_t millislots_of(const Viewer::Request& request) {
 void Plays::place(Time now, Viewer& viewer) {
   table_.sources().stop_keeping(viewer.link);
   follow_present_stream(viewer);
-  const wire::Play play = viewer.request->play;
-  if (*play.frame >= viewer.request->lecture.frames) {
+  const Viewer::Request& request = *viewer.request;
+  if (*request.play.frame >= request.lecture.frames) {
     answers_.admit(now, viewer, {});
     return sender_.tell(now, viewer, wire::Ended{});
   }
-  if (play.reason == wire::PlayReason::kHandover || play.patience == 0s) {
-    return apply(now, viewer);
-  }
-  if (!play.book || viewer.request->demand == Demand::kOwed || can_promise(now, viewer)) {
-    return admit_patient(now, viewer);
-  }
-  // Only a stream server knows whether it has a slot. The stream closes once it has said so.
-  apply(now, viewer);
+  // For any other booking only a stream server knows whether it has a slot. That stream closes once
+  // the server has said so.
+  const bool promised = request.intent == Intent::kBooking &&
+                        (request.demand == Demand::kOwed || can_promise(now, viewer));
+  promised || request.intent == Intent::kRefill ? admit_patient(now, viewer) : apply(now, viewer);
 }
 
 bool Plays::can_promise(Time now, const Viewer& viewer) {
@@ -101,7 +98,8 @@ void Plays::keep_way_back(Time now, Viewer& viewer) {
 SharedStream* Plays::way_back(Time now, const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // The frames that were missed come at once, which only a report keeps within the rate.
-  if (now >= viewer.patience.may_return_until_ || request.books() || !request.play.reports) {
+  if (now >= viewer.patience.may_return_until_ || request.intent == Intent::kBooking ||
+      !request.play.reports) {
     return nullptr;
   }
   SharedStream* left = table_.find(viewer.patience.left_);
@@ -146,7 +144,7 @@ StreamId& Plays::meeting_for(const Viewer& viewer) {
   const wire::Play& play = request.play;
   Meeting own{request.group(), *play.frame, request.demand};
   if (play.switching) own.switches_from = viewer.seat.stream() ? viewer.seat.stream()->id() : 0;
-  if (play.reason != wire::PlayReason::kHandover) return meetings_[own];
+  if (request.intent != Intent::kHandover) return meetings_[own];
   const auto at = [&](Duration offset) {
     own.handover = {play.stream, handover_time(request) + offset};
     return own;
@@ -159,7 +157,7 @@ StreamId& Plays::meeting_for(const Viewer& viewer) {
 void Plays::apply(Time now, Viewer& viewer) {
   Viewer::Request& request = *viewer.request;
   const Frame frame = *request.play.frame;
-  const bool handover = request.play.reason == wire::PlayReason::kHandover;
+  const bool handover = request.intent == Intent::kHandover;
   StreamId& shared = meeting_for(viewer);
   SharedStream* stream = table_.find(shared);
   const bool can_share = stream != nullptr && stream->next() == frame &&
@@ -175,7 +173,7 @@ void Plays::apply(Time now, Viewer& viewer) {
 
 SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popular) {
   const Viewer::Request& request = *viewer.request;
-  const bool handover = request.play.reason == wire::PlayReason::kHandover;
+  const bool handover = request.intent == Intent::kHandover;
   const Time deadline = std::max(request.deadline(), now + wire::kShortestAnswer);
   Time start;
   Time queue_until;
@@ -189,14 +187,16 @@ SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popul
   SharedStream& stream =
       table_.create(now, request.group(), request.lecture, *request.play.frame, start);
   if (handover) StreamTable::start_steady(stream, start + edge_rules::kSettlingTime);
-  table_.open_source(now, stream, !handover, request.demand, deadline, queue_until,
-                     request.can_wait());
+  // One who needs no lead-in is going on from frames that they hold.
+  const bool can_wait = request.intent == Intent::kBooking ||
+                        (request.intent == Intent::kJump && request.play.lead_in);
+  table_.open_source(now, stream, !handover, request.demand, deadline, queue_until, can_wait);
   return stream;
 }
 
 void Plays::admit_onto(Time now, Viewer& viewer, SharedStream& stream) {
   table_.review(stream);
-  if (viewer.request->books()) return admit_patient(now, viewer);
+  if (viewer.request->intent == Intent::kBooking) return admit_patient(now, viewer);
   if (!answers_.confirm(now, viewer)) return;
   const Frame frame = *viewer.request->play.frame;
   viewer.request->stream = &stream;
@@ -357,7 +357,8 @@ void Plays::on_denied(Time now, SharedStream& stream, const Denial& denial) {
   for (Viewer* viewer : stream.take_applicants()) {
     // A full server says so at once. A slow or damaged disk is no reason to keep a buffer waiting.
     const Viewer::Request& request = *viewer->request;
-    if (request.books() && request.covered && (unreadable || now >= request.deadline())) {
+    if (request.intent == Intent::kBooking && request.covered &&
+        (unreadable || now >= request.deadline())) {
       admit_patient(now, *viewer);
     } else if (!join_passing_stream(now, *viewer)) {
       answers_.refuse(now, *viewer, denial);
@@ -375,8 +376,8 @@ bool Plays::join_passing_stream(Time now, Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Frame frame = *request.play.frame;
   // A running stream has no lead-in to give.
-  if (request.play.reason == wire::PlayReason::kHandover ||
-      frame % request.lecture.key_interval != 0 || frame >= request.lecture.frames) {
+  if (request.intent == Intent::kHandover || frame % request.lecture.key_interval != 0 ||
+      frame >= request.lecture.frames) {
     return false;
   }
   SharedStream* passing =

@@ -109,10 +109,7 @@ void Shedding::shed(Time now) {
 
 Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   const Viewer::Request& request = *asking.request;
-  if (request.play.reason != wire::PlayReason::kRecover || request.demand != Demand::kOwed ||
-      !request.play.feed) {
-    return Fate::kOpen;
-  }
+  if (request.intent != Intent::kRecovery || request.demand != Demand::kOwed) return Fate::kOpen;
   const bool letting_go = now < letting_go_until_;
   if (asking.place.since() < oldest_let_go_) return letting_go ? Fate::kStays : Fate::kOpen;
   // One who asks before the time that they were given has not heard it.

@@ -9,6 +9,7 @@
 #include "protocol/routing/reserve.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/edge_stats.h"
+#include "roles/edge/intent.h"
 #include "roles/edge/passes.h"
 #include "roles/edge/path_reports.h"
 #include "roles/edge/position_writer.h"
@@ -65,6 +66,7 @@ struct Viewer {
   struct Request {
     wire::Play play;
     Time arrived;
+    Intent intent = intent_of(play);
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
     std::optional<Frame> saved;      // What that read found.
     Demand demand = Demand::kNew;
@@ -72,22 +74,11 @@ struct Viewer {
     bool covered = false;   // By a good pass: the viewer has been served up to its frame.
     bool promised = false;  // A booking for which there will be a slot.
 
-    // It brings a place along from another edge, though it may want no frames yet.
-    bool moves_in() const {
-      return play.reason == wire::PlayReason::kHandover && demand == Demand::kOwed;
+    // One who wants no frames gets a place only by bringing it along.
+    bool needs_place() const {
+      return intent == Intent::kPausedHandover ? demand == Demand::kOwed
+                                               : intent != Intent::kSaving;
     }
-    bool books() const {
-      const bool acts =
-          play.reason == wire::PlayReason::kStart || play.reason == wire::PlayReason::kSeek;
-      return acts && play.book && play.patience > 0s;
-    }
-    // The viewer's own action, which can be refused while what they have plays on.
-    bool can_wait() const {
-      if (play.reason == wire::PlayReason::kStart || books()) return true;
-      return play.reason == wire::PlayReason::kSeek && !play.after_failure && play.patience == 0s &&
-             play.lead_in;
-    }
-    bool needs_place() const { return play.feed || moves_in(); }
     GroupKey group() const { return {play.lecture, play.speed, play.rendition, play.recording}; }
     Time deadline() const {
       return arrived + std::clamp(play.within, wire::kShortestAnswer, wire::kLongestAnswer);
