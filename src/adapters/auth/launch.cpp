@@ -66,7 +66,8 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
                   lti(claims, "custom", "lecture"),
                   lti(claims, "custom", "t"),
                   lti(claims, "target_link_uri"),
-                  teaches(claims)};
+                  teaches(claims),
+                  lti(claims, "context", "title")};
   });
 }
 

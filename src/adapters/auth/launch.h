@@ -17,6 +17,7 @@ struct Launch {
   std::string moment;
   std::string target;    // The link's address.
   bool teaches = false;  // In this course.
+  std::string course_title;
 };
 
 struct ExpectedLaunch {

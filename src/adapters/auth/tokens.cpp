@@ -105,7 +105,8 @@ Grant read_grant(const json& claims) {
   for (const json& course : courses) {
     require(is_valid_name(grant.courses.emplace_back(name_in(course))), fault::kNoPermission);
   }
-  grant.preview = claims.contains("preview") && claims["preview"] == true;
+  grant.teacher = claims.contains("teacher") && claims["teacher"] == true;
+  grant.preview = grant.teacher || (claims.contains("preview") && claims["preview"] == true);
   if (lectures == "all") return grant;
   grant.lectures.emplace();
   for (const json& lecture : lectures) {
@@ -164,12 +165,15 @@ TokenKeys TokenKeys::generate() {
 }
 
 std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
-                                    const std::string& launched_by) const {
+                                    const std::string& launched_by,
+                                    const std::string& course_title) const {
   json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
   // Finer than a second: each is a link of its own, and one made just after a sign-out is valid.
   claims["iat"] = seconds_since_1970(std::chrono::system_clock::now());
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
   if (grant.preview) claims["preview"] = true;
+  if (grant.teacher) claims["teacher"] = true;
+  if (!course_title.empty()) claims["course_title"] = course_title;
   if (!launched_by.empty()) claims["launched_by"] = launched_by;
   return sign(keys_, Audience::kViewer, grant.student, expiry, std::move(claims));
 }

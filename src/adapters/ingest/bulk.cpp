@@ -305,6 +305,11 @@ class ListRun {
     for (const auto& [id, lecture] : catalogue_->lectures) {
       if (std::ranges::any_of(lecture->sources, matches)) traces.lectures.push_back(*lecture);
     }
+    for (const auto& [id, lecture] : catalogue_->binned) {
+      if (!std::ranges::any_of(lecture->sources, matches)) continue;
+      traces.removed = id;
+      traces.surely_removed = surely_made_from(*lecture, file);
+    }
     for (const std::string& source : {file.samples, file.unordered(), file.digest}) {
       for (auto [note, end] = removed_.equal_range(source); note != end; ++note) {
         // A removal that fails leaves its notes.

@@ -73,7 +73,10 @@ class Changes {
   void apply(Lecture& lecture) {
     if (request_.title) lecture.title = *request_.title;
     apply_courses(lecture);
-    if (request_.release) lecture.release = *request_.release;
+    if (request_.release) {
+      lecture.release = *request_.release;
+      for (auto& [course, listing] : lecture.listings) listing.release = lecture.release;
+    }
     if (recording_) {
       lecture.recording = *recording_;
       lecture.chapters = chapters_;
@@ -124,6 +127,7 @@ class Changes {
     }
     for (const std::string& course : before) add_once(lecture.former_courses, course);
     std::erase_if(lecture.former_courses, [&](auto& course) { return lecture.in_course(course); });
+    std::erase_if(lecture.listings, [&](auto& entry) { return !lecture.in_course(entry.first); });
   }
 
   void read(const CaptionFile& captions) {

@@ -74,7 +74,7 @@ void check_files(const MediaFolder& folder, const Lecture& lecture) {
 // What students and their tokens go by.
 bool described_alike(const Lecture& one, const Lecture& other) {
   return one.title == other.title && one.courses == other.courses && one.release == other.release &&
-         one.files() == other.files();
+         one.listings == other.listings && one.cut() == other.cut() && one.files() == other.files();
 }
 
 }  // namespace

@@ -308,7 +308,8 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
         (heed_closings_ && entry.place < entry.newest.closed)) {
       catalogue.unreadable.insert(id);
     } else {
-      catalogue.lectures.emplace_hint(catalogue.lectures.end(), id, entry.lecture);
+      auto& shelf = entry.lecture->binned == 0 ? catalogue.lectures : catalogue.binned;
+      shelf.emplace_hint(shelf.end(), id, entry.lecture);
     }
   }
   editions.trim();

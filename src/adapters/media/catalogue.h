@@ -11,6 +11,8 @@ namespace convoy::media {
 // What a node knows of the stored lectures at one moment.
 struct Catalogue {
   std::map<LectureId, std::shared_ptr<const Lecture>> lectures;
+  // Removed by a teacher, who can still undo that. To viewers they do not exist.
+  std::map<LectureId, std::shared_ptr<const Lecture>> binned;
   // They are there, but their latest descriptions could not be read. An older one might open them.
   std::set<LectureId> unreadable;
   // The storage gives an older description of them than is known to exist, or none.
@@ -67,9 +69,7 @@ class CatalogueScanner {
 
     bool lacks_newest() const { return !removed && (!lecture || place < newest.number); }
     // Requires a lecture. An edit by release 0.4.0 may be newer than the newest edition.
-    bool replaced() const {
-      return place < newest.number && newest.rules_out(lecture->recording.standard().salt);
-    }
+    bool replaced() const { return place < newest.number && newest.rules_out(lecture->cut()); }
     bool operator==(const Entry&) const = default;
   };
 

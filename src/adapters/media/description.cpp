@@ -27,9 +27,43 @@ json renditions_of(const Recording& recording) {
   return all;
 }
 
+// One in which a trim falls begins there.
+json chapters_of(const Lecture& lecture) {
+  const Trim bounds = lecture.bounds();
+  json chapters = json::array();
+  for (const Chapter& chapter : lecture.chapters) {
+    if (chapter.frame >= bounds.end) break;
+    if (chapter.frame <= bounds.first) chapters.clear();
+    chapters.push_back(
+        {{"frame", std::max(chapter.frame, bounds.first)}, {"title", chapter.title}});
+  }
+  return chapters;
+}
+
+std::optional<std::string> course_of(const Lecture& lecture,
+                                     const std::vector<std::string>& viewers_courses) {
+  std::vector<std::string> own = lecture.courses;
+  std::erase_if(own,
+                [&](auto& course) { return std::ranges::count(viewers_courses, course) == 0; });
+  if (own.empty()) return std::nullopt;
+  return std::ranges::min(own, {},
+                          [&](auto& course) { return lecture.listing_in(course).release; });
+}
+
 }  // namespace
 
-json describe(const Lecture& lecture) {
+std::int64_t release_for(const Lecture& lecture, const std::vector<std::string>& viewers_courses) {
+  const auto course = course_of(lecture, viewers_courses);
+  return course ? lecture.listing_in(*course).release : lecture.first_release();
+}
+
+json describe(const Lecture& lecture, const std::vector<std::string>& viewers_courses) {
+  const auto or_null = [](const std::string& text) { return text.empty() ? json() : json(text); };
+  const std::string course = course_of(lecture, viewers_courses)
+                                 .value_or(lecture.courses.empty() ? "" : lecture.courses.front());
+  const Listing listing = lecture.listing_in(course);
+  const std::int64_t release = release_for(lecture, viewers_courses);
+  const Trim bounds = lecture.bounds();
   const Recording& recording = lecture.recording;
   const bool synthetic = lecture.id < kFirstIngestedLecture;
   const bool has_picture = !synthetic && !recording.standard().picture_codec.empty();
@@ -37,17 +71,18 @@ json describe(const Lecture& lecture) {
   json tracks = json::array();
   for (const CaptionTrack& track : lecture.captions)
     tracks.push_back({{"language", track.language}});
-  json chapters = json::array();
-  for (const Chapter& chapter : lecture.chapters) {
-    chapters.push_back({{"frame", chapter.frame}, {"title", chapter.title}});
-  }
   return {{"id", lecture.id},
           {"title", lecture.title},
-          {"course", lecture.courses.empty() ? json() : json(lecture.courses.front())},
+          {"course", or_null(course)},
+          {"course_title", or_null(listing.course_title)},
+          {"order", listing.order},
+          {"owner", or_null(lecture.owning_course())},
           {"courses", lecture.courses},
-          {"release", lecture.release == 0 ? json() : json(time_text(lecture.release))},
-          {"recording", synthetic ? 0 : recording.standard().salt},
-          {"frames", recording.frames},
+          {"release", release == 0 ? json() : json(time_text(release))},
+          {"recording", synthetic ? 0 : lecture.cut()},
+          {"frames", bounds.end},
+          {"trim", lecture.trimmed() ? json{{"first", bounds.first}, {"end", bounds.end}} : json()},
+          {"downloads", lecture.downloads},
           {"key_interval", recording.key_interval},
           {"synthetic", synthetic},
           {"picture", has_picture ? picture_of(recording.standard()) : json()},
@@ -55,7 +90,7 @@ json describe(const Lecture& lecture) {
           {"sound", recording.sound ? sound : json()},
           {"captions", tracks.empty() ? json() : tracks.front()},
           {"caption_tracks", tracks},
-          {"chapters", chapters}};
+          {"chapters", chapters_of(lecture)}};
 }
 
 std::string time_text(std::int64_t unix_seconds) {

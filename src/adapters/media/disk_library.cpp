@@ -58,7 +58,7 @@ class DiskLibrary::State : public BlockSource {
     source->read(place, delay, std::move(wanter),
                  [this, lecture = place.lecture, done = std::move(done)](auto payloads) {
                    const auto latest = catalogue.load()->find(lecture->id);
-                   if (!latest || !latest->recording.same_as(lecture->recording)) payloads.clear();
+                   if (!latest || latest->cut() != lecture->cut()) payloads.clear();
                    done(std::move(payloads));
                  });
   }
@@ -137,8 +137,7 @@ class DiskLibrary::State : public BlockSource {
     const auto withdrawn = [editions = latest.editions](const Lecture& lecture) {
       const auto newest = editions->lectures.find(lecture.id);
       return newest != editions->lectures.end() &&
-             (newest->second.removed ||
-              newest->second.rules_out(lecture.recording.standard().salt));
+             (newest->second.removed || newest->second.rules_out(lecture.cut()));
     };
     if (!latest.listed) {
       Catalogue recalled = kept_->recall();

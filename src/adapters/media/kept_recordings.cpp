@@ -22,11 +22,11 @@ std::set<std::string> names_in(const fs::path& folder) {
 }  // namespace
 
 void KeptRecordings::keep(const Catalogue& catalogue) {
-  std::map<std::string, const Recording*> wanted;
+  std::map<std::string, const Lecture*> wanted;
   names_.clear();
   for (const auto& [id, lecture] : catalogue.lectures) {
-    const std::string name = fmt::format("{}-{:08x}", id, lecture->recording.standard().salt);
-    wanted[name] = &lecture->recording;
+    const std::string name = fmt::format("{}-{:08x}", id, lecture->cut());
+    wanted[name] = lecture.get();
     names_.insert(name);
   }
   try {
@@ -34,8 +34,8 @@ void KeptRecordings::keep(const Catalogue& catalogue) {
     for (const std::string& name : names_in(folder_)) {
       if (wanted.erase(name) == 0) fs::remove(folder_ / name);
     }
-    for (const auto& [name, recording] : wanted) {
-      write_file(folder_ / "new", encode({.recording = *recording}));
+    for (const auto& [name, lecture] : wanted) {
+      write_file(folder_ / "new", encode({.recording = lecture->recording, .trim = lecture->trim}));
       fs::rename(folder_ / "new", folder_ / name);
     }
     failing_ = false;

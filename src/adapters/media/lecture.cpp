@@ -16,19 +16,22 @@ namespace convoy::media {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredRendition, prefix, salt, bytes,
                                                 peak_bits_per_second, picture_codec, width, height,
                                                 largest_frame_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, frames, key_interval, sound, renditions, poster_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CaptionTrack, language, file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recording, frames, key_interval, sound, renditions,
+                                                poster_file, thumbnails_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CaptionTrack, language, file, untrimmed_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trim, first, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, release, order, course_title)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, frame, title)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
                                                 captions, chapters, sources, former_courses, edits,
-                                                edition)
+                                                edition, owner, listings, trim, original, downloads,
+                                                binned)
 
 namespace {
 
 using nlohmann::json;
 
-std::uint32_t checksum(const json& fields) {
-  const std::string text = fields.dump();
+std::uint32_t checksum(const std::string& text) {
   boost::crc_32_type crc;
   crc.process_bytes(text.data(), text.size());
   return crc.checksum();
@@ -93,9 +96,20 @@ std::uint32_t largest_frame(const Recording& recording, Rendition rendition) {
 }
 
 bool shuts_out(const Lecture& before, const Lecture& after) {
-  const auto stays = [&](const std::string& course) { return after.in_course(course); };
-  return after.release > before.release || !std::ranges::all_of(before.courses, stays) ||
-         !after.recording.same_as(before.recording);
+  const auto stays = [&](const std::string& course) {
+    return after.in_course(course) &&
+           after.listing_in(course).release <= before.listing_in(course).release;
+  };
+  return after.first_release() > before.first_release() ||
+         !std::ranges::all_of(before.courses, stays) || after.cut() != before.cut() ||
+         (before.downloads && !after.downloads);
+}
+
+// Release 0.4.0 passes over fields that it does not know, and drops them when it edits.
+int format_for(const Lecture& lecture) {
+  const bool decided = !lecture.owner.empty() || !lecture.listings.empty() || lecture.trimmed() ||
+                       !lecture.original.empty() || lecture.downloads || lecture.binned != 0;
+  return decided ? kFormatVersion : 2;
 }
 
 }  // namespace
@@ -109,7 +123,34 @@ EditionNumber number_after(EditionNumber number) {
          std::uniform_int_distribution<EditionNumber>(kEditsKept, 1 << 24)(random);
 }
 
-bool Lecture::released() const { return std::time(nullptr) >= release; }
+std::string Lecture::owning_course() const {
+  if (in_course(owner)) return owner;
+  return courses.empty() ? "" : courses.front();
+}
+
+Listing Lecture::listing_in(const std::string& course) const {
+  const auto own = listings.find(course);
+  return own == listings.end() ? Listing{release, static_cast<double>(id)} : own->second;
+}
+
+Listing& Lecture::own_listing(const std::string& course) {
+  return listings.try_emplace(course, listing_in(course)).first->second;
+}
+
+std::int64_t Lecture::first_release() const {
+  if (courses.empty()) return release;
+  std::int64_t first = std::numeric_limits<std::int64_t>::max();
+  for (const std::string& course : courses) first = std::min(first, listing_in(course).release);
+  return first;
+}
+
+bool Lecture::released() const { return std::time(nullptr) >= first_release(); }
+
+std::uint32_t Lecture::cut() const {
+  const std::uint32_t salt = recording.standard().salt;
+  if (!trimmed() && binned == 0) return salt;
+  return checksum(fmt::format("{} {} {} {}", salt, trim.first, trim.end, binned)) | 1U;
+}
 
 bool Lecture::in_course(const std::string& course) const {
   return std::ranges::find(courses, course) != courses.end();
@@ -118,10 +159,9 @@ bool Lecture::in_course(const std::string& course) const {
 void Lecture::follow(const Lecture& before, EditionNumber generation) {
   const EditionNumber number = number_after(std::max(before.edition.number, generation));
   edition = before.edition;
-  edition.merge({.number = number,
-                 .closed = shuts_out(before, *this) ? number : 0,
-                 .recording = recording.standard().salt},
-                generation);
+  edition.merge(
+      {.number = number, .closed = shuts_out(before, *this) ? number : 0, .recording = cut()},
+      generation);
   edits.push_back(static_cast<std::uint32_t>(number));
   if (edits.size() > kEditsKept) edits.erase(edits.begin());
 }
@@ -140,14 +180,20 @@ std::optional<std::size_t> Lecture::edits_since(EditionNumber number) const {
 LectureInfo Lecture::info(Rendition rendition) const {
   const double share = std::ceil(recording.renditions.at(rendition).peak_bits_per_second * 1000.0 /
                                  kSlotBitsPerSecond);
-  return {.frames = recording.frames,
+  std::vector<std::string> closed;
+  std::ranges::copy_if(courses, std::back_inserter(closed), [&](const std::string& course) {
+    return std::time(nullptr) < listing_in(course).release;
+  });
+  return {.frames = bounds().end,
           .key_interval = recording.key_interval,
           .millislots = static_cast<std::uint32_t>(std::max(share, 1.0)),
           .largest_frame_bytes = largest_frame(recording, rendition),
           .renditions = static_cast<Rendition>(recording.renditions.size()),
           .released = released(),
-          .recording = recording.standard().salt,
-          .courses = courses};
+          .recording = cut(),
+          .courses = courses,
+          .closed_courses = std::move(closed),
+          .first = trim.first};
 }
 
 std::set<std::string> Lecture::files() const {
@@ -155,26 +201,32 @@ std::set<std::string> Lecture::files() const {
   for (const StoredRendition& rendition : recording.renditions) {
     names.insert({rendition.frames_file(), rendition.index_file()});
   }
-  if (!recording.poster_file.empty()) names.insert(recording.poster_file);
-  for (const CaptionTrack& track : captions) names.insert(track.file);
+  for (const std::string& file : {recording.poster_file, recording.thumbnails_file}) {
+    if (!file.empty()) names.insert(file);
+  }
+  for (const CaptionTrack& track : captions) {
+    names.insert(track.file);
+    if (!track.untrimmed_file.empty()) names.insert(track.untrimmed_file);
+  }
   return names;
 }
 
 std::string encode(const Lecture& lecture) {
   const json fields = lecture;
-  const json file{{"format", kFormatVersion}, {"lecture", fields}, {"checksum", checksum(fields)}};
+  const json file{
+      {"format", format_for(lecture)}, {"lecture", fields}, {"checksum", checksum(fields.dump())}};
   return file.dump(2) + '\n';
 }
 
 Lecture decode_lecture(LectureId id, std::string_view text) {
   const auto file = json::parse(text);
   const json& format = file.at("format");
-  if (format != 1 && format != kFormatVersion) {
+  if (format != 1 && format != 2 && format != kFormatVersion) {
     throw std::runtime_error(fmt::format("it has format {}, and this program reads up to format {}",
                                          format.dump(), kFormatVersion));
   }
   const json& fields = file.at("lecture");
-  if (file.at("checksum") != checksum(fields)) {
+  if (file.at("checksum") != checksum(fields.dump())) {
     throw std::runtime_error("its description does not match its checksum");
   }
   Lecture lecture = format == 1 ? from_format_1(fields) : from_format_2(fields);
@@ -182,6 +234,11 @@ Lecture decode_lecture(LectureId id, std::string_view text) {
   const Recording& recording = lecture.recording;
   if (recording.frames == 0 || recording.key_interval == 0 || recording.renditions.empty()) {
     throw std::runtime_error("it is empty");
+  }
+  const Trim bounds = lecture.bounds();
+  if (bounds.first >= bounds.end || bounds.end > recording.frames ||
+      bounds.first % recording.key_interval != 0) {
+    throw std::runtime_error("its trim does not fit its recording");
   }
   if (recording.renditions.size() > kMaxRenditions ||
       !std::ranges::all_of(lecture.files(), is_plain_name) ||

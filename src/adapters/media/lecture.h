@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,12 +14,14 @@
 namespace convoy::media {
 
 inline constexpr LectureId kFirstIngestedLecture = 100'000;
-inline constexpr int kFormatVersion = 2;
+inline constexpr int kFormatVersion = 3;
 inline constexpr const char* kFormat1Captions = "captions.vtt";
 inline constexpr double kSlotBitsPerSecond = 1'500'000;
 inline constexpr std::size_t kMaxRenditions = 8;
 inline constexpr std::size_t kPeakSeconds = 10;
 inline constexpr std::size_t kEditsKept = 16;
+// The release of a lecture that waits for its teacher: the last second of the year 9999.
+inline constexpr std::int64_t kUnscheduled = 253'402'300'799;
 
 struct StoredRendition {
   std::string prefix;  // Of its two files' names.
@@ -43,14 +46,16 @@ struct Recording {
   bool sound = false;
   std::vector<StoredRendition> renditions;  // By their numbers.
   std::string poster_file;                  // Empty if there is no picture.
+  std::string thumbnails_file;              // The pictures over the bar. It may be empty.
 
   const StoredRendition& standard() const { return renditions.at(kStandardRendition); }
   bool same_as(const Recording& other) const { return standard().salt == other.standard().salt; }
 };
 
 struct CaptionTrack {
-  std::string language;  // A BCP 47 tag.
-  std::string file;
+  std::string language;        // A BCP 47 tag.
+  std::string file;            // What students get: only the cues that a trim leaves.
+  std::string untrimmed_file;  // Empty if `file` has every cue.
 };
 
 struct Chapter {
@@ -60,12 +65,29 @@ struct Chapter {
   bool operator==(const Chapter&) const = default;
 };
 
+// The frames that students may have. The others stay stored, under the same numbers.
+struct Trim {
+  Frame first = 0;  // A key frame, so that no lead-in begins before it.
+  Frame end = 0;    // One past the last.
+
+  bool operator==(const Trim&) const = default;
+};
+
+// What one of a lecture's courses has decided about it.
+struct Listing {
+  std::int64_t release = 0;
+  double order = 0;  // The lowest comes first.
+  std::string course_title;
+
+  bool operator==(const Listing&) const = default;
+};
+
 // A lecture's description (docs/library.md). The files that it names never change.
 struct Lecture {
   LectureId id = 0;  // 0 until it is published.
   std::string title;
   std::vector<std::string> courses;
-  std::int64_t release = 0;  // In seconds since 1970. Before then students cannot watch it.
+  std::int64_t release = 0;  // In seconds since 1970. For the courses that have no listing.
   Recording recording;
   std::vector<CaptionTrack> captions;
   std::vector<Chapter> chapters;  // In order.
@@ -77,8 +99,29 @@ struct Lecture {
   std::vector<std::uint32_t> edits;
   Edition edition;  // Release 0.4.0 and those before it write none.
 
-  // Reads the wall clock.
+  // A description with any of these is of format 3, which release 0.4.0 neither serves nor edits.
+  std::string owner;                        // Read it through owning_course().
+  std::map<std::string, Listing> listings;  // By course. Read them through listing_in().
+  Trim trim;                                // Empty for none. Read it through bounds().
+  std::string original;  // The upload that it came from, which the library keeps.
+  bool downloads = false;
+  std::int64_t binned = 0;  // When a teacher removed it, who can still undo that.
+
+  // The one whose teachers may change it: `owner` while that is one of its courses, else the first.
+  std::string owning_course() const;
+  // A course that has decided nothing has `release`, and its lectures in the order of their ids.
+  Listing listing_in(const std::string& course) const;
+  // The same, to be changed.
+  Listing& own_listing(const std::string& course);
+  // The earliest in any of its courses.
+  std::int64_t first_release() const;
+  // In some course. Reads the wall clock.
   bool released() const;
+  bool trimmed() const { return trim != Trim(); }
+  Trim bounds() const { return trimmed() ? trim : Trim{0, recording.frames}; }
+  // Names the frames that may be played, as LectureInfo::recording. So a trim stops the lecture's
+  // streams, and makes players look again, just as a replacement does.
+  std::uint32_t cut() const;
   bool in_course(const std::string& course) const;
   // Numbers it as the description that replaces `before`, in a library of that generation.
   void follow(const Lecture& before, EditionNumber generation);
@@ -95,7 +138,7 @@ struct Lecture {
 EditionNumber number_after(EditionNumber number);
 
 std::string encode(const Lecture& lecture);
-// Reads formats 1 and 2. Throws if the text is damaged or of another format.
+// Reads formats 1 to 3. Throws if the text is damaged or of another format.
 Lecture decode_lecture(LectureId id, std::string_view text);
 
 }  // namespace convoy::media

@@ -28,6 +28,7 @@ Command::Action define_token(CLI::App& app) {
     std::vector<LectureId> lectures;
     std::vector<std::string> courses;
     bool preview = false;
+    bool teacher = false;
     bool link = false;
     bool admin = false;
     bool monitor = false;
@@ -43,9 +44,10 @@ Command::Action define_token(CLI::App& app) {
       app.add_option("--course", options->courses, "A permitted course. Repeat for more");
   courses->allow_extra_args(false);
   auto* admin = app.add_flag("--admin", options->admin, "To read and change the cluster");
-  auto* preview =
-      app.add_flag("--preview", options->preview,
-                   "For a teacher: to watch the permitted lectures before their release");
+  auto* preview = app.add_flag("--preview", options->preview,
+                               "To watch the permitted lectures before their release");
+  app.add_flag("--teacher", options->teacher, "Also to add and change the courses' lectures")
+      ->needs(courses);
   auto* link = app.add_flag("--link", options->link,
                             "Prints an address of the catalogue, which signs in once");
   admin->excludes(lectures, courses, preview, link);
@@ -63,7 +65,8 @@ Command::Action define_token(CLI::App& app) {
     }
     const TokenKeys keys = TokenKeys::load(folder().token_keys());
     const WallTime expiry = std::chrono::system_clock::now() + from_seconds(options->hours * 3600);
-    Grant grant{options->name, options->lectures, options->courses, options->preview};
+    Grant grant{options->name, options->lectures, options->courses,
+                options->preview || options->teacher, options->teacher};
     if (options->lectures.empty() && options->courses.empty()) grant.lectures.reset();
     const Scope scope = options->admin ? Scope::kOperate : Scope::kMonitor;
     const std::string token = options->admin || options->monitor

@@ -144,7 +144,7 @@ std::string table_row(const Lecture& lecture) {
       languages.empty() ? "no" : fmt::format("{}", fmt::join(languages, ",")), bytes / 1e6,
       lecture.info().millislots / 1000.0, lecture.title,
       lecture.courses.empty() ? "" : fmt::format("  [{}]", fmt::join(lecture.courses, ", ")),
-      lecture.released() ? "" : fmt::format("  (opens {})", time_text(lecture.release)));
+      lecture.released() ? "" : fmt::format("  (opens {})", time_text(lecture.first_release())));
 }
 
 nlohmann::json to_json(const Ingested& result) {

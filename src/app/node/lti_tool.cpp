@@ -22,6 +22,7 @@ using net::percent_encode;
 constexpr std::string_view kLoginPath = "/lti/login";
 constexpr std::string_view kLaunchPath = "/lti/launch";
 constexpr std::size_t kLongestFrameName = 100;
+constexpr std::size_t kLongestTitle = 300;
 constexpr std::size_t kLoggedBytes = 200;
 constexpr std::size_t kMostLoggedCourses = 10'000;
 
@@ -271,11 +272,13 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
                  node::quoted(launch.course_id), node::quoted(launch.course_label));
   }
   // Whoever edits a course writes its links, so the lecture in one permits nothing.
-  const Grant grant{launch.student, std::vector<LectureId>(), {course}, launch.teaches};
+  const Grant grant{
+      launch.student, std::vector<LectureId>(), {course}, launch.teaches, launch.teaches};
+  const std::string title = launch.course_title.size() <= kLongestTitle ? launch.course_title : "";
   const std::string token =
       tokens_.keys(net::EventLoop::now())
           .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h,
-                        platform_.issuer);
+                        platform_.issuer, title);
   const std::string catalogue = "../" + query_for(launch);
   const std::string set_cookie = cookie(returned.state, "", 0s);
   if (!returned.in_browser) return redirect(catalogue + "#token=" + token, set_cookie);

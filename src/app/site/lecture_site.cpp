@@ -87,7 +87,7 @@ HttpResponse unreadable(const DiskLibrary& library) {
 }
 
 bool is_open(const Lecture& lecture, const Grant& grant) {
-  return grant.preview || lecture.released();
+  return lecture.id < media::kFirstIngestedLecture || grant.finds_open(lecture.id, lecture.info());
 }
 
 bool is_listed(const Lecture& lecture, const Grant& grant) {
@@ -95,11 +95,13 @@ bool is_listed(const Lecture& lecture, const Grant& grant) {
 }
 
 // The wait is by this clock, since a student's may be wrong.
-HttpResponse not_open_yet(const Lecture& lecture) {
+HttpResponse not_open_yet(std::int64_t release) {
+  if (release == media::kUnscheduled)
+    return net::text_response(403, "This lecture is not released yet");
   const std::int64_t wait =
-      lecture.release - std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+      release - std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
   HttpResponse refusal =
-      net::text_response(403, "This lecture opens at " + media::time_text(lecture.release));
+      net::text_response(403, "This lecture opens at " + media::time_text(release));
   refusal.headers = {{"Retry-After", std::to_string(std::max<std::int64_t>(wait, 1))},
                      {"Access-Control-Expose-Headers", "Retry-After"}};
   return refusal;
@@ -112,16 +114,8 @@ std::optional<HttpResponse> refusal(const DiskLibrary& library, const Grant& gra
     return net::text_response(403, "The token does not allow this lecture");
   }
   if (!lecture) return net::text_response(404, "There is no such lecture");
-  if (!is_open(*lecture, grant)) return not_open_yet(*lecture);
+  if (!is_open(*lecture, grant)) return not_open_yet(release_for(*lecture, grant.courses));
   return std::nullopt;
-}
-
-// `course` is the one by which the viewer has it.
-json describe_to(const Grant& grant, const Lecture& lecture) {
-  json description = describe(lecture);
-  const auto own = std::ranges::find_first_of(lecture.courses, grant.courses);
-  if (own != lecture.courses.end()) description["course"] = *own;
-  return description;
 }
 
 HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms,
@@ -165,7 +159,7 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
   json page{{"lectures", json::array()}, {"more", found.size() > kPageLectures}};
   if (found.size() > kPageLectures) found.erase(std::prev(found.end()));
   for (const auto& [place, lecture] : found)
-    page["lectures"].push_back(describe_to(grant, *lecture));
+    page["lectures"].push_back(describe(*lecture, grant.courses));
   return {.body = page.dump()};
 }
 
@@ -292,7 +286,7 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
              auto refused = refusal(library_, *grant, target->lecture, lecture)) {
     send(*std::move(refused));
   } else if (target->part == Part::kDescription) {
-    send({.body = describe_to(*grant, *lecture).dump()});
+    send({.body = describe(*lecture, grant->courses).dump()});
   } else {
     reader_->answer(grant->student, std::move(send),
                     [this, lecture = *lecture, part = target->part, request] {

@@ -31,8 +31,9 @@ using TextCheck = std::string (*)(const std::string&);
 std::string any_text(const std::string& /*text*/) { return {}; }
 
 std::string check_role(const std::string& role) {
-  const bool known = role == "stream" || role == "edge" || role == "store" || role == "director";
-  return known ? "" : "must be stream, edge, store or director";
+  const bool known = role == "stream" || role == "edge" || role == "store" || role == "director" ||
+                     role == "studio";
+  return known ? "" : "must be stream, edge, store, director or studio";
 }
 
 const std::regex& proxy_url_shape() {
@@ -65,6 +66,7 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("cluster", "etcd", config.cluster.etcd, check_address);
   setting("cluster", "directors", config.cluster.directors, check_address);
   setting("cluster", "edges", config.cluster.edges, check_address);
+  setting("cluster", "studios", config.cluster.studios, check_address);
   setting("cluster", "drain_seconds", config.cluster.drain_seconds, Range{0, 3600});
   setting("cluster", "reserve_nodes", config.cluster.reserve_nodes, Range{0, 100});
   setting("cluster", "encrypt", config.cluster.encrypt);
@@ -106,6 +108,10 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("store", "shards", config.store.shards, check_address);
   setting("store", "ledger", config.store.ledger);
   setting("store", "retention_days", config.store.retention_days, Range{1, 36'500});
+  setting("studio", "largest_upload_mib", config.studio.largest_upload_mib, Range{1, 1'000'000});
+  setting("studio", "waiting_jobs", config.studio.waiting_jobs, Range{1, 10'000});
+  setting("studio", "conversions", config.studio.conversions, Range{0, 256});
+  setting("studio", "memory_mib", config.studio.memory_mib, Range{64, 1'000'000});
 }
 
 void for_each_node_setting(auto& node, auto&& setting) {

@@ -15,7 +15,7 @@ namespace convoy {
 
 // One process of the cluster. Its command line overrides these.
 struct NodeConfig {
-  std::string role;  // stream, edge, store or director.
+  std::string role;  // stream, edge, store, director or studio.
   Address listen;
   Address advertise;
   Address admin_listen;
@@ -36,7 +36,8 @@ struct Config {
   struct Cluster {
     std::vector<Address> etcd;
     std::vector<Address> directors;
-    std::vector<Address> edges;  // Where clients fetch the map.
+    std::vector<Address> edges;    // Where clients fetch the map.
+    std::vector<Address> studios;  // Where teachers' browsers go. Empty for those in `nodes`.
     std::uint32_t drain_seconds = 60;
     double reserve_nodes = 1;
     bool encrypt = true;
@@ -104,6 +105,12 @@ struct Config {
     std::optional<std::uint32_t> retention_days;  // Absent to keep positions for ever.
     std::filesystem::path ledger;                 // Of erasures. Empty for one beside keys.folder.
   } store;
+  struct Studio {
+    std::uint32_t largest_upload_mib = 50'000;
+    std::uint32_t waiting_jobs = 200;  // In the whole library. One course may have a quarter.
+    std::uint32_t conversions = 1;     // At once, on each studio.
+    std::uint32_t memory_mib = 8'192;  // For each process of a conversion.
+  } studio;
   std::map<std::string, NodeConfig> nodes;
 };
 

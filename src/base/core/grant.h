@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/core/types.h"
+#include "base/core/library.h"
 
 namespace convoy {
 
@@ -27,11 +27,25 @@ struct Grant {
   std::optional<std::vector<LectureId>> lectures;  // Absent means all.
   std::vector<std::string> courses;                // Their lectures are allowed too.
   bool preview = false;  // A teacher's: the allowed lectures are open before their release.
+  bool teacher = false;  // It may add and change the lectures of its courses.
   Proof proof;
 
+  bool names(LectureId lecture) const {
+    return !lectures || std::ranges::count(*lectures, lecture) != 0;
+  }
   bool allows(LectureId lecture, const std::vector<std::string>& its_courses) const {
-    return !lectures || std::ranges::find(*lectures, lecture) != lectures->end() ||
-           std::ranges::find_first_of(courses, its_courses) != courses.end();
+    return names(lecture) || std::ranges::find_first_of(courses, its_courses) != courses.end();
+  }
+  // Whether a lecture that it allows has been released to its bearer.
+  bool finds_open(LectureId lecture, const LectureInfo& info) const {
+    const auto open_in = [&](const std::string& course) {
+      return std::ranges::count(info.courses, course) != 0 &&
+             std::ranges::count(info.closed_courses, course) == 0;
+    };
+    return preview || (info.released && (names(lecture) || std::ranges::any_of(courses, open_in)));
+  }
+  bool teaches(const std::string& course) const {
+    return teacher && std::ranges::count(courses, course) != 0;
   }
 };
 

@@ -10,7 +10,7 @@
 namespace convoy {
 
 struct LectureInfo {
-  Frame frames = 0;
+  Frame frames = 0;  // Where it ends, which a trim may put before the recording's end.
   // Frames 0, k, 2k... decode alone; any other needs those since the last such key frame.
   Frame key_interval = 1;
   // The share of one slot's bandwidth that a stream of the rendition that was asked for takes at
@@ -19,12 +19,14 @@ struct LectureInfo {
   std::uint32_t frame_bytes = 0;  // Of a synthetic lecture, which takes a slot whatever its rate.
   std::uint32_t largest_frame_bytes = 0;  // 0 if that is not known, or all are of one size.
   Rendition renditions = 1;
-  bool released = true;  // Its release time has come.
+  bool released = true;  // Its release time has come, in some course.
   // Stream servers fetch it from an object store, so it starts sooner on one that has sent it.
   bool fetched = false;
-  // Changes when the recording is replaced. Frames of two recordings must never meet in a stream.
+  // Changes when the recording is replaced or trimmed. A stream serves only one such number.
   std::uint32_t recording = 0;
   std::vector<std::string> courses;
+  std::vector<std::string> closed_courses;  // Those of them in which it is not released.
+  Frame first = 0;                          // A key frame. Those before it are trimmed away.
 };
 
 // Reads one lecture forwards. Never blocks.

@@ -180,7 +180,7 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   if (known && play.recording != 0 && play.recording != known->recording) {
     return Denial{RefusalReason::kReplaced};
   }
-  if (!lecture || !(lecture->released || viewer.grant.preview))
+  if (!lecture || !viewer.grant.finds_open(play.lecture, *lecture))
     return Denial{RefusalReason::kNotFound};
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.sources().links().answering() == 0)
@@ -193,6 +193,7 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
   viewer.request->lecture = *lecture;
   viewer.request->play.recording = lecture->recording;
+  if (play.frame) viewer.request->play.frame = std::max(*play.frame, lecture->first);
   return std::nullopt;
 }
 

@@ -191,7 +191,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
       stream.scheduled() ? stream.schedule().due(stream.next()) + kWindowAllowance : Time{};
   SharedStream* shared = nullptr;
   for (Viewer* viewer : stalled) {
-    const Frame acknowledged = viewer->acknowledged;
+    const Frame acknowledged = std::max(viewer->acknowledged, stream.lecture().first);
     if (acknowledged >= stream.lecture().frames) continue;
     if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
       shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged, start);

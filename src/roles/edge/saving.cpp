@@ -20,7 +20,9 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
                 const Frame saved = result.place().value_or(0);
                 asker->request->saved = result.place();
-                asker->request->play.frame = saved < asker->request->lecture.frames ? saved : 0;
+                const LectureInfo& lecture = asker->request->lecture;
+                asker->request->play.frame =
+                    std::max(saved < lecture.frames ? saved : 0, lecture.first);
                 listener_.serve(then, *asker);
               });
 }

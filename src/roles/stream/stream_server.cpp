@@ -243,8 +243,9 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   const bool held =
       lecture && (request.recording() == 0 || request.recording() == lecture->recording);
   if (!held) delivery_.add_starving(request.stream());
-  const bool valid = held && request.first() < lecture->frames &&
-                     is_offered_speed(request.speed()) && !edge.streams.contains(request.stream());
+  const bool valid = held && request.first() >= lecture->first &&
+                     request.first() < lecture->frames && is_offered_speed(request.speed()) &&
+                     !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
   const auto refuse = [&] {
     ++stats_.refused;

@@ -190,6 +190,16 @@ TEST_F(DiskLibraryTest, PlaysAndEditsALectureOfFormat1) {
   EXPECT_TRUE(folder.read(id, lecture.recording.poster_file).starts_with("\xFF\xD8"));
 }
 
+// What is said of a lecture about which no teacher has decided anything.
+nlohmann::json undecided(nlohmann::json description) {
+  description.update({{"owner", description.at("course")},
+                      {"order", description.at("id")},
+                      {"course_title", nullptr},
+                      {"trim", nullptr},
+                      {"downloads", false}});
+  return description;
+}
+
 // So was this one by release 0.3.0. 100000.json is how that described the first lecture.
 TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
   fs::copy(FORMAT_2_FOLDER, scratch / "media", fs::copy_options::recursive);
@@ -199,7 +209,7 @@ TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
   expected["chapters"] = nlohmann::json::array();
   for (const bool edited : {false, true}) {
     if (edited) folder.change(100'000, Storage::Draft(folder), [](Lecture&) {});
-    EXPECT_EQ(describe(folder.describe(100'000)), expected);
+    EXPECT_EQ(describe(folder.describe(100'000)), undecided(expected));
     EXPECT_EQ(folder.describe(100'000).sources.size(), 1);
   }
   EXPECT_FALSE(library.find(100'001)->released);
@@ -237,8 +247,10 @@ TEST_F(DiskLibraryTest, OpensLecturesOfSeveralCoursesAndSourcesWhole) {
       EXPECT_FALSE(read_block(read, lecture.recording, kStandardRendition, first).empty());
     }
   }
-  EXPECT_EQ(listed,
-            nlohmann::json::parse(read_file(old.local_folder() / "lectures.json")).at("lectures"));
+  auto expected =
+      nlohmann::json::parse(read_file(old.local_folder() / "lectures.json")).at("lectures");
+  for (nlohmann::json& description : expected) description = undecided(description);
+  EXPECT_EQ(listed, expected);
   EXPECT_EQ(old.describe(100'000).former_courses, std::vector<std::string>{"C"});
   EXPECT_EQ(old.describe(100'000).sources.size(), 2);
   EXPECT_EQ(old.removed().size(), 1);

@@ -68,7 +68,13 @@ TEST_F(MediaFolderTest, NumbersEachChangeAndMarksThoseThatShutSomebodyOut) {
        },
        true},
       {[](Lecture& lecture) { lecture.courses.emplace_back("A"); }, false},
-      {[&](Lecture& lecture) { lecture.recording = make_up(draft, 2); }, true}};
+      {[&](Lecture& lecture) { lecture.recording = make_up(draft, 2); }, true},
+      {[](Lecture& lecture) { lecture.own_listing("A").order = 1; }, false},
+      {[](Lecture& lecture) { lecture.own_listing("A").release = 300; }, true},
+      {[](Lecture& lecture) { lecture.downloads = true; }, false},
+      {[](Lecture& lecture) { lecture.downloads = false; }, true},
+      {[](Lecture& lecture) { lecture.trim.end = 1; }, true},
+      {[](Lecture& lecture) { lecture.binned = 1; }, true}};
   Edition last = folder.describe(id).edition;
   EXPECT_GT(last.number, 0);
   for (const auto& [edit, closes] : edits) {
@@ -96,8 +102,26 @@ TEST_F(MediaFolderTest, RefusesAnAlteredDescriptionAndANewerFormat) {
   const std::string text = read_file(file);
   write_file(file, boost::replace_first_copy(text, "\"frames\": 30", "\"frames\": 20"));
   EXPECT_THAT([&] { folder.describe(id); }, ThrowsMessage<std::exception>(HasSubstr("checksum")));
-  write_file(file, boost::replace_first_copy(text, "\"format\": 2", "\"format\": 3"));
-  EXPECT_THAT([&] { folder.describe(id); }, ThrowsMessage<std::exception>(HasSubstr("format 3")));
+  write_file(file, boost::replace_first_copy(text, "\"format\": 2", "\"format\": 4"));
+  EXPECT_THAT([&] { folder.describe(id); }, ThrowsMessage<std::exception>(HasSubstr("format 4")));
+}
+
+// That release would pass over the field, and so serve what is closed or drop it at an edit.
+TEST_F(MediaFolderTest, ATeachersDecisionIsKeptInAFormatThatRelease040Refuses) {
+  const Lecture plain = folder.describe(publish(30, {.courses = {"A"}}));
+  EXPECT_THAT(encode(plain), HasSubstr("\"format\": 2"));
+  for (const Storage::Edit& decide :
+       std::vector<Storage::Edit>{[](Lecture& lecture) { lecture.owner = "A"; },
+                                  [](Lecture& lecture) { lecture.own_listing("A").order = 0.1; },
+                                  [](Lecture& lecture) { lecture.trim.end = 20; },
+                                  [](Lecture& lecture) { lecture.original = "upload"; },
+                                  [](Lecture& lecture) { lecture.downloads = true; },
+                                  [](Lecture& lecture) { lecture.binned = 1; }}) {
+    Lecture lecture = plain;
+    decide(lecture);
+    EXPECT_THAT(encode(lecture), HasSubstr("\"format\": 3"));
+    EXPECT_EQ(encode(decode_lecture(plain.id, encode(lecture))), encode(lecture));
+  }
 }
 
 TEST_F(MediaFolderTest, NoFlippedByteYieldsAWrongFrame) {

@@ -93,6 +93,7 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
       {"id": 1, "codec": "avc1.64001f", "width": 32, "height": 36, "mean_kbit_s": 256, "peak_kbit_s": 288},
       {"id": 0, "codec": "avc1.64001f", "width": 64, "height": 36, "mean_kbit_s": 512, "peak_kbit_s": 576}],
     "sound": null, "captions": {"language": "pt"}, "chapters": [],
+    "owner": "PHY 2", "course_title": null, "order": 100000, "trim": null, "downloads": false,
     "caption_tracks": [{"language": "pt"}, {"language": "en-GB"}]})"_json);
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "en-GB"}}).content(), "WEBVTT en");
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "fr"}}).status, 404);
@@ -198,6 +199,17 @@ TEST_F(LectureSiteTest, EachOfItsCoursesHasALectureAndTheirTeachersHaveItEarly) 
   sign_in({"tom", std::vector<LectureId>(), {"21"}, true});
   EXPECT_THAT(listed(), ElementsAre(100'000));
   EXPECT_EQ(get("/v1/lectures/100001").status, 403);
+}
+
+TEST_F(LectureSiteTest, EachCourseHasItsOwnRelease) {
+  publish(1, {.courses = {"17", "18"}, .listings = {{"18", {.release = 32'503'680'000}}}});
+  start();
+  sign_in({"ana", std::vector<LectureId>(), {"18"}});
+  EXPECT_THAT(listed(), ElementsAre());
+  EXPECT_THAT(get("/v1/lectures/100000").body, ::testing::HasSubstr("opens at 3000-01-01"));
+  sign_in({"ana", std::vector<LectureId>(), {"18", "17"}});
+  EXPECT_THAT(listed(), ElementsAre(100'000));
+  EXPECT_EQ(json::parse(get("/v1/lectures/100000").body).at("release"), nullptr);
 }
 
 TEST_F(LectureSiteTest, TheBestMatchComesFirstAndPagesKeepThatOrder) {

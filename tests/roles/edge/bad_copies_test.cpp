@@ -13,6 +13,7 @@ class Copy : public SyntheticLibrary {
       info->recording = recording;
       info->fetched = fetched;
       info->released = released;
+      info->first = first_kept;
     }
     return info;
   }
@@ -27,6 +28,7 @@ class Copy : public SyntheticLibrary {
   bool fetched = false;
   bool released = true;
   std::uint32_t recording = 1;
+  Frame first_kept = 0;
   std::pair<Frame, Frame> bad;
 
  private:
@@ -171,6 +173,16 @@ TEST_F(BadCopies, TheDoorTellsUnreadableUnreleasedAndReplacedLecturesApart) {
   EXPECT_EQ(answer(0), wire::RefusalReason::kNotFound);
   edges_copy.missing = true;
   EXPECT_EQ(answer(0), wire::RefusalReason::kEdgeFull);
+}
+
+TEST_F(BadCopies, APlayOrASavedPlaceBeforeATrimStartsAtTheTrim) {
+  start_with(1);
+  edges_copy.first_kept = copies["stream0"].first_kept = 500;
+  for (const std::optional<Frame> frame : {std::optional<Frame>(499), std::optional<Frame>()}) {
+    Client& client = connect({.request = 1, .lecture = 0, .frame = frame});
+    world.run_for(300ms);
+    EXPECT_EQ(client.told<wire::Admitted>().at(0).frame, 500);
+  }
 }
 
 TEST_F(BadCopies, ViewersOfTwoRecordingsNeverShareAStream) {
