@@ -3,7 +3,8 @@
 #
 #   bundle.sh HOSTS_FILE TRACE BUNDLE [SECTION.KEY=VALUE...]
 #
-# The settings go into its config, as in edge.capacity=3500 or 'edge.policy="snapshot"'. Variables:
+# The settings go into its config, as in edge.capacity=3500 or 'edge.policy="snapshot"'. Hosts
+# whose interfaces state no rate need edge.link_mbit_s and stream.link_mbit_s. Variables:
 # CONVOY (the program, build/convoy, with bare_probe beside it), FIRST_PORT (7400), TLS (1 turns it on).
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")

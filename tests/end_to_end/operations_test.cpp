@@ -96,6 +96,7 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> mistakes{
       {{"edge", "--name", "stream-1"}, "gives stream-1 the role stream"},
       {{"edge", "--name", "new"}, "give --listen"},
+      {{"edge", "--name", "new", "--check"}, "give --listen"},
       {{"edge", "--name", "new", "--listen", "0.0.0.0:7400"}, "give --advertise"},
       {{"edge", "--name", "new", "--listen", taken}, taken},
       {{"store", "--name", "new", "--listen", taken}, "give --data"}};
@@ -105,6 +106,10 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
     EXPECT_EQ(outcome.exit_code, 2);
     EXPECT_THAT(outcome.errors, testing::HasSubstr(message));
   }
+  // A check takes no port, so it can run beside the node.
+  const Outcome check =
+      convoy({"edge", "--name", "edge-1", "--check", "--config", cluster_.config_file()});
+  EXPECT_EQ(check.exit_code, 0) << check.errors;
 }
 
 TEST_F(Operations, OptionsThatWouldDoNothingAreRefused) {

@@ -27,7 +27,7 @@ struct Limit {
   const char* name;
   NodeRole role;
   Shortage short_of;
-  bool stated = true;
+  double overstated = 1;  // How many times too high the rate of a link is given.
 };
 
 void PrintTo(const Limit& limit, std::ostream* out) { *out << limit.name; }
@@ -36,8 +36,8 @@ constexpr Limit kEdgeCore{"EdgeCore", NodeRole::kEdge, Shortage::kProcessor};
 constexpr Limit kServerCore{"ServerCore", NodeRole::kStream, Shortage::kProcessor};
 constexpr Limit kEdgeLink{"EdgeLink", NodeRole::kEdge, Shortage::kLink};
 constexpr Limit kServerLink{"ServerLink", NodeRole::kStream, Shortage::kLink};
-constexpr Limit kHiddenEdgeLink{"EdgeLink", NodeRole::kEdge, Shortage::kLink, false};
-constexpr Limit kHiddenServerLink{"ServerLink", NodeRole::kStream, Shortage::kLink, false};
+constexpr Limit kOverstatedEdgeLink{"EdgeLink", NodeRole::kEdge, Shortage::kLink, 10};
+constexpr Limit kOverstatedServerLink{"ServerLink", NodeRole::kStream, Shortage::kLink, 10};
 
 // Demand climbs to `times` the limit. The `early` viewers are a quarter of the limit.
 class Crowded {
@@ -67,7 +67,7 @@ class Crowded {
   void leave(Node& node, double share) const {
     Machine& machine = node.host().machine();
     if (limit_.short_of == Shortage::kLink) {
-      return machine.set_link(share * kLinkRate, limit_.stated ? kLinkRate : 0);
+      return machine.set_link(share * kLinkRate, limit_.overstated * kLinkRate);
     }
     machine.set_core(limit_.role == NodeRole::kEdge ? kEdgeCost : kServerCost, share);
   }
@@ -204,43 +204,38 @@ TEST(Shortage, AFewStartsAtOnceFitAServersIdleLink) {
   EXPECT_THAT(simulation.findings(students).refusals, IsEmpty());
 }
 
-class Unstated : public ::testing::TestWithParam<Limit> {};
+class Overstated : public ::testing::TestWithParam<Limit> {};
 
-TEST_P(Unstated, StopsAdmissionsBeforeEarlierViewersNotice) {
+// As when an interface states ten times what the network behind it carries.
+TEST_P(Overstated, ShedsTheNewestAndThenRefusesNewcomers) {
   Crowded crowded(GetParam());
+  const std::uint64_t let_go = crowded.count(&EdgeStats::let_go_for);
+  crowded.simulation.run_until(kEnd - 1s);
+  EXPECT_EQ(crowded.count(&EdgeStats::let_go_for), let_go);
   EXPECT_GE(crowded.playing(), 0.7 * (kNodes - 1) * kNodeHolds);
   EXPECT_GT(crowded.count(&EdgeStats::refused_for), kNodeHolds);
-  finish_with_no_harm_to(crowded.simulation, {crowded.early});
-  const check::Verdict late = crowded.simulation.verdict(crowded.late);
-  EXPECT_EQ(late.violations.total(), late.violations[check::Promise::kRate]);
-  EXPECT_EQ(total(crowded.cluster, &EdgeStats::interrupted), 0);
+  crowded.simulation.finish();
+  // They may dial anew while the link overflows, but none is let go.
+  for (const check::Outage& outage : crowded.simulation.findings(crowded.early).outages) {
+    EXPECT_TRUE(outage.continued);
+    EXPECT_NE(outage.where.what, "no_slot");
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(Table, Unstated, ::testing::Values(kHiddenEdgeLink, kHiddenServerLink));
+INSTANTIATE_TEST_SUITE_P(Table, Overstated,
+                         ::testing::Values(kOverstatedEdgeLink, kOverstatedServerLink));
 
-// As many come in each second as the link holds.
-TEST(Shortage, ASteepRushOnAServersUnstatedLinkCostsEarlierViewersNothing) {
-  Crowded crowded(kHiddenServerLink, 1, 30);
-  finish_with_no_harm_to(crowded.simulation, {crowded.early});
-}
-
-// By the time that the edge can tell its full link from a longer route, too many have come.
-TEST(KnownBug, ARushOnAnUnstatedLinkCostsEarlierViewersTheRate) {
-  Crowded crowded(kHiddenEdgeLink, 1, 30);
+// By the time that the edge can tell its full link from a hiccup, too many have come.
+TEST(KnownBug, ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate) {
+  Crowded crowded(kOverstatedEdgeLink, 1);
   crowded.simulation.finish();
   const check::Verdict early = crowded.simulation.verdict(crowded.early);
   EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
 }
 
-TEST(KnownBug, AnUnstatedLinkIsFoundOnlyByLettingViewersGo) {
-  Crowded crowded(kHiddenEdgeLink, 1);
-  const std::uint64_t let_go = crowded.count(&EdgeStats::let_go_for);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(let_go, 0), "let_go");
-}
-
 // As with TCP, one edge's flow bears the whole of the server's backlog.
-TEST(Shortage, AWayThatARushOverfillsClosesItsServerForAMomentAndIsShedAlone) {
+TEST(Shortage, AWayThatARushOverfillsIsShedAlone) {
   Simulation simulation(kSeed, {.edges = 2,
                                 .stream_servers = 1,
                                 .slots = 10'000,
@@ -257,24 +252,9 @@ TEST(Shortage, AWayThatARushOverfillsClosesItsServerForAMomentAndIsShedAlone) {
   const EdgeStats other = cluster.edges[1]->edge.stats();
   EXPECT_GT(narrow.let_go_for.of(Shortage::kLink), 0);
   EXPECT_LE(narrow.fed_viewers, kNodeHolds);
-  EXPECT_GT(other.refused_for.of(Shortage::kLink), 0);
+  EXPECT_EQ(other.refused_for.of(Shortage::kLink), 0);
   EXPECT_EQ(other.cut_short, 0);
   EXPECT_GT(other.fed_viewers, 170);
-}
-
-// Moving them takes longer than a link's queue lasts.
-TEST(KnownBug, ARushLetsViewersGoAlthoughAnotherEdgeHasRoom) {
-  Simulation simulation(kSeed,
-                        {.edges = 2, .slots = 300, .frame_bytes = kFrameBytes, .gauges = true});
-  EdgeNode& narrow = simulation.cluster().edges[0];
-  narrow.host().machine().set_link(kLinkRate, 0);
-  TraceBuilder builder(kSeed);
-  builder.add_loners(400, 0s, 12s, 0);
-  simulation.add({builder.build(), 25s});
-  simulation.run_until(20s);
-  EXPECT_EQ(total(simulation.cluster(), &EdgeStats::fed_viewers), 400);
-  const std::uint64_t let_go = narrow->edge.stats().let_go_for.of(Shortage::kLink);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(let_go, 0), "let_go");
 }
 
 TEST(KnownBug, AHalvedLinkOrCoreCostsThoseWhoStayTheRate) {

@@ -2,8 +2,8 @@
 
 #include <functional>
 #include <optional>
-#include <string>
 
+#include "adapters/machine/link.h"
 #include "base/core/gauges.h"
 
 namespace convoy::machine {
@@ -23,10 +23,9 @@ class MachineGauges final : public Gauges {
 
   using Idle = std::function<std::optional<double>()>;
 
-  // `host` is where the node listens, which tells its interface. A rate of 0 means the interface's.
   // `threads` share the node's lasting work.
-  MachineGauges(Time now, const std::string& host, double link_mbit_s, std::size_t threads,
-                std::function<Own()> own, Idle idle = idle_seconds_of_usable_cores);
+  MachineGauges(Time now, Link link, std::size_t threads, std::function<Own()> own,
+                Idle idle = idle_seconds_of_usable_cores);
   Usage read(Time now) override;
 
  private:
@@ -45,8 +44,7 @@ class MachineGauges final : public Gauges {
 
   std::function<Own()> own_;
   Idle idle_;
-  std::string interface_;  // Empty for loopback.
-  double link_mbit_s_;
+  Link link_;
   std::size_t threads_;
   Counts last_;
   // Each holds until two counts in a row have succeeded.

@@ -81,7 +81,7 @@ class EdgeService final : public Service {
                  .probe_store = [this] { store_.probe_soon(); },
                  .shards_reached = [this](Time now) { return store_.shards_reached(now); },
                  .library = &library_}),
-        gauges_(make_gauges(context, context.config.edge.link_mbit_s)),
+        gauges_(make_gauges(context)),
         multicast_(make_multicast(context.config.multicast, loop_)),
         edge_(loop_, positions_, member_, library_,
               {context.capacity(), planner_settings(context.config), &gauges_,

@@ -6,6 +6,7 @@
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/node/node.h"
+#include "app/node/room_readings.h"
 
 namespace convoy::node {
 namespace {
@@ -30,6 +31,15 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
     throw std::runtime_error("others cannot dial a wildcard address: give --advertise HOST:PORT");
   }
   return node;
+}
+
+void check(const Config& config, const std::string& name, const NodeConfig& node) {
+  if (node.role == "stream" || node.role == "edge") {
+    const auto [interface, mbit_s] = link_of(config, node);
+    fmt::print("{} sends on {}{}.\n", name, interface.empty() ? "loopback" : interface,
+               mbit_s > 0 ? fmt::format(" at up to {} Mbit/s", mbit_s) : "");
+  }
+  fmt::print("The settings of {} are in order.\n", name);
 }
 
 // A thread that waits for a lecture's file may never come back, and has nothing to save.
@@ -61,8 +71,14 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
                                           : "Where it keeps the director's last word for a "
                                             "restart. Default: the folder that systemd gives it");
   }
+  const CLI::Option* only_check = app.add_flag("--check")->description(
+      "Start nothing, and check the node's settings and its link on this machine");
   return [=] {
     const Config config = read_config();
+    if (*only_check) {
+      check(config, *name, resolve(config, *name, *flags));
+      return 0;
+    }
     Node node(*name, config, resolve(config, *name, *flags), make_service);
     node.run();
     if (flags->role == "stream" || flags->role == "edge") exit_soon();

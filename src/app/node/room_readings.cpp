@@ -2,14 +2,19 @@
 
 namespace convoy::node {
 
-machine::MachineGauges make_gauges(const Context& context, std::optional<double> link_mbit_s) {
+machine::Link link_of(const Config& config, const NodeConfig& node) {
+  const auto of_role = node.role == "edge" ? config.edge.link_mbit_s : config.stream.link_mbit_s;
+  return machine::find_link(host_of(node.listen), node.link_mbit_s ? node.link_mbit_s : of_role,
+                            node.role + ".link_mbit_s");
+}
+
+machine::MachineGauges make_gauges(const Context& context) {
   const auto own = [&loop = context.loop] {
     const net::LoopCounters sum = loop.counters();
     const std::uint64_t bytes = sum.viewers.bytes_sent + sum.nodes.bytes_sent + sum.http.bytes_sent;
     return machine::MachineGauges::Own{static_cast<double>(bytes), to_seconds(sum.greeting_time)};
   };
-  return {net::EventLoop::now(), host_of(context.addresses.listen),
-          context.addresses.link_mbit_s.value_or(link_mbit_s.value_or(0)), context.loop.threads(),
+  return {net::EventLoop::now(), link_of(context.config, context.addresses), context.loop.threads(),
           own};
 }
 

@@ -6,8 +6,9 @@
 
 namespace convoy::node {
 
-// `link_mbit_s` is the setting of the node's role.
-machine::MachineGauges make_gauges(const Context& context, std::optional<double> link_mbit_s);
+// Of an edge or a stream server on this machine. Throws if nothing states its rate.
+machine::Link link_of(const Config& config, const NodeConfig& node);
+machine::MachineGauges make_gauges(const Context& context);
 
 // `room` counts an edge's viewers, or a stream server's slots.
 void measure_room(Readings& out, const Room::Load& load, double room);

@@ -12,7 +12,7 @@ class StreamService final : public Service {
  public:
   explicit StreamService(const Context& context)
       : library_(context.config.library, context.name),
-        gauges_(make_gauges(context, context.config.stream.link_mbit_s)),
+        gauges_(make_gauges(context)),
         server_(context.loop, library_, context.capacity(), &gauges_),
         relay_(context.loop, server_, [this](LinkId link) { server_.disown(link); }),
         member_(context.loop, context.membership(NodeRole::kStream),

@@ -7,7 +7,7 @@ namespace convoy {
 namespace {
 
 // A transit is known only to the nearest look, and a rise is two of those.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms, .backlog = 25ms};
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms};
 // A failure brings its victims' handshakes all at once. So each place also keeps the bytes of one,
 // over the time that a recovery may take. That is little beside video, and much beside slides.
 constexpr double kSpareBytes = 3000 / to_seconds(promise::kRecovery);

@@ -46,8 +46,7 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       routes_(directory, sender_),
       saving_(store, sender_, random_, *this),
       admission_(network, directory, settings, table_, stats_),
-      shedding_(network, directory, viewers_, admission_, entitlements_, table_, plays_, handovers_,
-                random_) {}
+      shedding_(network, directory, viewers_, admission_, table_, plays_, handovers_, random_) {}
 
 EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;
@@ -293,10 +292,6 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Save& save) {
 }
 
 void Connections::on_running(Time now, SharedStream& stream) { plays_.on_running(now, stream); }
-
-void Connections::on_shed(Time now, SharedStream& stream) {
-  for (Viewer* viewer : stream.audience()) shedding_.undo_admission(now, *viewer);
-}
 
 void Connections::on_denied(Time now, SharedStream& stream, const Denial& denial) {
   if (!end_if_withdrawn(now, stream)) plays_.on_denied(now, stream, denial);

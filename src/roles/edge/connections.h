@@ -30,7 +30,6 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
  private:
   void on_running(Time now, SharedStream& stream) override;
-  void on_shed(Time now, SharedStream& stream) override;
   void on_denied(Time now, SharedStream& stream, const Denial& denial) override;
   void on_source_lost(Time now, SharedStream& stream) override;
   void on_deserted(Time now, SharedStream& stream) override;

@@ -82,17 +82,6 @@ std::string Entitlements::on_admitted(Time now, Viewer& viewer,
   return issue_pass(now, viewer);
 }
 
-Duration Entitlements::age(Time now, const Viewer& viewer) const {
-  const Duration clock = servers_.cluster_clock(now);
-  return clock - std::min(viewer.place.since(), clock);
-}
-
-void Entitlements::revoke(Time now, Viewer& viewer) {
-  viewer.place.pass_.reset();
-  viewer.place.demand_ = Demand::kNew;
-  sender_.tell(now, viewer, wire::Pass{});
-}
-
 std::string Entitlements::issue_pass(Time now, Viewer& viewer) const {
   viewer.place.pass_->issued = servers_.cluster_clock(now);
   return passes_.write(*viewer.place.pass_, viewer.grant.student, viewer.group->lecture);

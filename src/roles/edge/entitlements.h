@@ -20,10 +20,6 @@ class Entitlements {
   static bool is_rival(const Viewer& other, const Viewer& viewer);
   // The pass for `admitted`, if the viewer is owed frames from now on.
   std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) const;
-  // How long ago the cluster first admitted this viewing.
-  Duration age(Time now, const Viewer& viewer) const;
-  // The viewer is a newcomer again.
-  void revoke(Time now, Viewer& viewer);
   // Once a second for each admitted viewer.
   void renew(Time now, Viewer& viewer);
   void on_rewound(Time now, Viewer& viewer, Frame frame);

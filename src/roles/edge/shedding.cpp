@@ -54,14 +54,6 @@ std::vector<Viewer*> Shedding::choose_newest() {
   return fed;
 }
 
-bool Shedding::just_came(Time now, const Viewer& viewer) const {
-  return entitlements_.age(now, viewer) < 2 * kTimeToMove;
-}
-
-void Shedding::undo_admission(Time now, Viewer& viewer) {
-  if (just_came(now, viewer)) entitlements_.revoke(now, viewer);
-}
-
 void Shedding::shed(Time now) {
   const std::vector<Viewer*> newest = choose_newest();
   const Time began = std::exchange(began_, kNever);
@@ -69,30 +61,20 @@ void Shedding::shed(Time now) {
   if (newest.empty()) return;
   spdlog::warn("the {} cannot carry this edge's viewers: shedding the newest {}",
                wire::name_of(short_of_), newest.size());
-  // If those who have only just come are most of the cause, they should have been refused. Moving
-  // them would keep everyone late for longer, and in a rush would only fill the next edge.
-  const bool may_move =
-      !just_came(now, *newest[newest.size() / 2]) && now - began < 2 * kTimeToMove;
+  const bool may_move = now - began < 2 * kTimeToMove;
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
   soonest_retry_ =
       (directory_.others_have_room() ? 0 : std::ssize(newest)) * edge_rules::kBetweenRetries;
-  // By whether they may move, and by stream: 0 for those who are not on one yet.
-  std::map<std::pair<bool, StreamId>, std::vector<Viewer*>> parties;
-  // A backlog would go on growing while they move. The newer half ends that, and the rest are
-  // margin.
-  const std::size_t at_once = admission_.room().overfilled() ? newest.size() / 2 : 0;
-  for (std::size_t index = 0; index < newest.size(); ++index) {
-    Viewer* viewer = newest[index];
-    const bool moves = may_move && index >= at_once;
+  std::map<StreamId, std::vector<Viewer*>> parties;  // 0 for those who are on no stream yet.
+  for (Viewer* viewer : newest) {
     const bool member = viewer->state() == Viewer::State::kMember;
-    parties[{moves, member ? viewer->seat.stream()->id() : 0}].push_back(viewer);
+    parties[member ? viewer->seat.stream()->id() : 0].push_back(viewer);
   }
-  for (const auto& [party, viewers] : parties) {
-    const auto [moves, id] = party;
-    if (moves && (id == 0 ? directory_.others_have_room()
-                          : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
+  for (const auto& [id, viewers] : parties) {
+    if (may_move && (id == 0 ? directory_.others_have_room()
+                             : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
       began_ = began;
       next_shed_ = now + kTimeToMove;
       continue;
@@ -100,10 +82,7 @@ void Shedding::shed(Time now) {
     oldest_let_go_ = oldest;
     letting_go_until_ = now + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
-    for (Viewer* viewer : viewers) {
-      undo_admission(now, *viewer);
-      let_go(now, *viewer);
-    }
+    for (Viewer* viewer : viewers) let_go(now, *viewer);
   }
 }
 

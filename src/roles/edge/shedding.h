@@ -3,7 +3,6 @@
 #include <map>
 
 #include "roles/edge/admission.h"
-#include "roles/edge/entitlements.h"
 #include "roles/edge/handovers.h"
 
 namespace convoy {
@@ -14,13 +13,12 @@ class Shedding {
   using Viewers = std::map<LinkId, Viewer>;
 
   Shedding(const Network& network, const EdgeDirectory& directory, Viewers& viewers,
-           Admission& admission, Entitlements& entitlements, StreamTable& table, Plays& plays,
-           Handovers& handovers, Random& random)
+           Admission& admission, StreamTable& table, Plays& plays, Handovers& handovers,
+           Random& random)
       : network_(network),
         directory_(directory),
         viewers_(viewers),
         admission_(admission),
-        entitlements_(entitlements),
         table_(table),
         plays_(plays),
         handovers_(handovers),
@@ -30,15 +28,11 @@ class Shedding {
   enum class Fate : std::uint8_t { kOpen, kStays, kGoes, kWaits };
   Fate fate_of(Time now, const Viewer& asking) const;
   void let_go(Time now, Viewer& viewer);
-  // One who is shed just after they came should have been refused, and is owed nothing. They would
-  // otherwise come straight back, past every guard.
-  void undo_admission(Time now, Viewer& viewer);
   Shortage short_of() const { return short_of_; }
   Time poll(Time now);
 
  private:
   std::vector<Viewer*> choose_newest();
-  bool just_came(Time now, const Viewer& viewer) const;
   void shed(Time now);
   Duration latest_retry() const { return std::max<Duration>(2s, 3 * soonest_retry_); }
   void free_slots_of_unreachable(Time now);
@@ -47,7 +41,6 @@ class Shedding {
   const EdgeDirectory& directory_;
   Viewers& viewers_;
   Admission& admission_;
-  Entitlements& entitlements_;
   StreamTable& table_;
   Plays& plays_;
   Handovers& handovers_;

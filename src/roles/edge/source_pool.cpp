@@ -257,7 +257,6 @@ void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
     return;
   }
   close(stream);
-  listener_.on_shed(now, stream);
   listener_.on_denied(now, stream, lack_of_room());
 }
 

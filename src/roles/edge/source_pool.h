@@ -27,8 +27,6 @@ class SourcePool : ServerLinks::Listener {
     virtual void on_frames(Time now, StreamId stream, Frame first,
                            std::span<const std::string_view> payloads) = 0;
     virtual void on_frames_done(Time now, StreamId stream) = 0;
-    // A server has shed it, and no other takes it. `on_denied` follows.
-    virtual void on_shed(Time now, StreamId stream) = 0;
     // After either of these two, the stream is closed.
     virtual void on_denied(Time now, StreamId stream, const Denial& denial) = 0;
     virtual void on_source_lost(Time now, StreamId stream) = 0;

@@ -20,7 +20,6 @@ class StreamTable : SourcePool::Listener {
     virtual ~Listener() = default;
     virtual void on_running(Time now, SharedStream& stream) = 0;
     // The listener must move everyone off the stream.
-    virtual void on_shed(Time now, SharedStream& stream) = 0;
     virtual void on_denied(Time now, SharedStream& stream, const Denial& denial) = 0;
     virtual void on_source_lost(Time now, SharedStream& stream) = 0;
     // Only waiters are left, and far ahead. The listener must move them off the stream.
@@ -79,7 +78,6 @@ class StreamTable : SourcePool::Listener {
   void on_frames(Time now, StreamId id, Frame first, HeldFrames::Payloads payloads) override;
   void expect_frames(StreamId id) override { fetch_early(*find(id)); }
   void on_frames_done(Time now, StreamId id) override;
-  void on_shed(Time now, StreamId id) override { listener_.on_shed(now, *find(id)); }
   void on_denied(Time now, StreamId id, const Denial& denial) override;
   void on_source_lost(Time now, StreamId id) override;
   Duration watched_since(StreamId id) override;

@@ -32,18 +32,16 @@ void SlowSum::add(double value, Duration elapsed) {
 
 double Capacity::load(double work, Demand demand, double spare) const {
   const double room =
-      demand == Demand::kOwed ? (1 + usable_) / 2 : std::max(usable_ - others_share_, kLeastRoom);
-  return std::max(price_ * (work + spare) / room, overload(work));
+      demand == Demand::kOwed ? (1 + usable_) / 2 - firm_share_ : usable_ - others_share_;
+  return std::max(price_ * (work + spare) / std::max(room, kLeastRoom), overload(work));
 }
 
-bool Capacity::being_tested() const { return ceiling_lasts_ > 0s && ceiling_lasts_ <= kTest; }
-
-void Capacity::lower(double offered, double carried, Duration believed) {
+void Capacity::lower(double offered, double carried) {
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
   confirmed_ = ceiling_lasts_ > 0s;
-  ceiling_lasts_ =
-      kTest + std::min(confirmed_ ? Duration::max() : believed, kCeilingDoubles - kTest);
+  // Most trouble that outlasts a hiccup is over within a minute.
+  ceiling_lasts_ = confirmed_ ? kCeilingDoubles : 2 * kTest;
 }
 
 bool Capacity::is_own(Duration elapsed, const Reading& reading) {
@@ -53,15 +51,20 @@ bool Capacity::is_own(Duration elapsed, const Reading& reading) {
   const bool others =
       std::isfinite(reading.most_price) && recent_share_ > reading.most_price * recent_work_;
   others_share_ = others ? std::max(recent_share_ - price_ * recent_work_, 0.0) : 0;
+  // A transfer that would give way takes whatever is free, so one that leaves room will not.
+  if (reading.share < usable_)
+    firm_share_ = std::lerp(firm_share_, reading.share - price_ * reading.done, weight);
+  firm_share_ = std::clamp(firm_share_, 0.0, others_share_);
   return !others;
 }
 
 void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   ceiling_lasts_ -= std::min(elapsed, ceiling_lasts_);
-  ceiling_ = ceiling_lasts_ > 0s
-                 ? ceiling_ * std::exp2(to_seconds(elapsed) /
-                                        to_seconds(being_tested() ? kTest / 2 : kCeilingDoubles))
-                 : std::numeric_limits<double>::infinity();
+  ceiling_ =
+      ceiling_lasts_ > 0s
+          ? ceiling_ * std::exp2(to_seconds(elapsed) /
+                                 to_seconds(ceiling_lasts_ <= kTest ? kTest / 2 : kCeilingDoubles))
+          : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   const double weight = is_own(elapsed, reading) ? reading.done : 0;
   work_.add(weight * reading.done, elapsed);

@@ -33,7 +33,7 @@ class Capacity {
   explicit Capacity(double usable) : usable_(usable) {}
 
   // The share of its room that `work` takes. Owed demand may also use half of the margin.
-  // It also ignores what other programs take, as a bulk transfer gives way.
+  // It also ignores a bulk transfer of another program, which gives way.
   // `spare` is kept free beside it, except below a ceiling, which was found with none.
   double load(double work, Demand demand, double spare = 0) const;
   // By what was found in trouble alone. Above 1, work must go.
@@ -41,12 +41,11 @@ class Capacity {
 
   // The ceiling may come from a hiccup, and will be tested soon.
   bool in_doubt() const { return ceiling_lasts_ > 0s && !confirmed_; }
-  bool being_tested() const;
 
   void calibrate(Duration elapsed, const Reading& reading);
   // Of `offered`, only `carried` gets through, whatever the gauges say. That is tested after
-  // `believed`, and after a quarter of an hour at the latest, or if it has been found before.
-  void lower(double offered, double carried, Duration believed);
+  // a minute, or after a quarter of an hour if it has been found before.
+  void lower(double offered, double carried);
 
  private:
   // False if the reading says nothing of what work costs.
@@ -56,6 +55,7 @@ class Capacity {
   double recent_work_ = 0;
   double recent_share_ = 0;
   double others_share_ = 0;
+  double firm_share_ = 0;  // The part of it that will not give way.
   SlowSum work_;
   SlowSum share_;
   double ceiling_ = std::numeric_limits<double>::infinity();

@@ -13,7 +13,6 @@ class LinkWatch {
   struct Tolerance {
     std::size_t least_links = 0;  // Fewer than these prove nothing.
     Duration delay{};             // What a link's transit may gain without that being a rise.
-    Duration backlog{};           // What a rush may add, in time at the links' whole rate.
   };
   // Totals over the links while they were watched.
   struct Bytes {

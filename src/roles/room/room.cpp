@@ -29,14 +29,6 @@ constexpr Duration kLasting = 1s;
 // and then recovers.
 constexpr Duration kHiccup = 2250ms;
 constexpr double kHiccupCarries = 0.55;
-// Most longer ones are over by then.
-constexpr Duration kDegradation = 1min;
-// Pauses and departures make a steady load vary by less.
-constexpr double kRush = 1.05;
-// A load that is this far above that of the last seconds, by more than a handful of viewers, would
-// pass a full link by a tenth before the proof was in.
-constexpr double kSteepRush = 1.2;
-constexpr double kHandful = 8 * kFramesPerSecond;
 // When still less gets through, it shows the collapse and not the capacity, and those who stay need
 // room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
@@ -50,7 +42,6 @@ double share_of_a_byte(const Usage& usage) {
 Room::Room(const Network& network, Gauges* gauges, const LinkWatch::Tolerance& tolerance)
     : gauges_(gauges),
       links_(network, tolerance),
-      tolerated_backlog_(tolerance.backlog),
       processor_(kUsableProcessor),
       link_(kUsableLink) {}
 
@@ -86,11 +77,7 @@ void Room::carry_bursts(Duration elapsed, const Work& flowing) {
 
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
-Shortage Room::guard() const {
-  if (troubled()) return short_of_;
-  // A link that was full a moment ago is more likely to be full again than to have grown longer.
-  return links_.delayed() && link_.being_tested() ? Shortage::kLink : Shortage::kNone;
-}
+Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
 
 bool Room::look(Time now, const Carried& carried) {
   if (!totals_) totals_ = at_reading_ = before_trouble_ = {.time = now};
@@ -112,15 +99,10 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
-  const double flowing = carried.flowing.frames;
-  const double weight = to_seconds(step) / to_seconds(promise::kRecovery);
-  recent_frames_ = std::lerp(recent_frames_, flowing, weight);
-  in_steep_rush_ = flowing > std::max(kSteepRush * recent_frames_, recent_frames_ + kHandful);
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
-  if (calm) calm_frames_ = std::lerp(calm_frames_, flowing, weight);
   if (calm || now < patient_until_) start_afresh();
-  return troubled && judge_trouble(carried);
+  return troubled && judge_backlog(carried.flowing);
 }
 
 Work Room::done_since(const Totals& then) const {
@@ -158,7 +140,7 @@ void Room::start_afresh() {
   fits_ = {};
 }
 
-bool Room::judge_trouble(const Carried& carried) {
+bool Room::judge_backlog(const Work& flowing) {
   const Duration lasted = totals_->time - before_trouble_.time;
   if (lasted < 2 * kBrief) return false;
   const double sent = totals_->bytes.sent - before_trouble_.bytes.sent;
@@ -178,20 +160,11 @@ bool Room::judge_trouble(const Carried& carried) {
   const bool by_link = short_of_ == Shortage::kLink;
   const bool outlasted = std::min(lasted, trouble_) == kLasting &&
                          (!by_link || lasted >= kHiccup || through < kHiccupCarries);
-  const bool proven = outlasted && behind > to_seconds(promise::kCoveredDelay);
-  // A hiccup lets less through than before. A link that carries more than before, and yet falls
-  // behind, has been overfilled, and waiting would only make everyone late.
-  const bool rushed = expected.frames > kRush * calm_frames_ && fits_.frames > calm_frames_;
-  // One that is squeezed carries less, as in a hiccup, so it is first given what the lead covers.
-  const bool squeezed = carried.squeezed && behind > to_seconds(promise::kCoveredDelay);
-  const bool overfilled = by_link && behind > to_seconds(tolerated_backlog_) &&
-                          (rushed || squeezed || link_.being_tested());
-  if (!proven && !overfilled) return false;
-  overfilled_ = overfilled;
+  if (!outlasted || behind <= to_seconds(promise::kCoveredDelay)) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
-  by_link ? link_.lower(carried.flowing.bytes, fits_.bytes, proven ? kDegradation : 0s)
-          : processor_.lower(carried.flowing.processor, fits_.processor, Duration::max());
+  by_link ? link_.lower(flowing.bytes, fits_.bytes)
+          : processor_.lower(flowing.processor, fits_.processor);
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

@@ -31,7 +31,6 @@ class Room {
     bool late = false;         // Much of its work leaves behind schedule.
     // What multicast saves of `flowing` for now. Any viewer may need their copy again.
     double spared_processor = 0;
-    bool squeezed = false;  // A rush on other ways may be taking this one's share of the link.
   };
 
   // With no gauges, only trouble limits the node.
@@ -43,14 +42,11 @@ class Room {
   // Against what got through in lasting trouble. Above 1, work must go.
   Load overload(const Work& work) const;
   bool troubled() const;
-  bool in_steep_rush() const { return in_steep_rush_; }
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
 
-  // The last verdict was that it had admitted too many, and not that it had lost capacity.
-  bool overfilled() const { return overfilled_; }
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }
   // In the bytes of Work. Infinite until it is stated or found.
@@ -85,11 +81,11 @@ class Room {
   double spare_rate(double least_share) const;
   void carry_bursts(Duration elapsed, const Work& flowing);
   void start_afresh();
-  bool judge_trouble(const Carried& carried);
+  // Lowers the capacity, and says so, once a backlog has lasted and still grows.
+  bool judge_backlog(const Work& flowing);
 
   Gauges* gauges_;
   LinkWatch links_;
-  Duration tolerated_backlog_;
   Capacity processor_;
   Capacity link_;
   Usage usage_;
@@ -101,10 +97,6 @@ class Room {
   Duration trouble_{};        // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;    // In seconds of work, during it.
   Work fits_;                 // What got through, in each second.
-  double calm_frames_ = 0;    // What flowed in the last few seconds before it.
-  double recent_frames_ = 0;  // The same, in trouble too.
-  bool in_steep_rush_ = false;
-  bool overfilled_ = false;
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();

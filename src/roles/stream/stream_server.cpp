@@ -26,9 +26,8 @@ constexpr int kClockDriftOneIn = 1000;
 // A delivery leaves once it has this much, so that both ends copy and encrypt it inside the
 // processor's cache.
 constexpr std::size_t kDeliveryBytes = 64 << 10;
-// A transit is known only to the nearest tick. An edge holds frames in hand that cover the backlog.
-constexpr LinkWatch::Tolerance kTolerance{
-    .least_links = 1, .delay = kTick * 3 / 2, .backlog = 2 * kTick};
+// A transit is known only to the nearest tick.
+constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = kTick * 3 / 2};
 
 // The share of `work` that must go, once the room has found that some must.
 double excess(const Room& room, const Work& work) {
@@ -150,21 +149,14 @@ void StreamServer::review_room(Time now) {
     // Trouble that every edge shares is judged once, as the server's.
     const bool apart = telling && !room_.troubled();
     apart ? edge.way.links().offer(now, link) : edge.way.links().drop(link);
-    if (!edge.way.look(now,
-                       {.flowing = edge.work, .frames = edge.frames, .squeezed = suspects_link_}))
-      continue;
+    if (!edge.way.look(now, {.flowing = edge.work, .frames = edge.frames})) continue;
     edge.shed_share = excess(edge.way, edge.work);
     // A way that has shrunk may recover at any time, and until then its edge's newcomers would be
     // told to wait although other edges have room.
-    if (!edge.way.overfilled()) edge.way.forget_link();
+    edge.way.forget_link();
     spdlog::warn("the way to one edge cannot carry its {} streams: shedding {:.0f}% of them",
                  edge.streams.size(), 100 * edge.shed_share);
   }
-  // TCP shares a full link out equally, so at first only the largest flow falls behind.
-  suspects_link_ = (suspects_link_ || room_.in_steep_rush()) &&
-                   std::ranges::any_of(edges_, [](const auto& entry) {
-                     return entry.second.way.links().queueing();
-                   });
   if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
@@ -174,8 +166,7 @@ void StreamServer::review_room(Time now) {
 }
 
 Shortage StreamServer::guard(const EdgeLink& edge) const {
-  if (room_.guard() != Shortage::kNone) return room_.guard();
-  return suspects_link_ || edge.full() ? Shortage::kLink : edge.way.guard();
+  return room_.troubled() ? room_.guard() : edge.way.guard();
 }
 
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
@@ -228,8 +219,6 @@ bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
   const Demand demand = request.has_newcomer_level() ? Demand::kNew : Demand::kOwed;
   const std::uint64_t room = room_millislots(demand);
   if (stats_.used_millislots + millislots > room) return false;
-  // Those who were shed come back as owed demand.
-  if (edge.full()) return false;
   if (request.can_wait() && room_.full_of_bursts()) return false;
   return demand == Demand::kOwed ||
          (guard(edge) == Shortage::kNone &&

@@ -71,7 +71,6 @@ class StreamServer : public LinkHandler, public Actor {
   };
   struct EdgeLink {
     explicit EdgeLink(Room way) : way(std::move(way)) {}
-    bool full() const { return way.overload(work).share() >= 1; }
 
     Room way;  // Judged apart, so that trouble on the way to one edge costs no other.
     Work work;
@@ -103,8 +102,7 @@ class StreamServer : public LinkHandler, public Actor {
   Library& library_;
   Clock cluster_clock_;
   Room room_;
-  bool suspects_link_ = false;  // That closes the guard, and lets nobody go.
-  Work work_;                   // Of all streams.
+  Work work_;  // Of all streams.
   stream_link::KeptSlots kept_;
   Edges edges_;
   std::unordered_map<LectureId, double> seconds_by_lecture_;

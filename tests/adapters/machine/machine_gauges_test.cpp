@@ -1,6 +1,6 @@
 #include "adapters/machine/machine_gauges.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -15,7 +15,7 @@ namespace {
 TEST(MachineGauges, CountOwnBytesOnLoopback) {
   MachineGauges::Own own;
   const Time start = monotonic_now();
-  MachineGauges gauges(start, "127.0.0.1", 8, 1, [&own] { return own; });
+  MachineGauges gauges(start, {.mbit_s = 8}, 1, [&own] { return own; });
   own.bytes_sent = 1'000'000;
   const Usage usage = gauges.read(start + 2s);
   EXPECT_DOUBLE_EQ(usage.bytes_per_second, 500'000);
@@ -41,9 +41,26 @@ TEST(MachineGauges, FindTheInterfaceOfAnyKindOfAddress) {
   with_an_interface([] {
     for (const char* host : {"0.0.0.0", "192.0.2.1", "[::]", "[2001:db8::1]"}) {
       const Time start = monotonic_now();
-      MachineGauges gauges(start, host, 0, 1, [] { return MachineGauges::Own(); });
+      MachineGauges gauges(start, find_link(host, {}, ""), 1, [] { return MachineGauges::Own(); });
       EXPECT_GT(gauges.read(start + 1s).link_bytes_per_second, 0) << host;
     }
+  });
+}
+
+// A bridge with no port states no rate, like most virtual machines' interfaces.
+TEST(Link, NeedsARateFromTheConfigOrItsInterfaceUnlessItIsLoopback) {
+  with_an_interface([] {
+    ASSERT_EQ(std::system("ip link delete near && ip link add mute up type bridge && "
+                          "ip address add 192.0.2.1/24 dev mute"),
+              0);
+    for (const char* host : {"192.0.2.1", "0.0.0.0"}) {
+      EXPECT_THAT([host] { find_link(host, {}, "edge.link_mbit_s"); },
+                  testing::ThrowsMessage<std::runtime_error>(
+                      testing::ContainsRegex("mute .* edge.link_mbit_s.*iperf3")));
+      EXPECT_EQ(find_link(host, 250, "").mbit_s, 250);
+    }
+    for (const char* host : {"127.0.0.2", "[::1]"})
+      EXPECT_EQ(find_link(host, {}, "").interface, "");
   });
 }
 
@@ -53,7 +70,7 @@ TEST(MachineGauges, TakeAFileThatCannotBeOpenedForNoReading) {
 #endif
   with_an_interface([] {
     const Time start = monotonic_now();
-    MachineGauges gauges(start, "192.0.2.1", 0, 1, [] { return MachineGauges::Own(); });
+    MachineGauges gauges(start, {"near", 1000}, 1, [] { return MachineGauges::Own(); });
     rlimit usual{};
     getrlimit(RLIMIT_NOFILE, &usual);
     const rlimit none{0, usual.rlim_max};
@@ -75,7 +92,7 @@ void run_for_200_ms() {
 TEST(MachineGauges, SeeTheWorkOfAnyThreadButNotItsGreetings) {
   MachineGauges::Own own;
   const Time start = monotonic_now();
-  MachineGauges gauges(start, "127.0.0.1", 0, 1, [&own] { return own; });
+  MachineGauges gauges(start, {}, 1, [&own] { return own; });
   run_for_200_ms();
   EXPECT_NEAR(gauges.read(start + 200ms).processor, 1, 0.1);
   run_for_200_ms();
@@ -89,7 +106,7 @@ TEST(MachineGauges, TellAPartOfACoreToWithinATenth) {
   double idle = 0;
   const Time start = monotonic_now();
   MachineGauges gauges(
-      start, "127.0.0.1", 0, 1, [] { return MachineGauges::Own(); }, [&idle] { return idle; });
+      start, {}, 1, [] { return MachineGauges::Own(); }, [&idle] { return idle; });
   run_for_200_ms();
   idle += 0.6;
   EXPECT_NEAR(gauges.read(start + 800ms).processor, 0.25, 0.025);

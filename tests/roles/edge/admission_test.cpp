@@ -513,20 +513,18 @@ TEST_F(Admitting, ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustF
   EXPECT_TRUE(client.told<wire::Refused>().empty());
 }
 
-TEST_F(Admitting, ThoseWhomAServerShedsJustAfterTheyCameAreOwedNothing) {
+TEST_F(Admitting, AServerWhoseWayShrinksShedsTheNewest) {
   start(1);
-  for (Frame i = 0; i < 40; ++i) play(i * 1000);
-  world.run_for(2s);
+  for (Frame i = 0; i < 40; ++i) {
+    play(i * 1000);
+    world.run_for(50ms);
+  }
   world.way("stream0", "edge").bytes_per_second = 60e3;
   world.run_for(4s);
-  int shed = 0;
-  for (const Client& client : clients) {
-    if (client.told<wire::Detached>().empty()) continue;
-    ++shed;
-    const auto passes = client.told<wire::Pass>();
-    EXPECT_TRUE(!passes.empty() && passes.back().pass.empty());
-  }
-  EXPECT_GT(shed, 0);
+  const auto stays = [](const Client& client) { return client.told<wire::Detached>().empty(); };
+  EXPECT_TRUE(stays(clients.front()));
+  EXPECT_FALSE(stays(clients.back()));
+  EXPECT_TRUE(std::ranges::is_partitioned(clients, stays));
 }
 
 TEST_F(Admitting, AKeptConnectionHonoursALaterPass) {

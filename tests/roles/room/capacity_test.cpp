@@ -53,7 +53,7 @@ TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
 TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
   Capacity capacity(kUsable);
   run(capacity, 1min, 0.01, 0.01);
-  capacity.lower(0.01, 0.005, /*believed=*/1h);
+  for (int found = 0; found < 2; ++found) capacity.lower(0.01, 0.005);
   EXPECT_DOUBLE_EQ(room_of(capacity), kUsable * 0.005);
   run(capacity, 1min, 0.004, 0.004);
   EXPECT_LT(room_of(capacity), 1.05 * kUsable * 0.005);
@@ -61,18 +61,18 @@ TEST(Capacity, FallsAtOnceRisesSlowlyAndForgetsACeilingThatNothingBoreOut) {
   EXPECT_NEAR(room_of(capacity), kUsable, 1e-6);
 }
 
-TEST(Capacity, ForgetsADoubtfulCeilingInAMinuteUnlessItIsFoundAgain) {
+TEST(Capacity, ForgetsADoubtfulCeilingInTwoMinutesUnlessItIsFoundAgain) {
   Capacity once(kUsable);
-  once.lower(0.01, 0.005, /*believed=*/0s);
+  once.lower(0.01, 0.005);
   run(once, 10s, 0.004, 0.004);
   EXPECT_TRUE(once.in_doubt());
   Capacity twice = once;
-  twice.lower(0.0052, 0.005, /*believed=*/0s);
+  twice.lower(0.0052, 0.005);
   EXPECT_FALSE(twice.in_doubt());
-  run(once, 50s, 0.004, 0.004);
-  run(twice, 50s, 0.004, 0.004);
+  run(once, 110s, 0.004, 0.004);
+  run(twice, 110s, 0.004, 0.004);
   EXPECT_NEAR(room_of(once), kUsable, 1e-6);
-  EXPECT_LT(room_of(twice), 1.05 * kUsable * 0.005);
+  EXPECT_LT(room_of(twice), 1.05 * 1.05 * kUsable * 0.005);
 }
 
 }  // namespace

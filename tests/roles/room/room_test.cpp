@@ -1,6 +1,5 @@
 #include "roles/room/room.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -13,7 +12,7 @@ namespace {
 TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   constexpr double kRate = 8 * kFramesPerSecond;
   Paths paths(8);
-  Room room(paths, nullptr, {.least_links = 8, .delay = 60ms, .backlog = 25ms});
+  Room room(paths, nullptr, {.least_links = 8, .delay = 60ms});
   Room::Carried carried{.flowing = {.bytes = kRate * Paths::kMessageBytes, .frames = kRate}};
   const auto sheds_within = [&](Duration length) {
     for (const Time end = paths.now + length; paths.now < end;) {
@@ -32,23 +31,19 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   EXPECT_TRUE(sheds_within(1s));
 }
 
-TEST(Room, ShedsSoonerOnAWayThatARushSqueezesThanInAHiccup) {
-  const auto time_to_shed = [](bool squeezed) {
-    Paths paths(1);
-    Room way(paths, nullptr, {.least_links = 1, .delay = 60ms, .backlog = 80ms});
-    Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond},
-                          .squeezed = squeezed};
-    const Time narrows = paths.now + 30s;
-    do {
-      paths.set_shares(paths.now < narrows ? 1 : 0.64);
-      way.links().offer(paths.now, 1);
-      paths.step();
-      ++carried.frames;
-    } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
-    return paths.now - narrows;
-  };
-  EXPECT_GT(time_to_shed(false), 2s);
-  EXPECT_LT(time_to_shed(true), 1200ms);
+TEST(Room, WaitsOutAHiccupBeforeItSheds) {
+  Paths paths(1);
+  Room way(paths, nullptr, {.least_links = 1, .delay = 60ms});
+  Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
+  const Time narrows = paths.now + 30s;
+  do {
+    paths.set_shares(paths.now < narrows ? 1 : 0.64);
+    way.links().offer(paths.now, 1);
+    paths.step();
+    ++carried.frames;
+  } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
+  EXPECT_GT(paths.now - narrows, 2s);
+  EXPECT_LT(paths.now - narrows, 3s);
 }
 
 struct FixedGauges : Gauges {
@@ -80,6 +75,7 @@ class SharedLink {
     run(10s, 0);
   }
 
+  void carry(double own) { carried_.flowing.bytes = own * kRate; }
   void run(Duration length, double others) {
     gauges_.usage = {.bytes_per_second = carried_.flowing.bytes + others * kRate,
                      .link_bytes_per_second = kRate};
@@ -123,11 +119,22 @@ TEST(Room, KeepsNoOwedDemandOutForACopyThatTakesWhateverIsFree) {
   EXPECT_LT(link.load_of_half(Demand::kOwed), 1);
 }
 
-// Traffic that will not give way looks the same to the room.
-TEST(KnownBugOfASharedLink, VictimsOverfillALinkThatAnotherProgramUsesSteadily) {
+TEST(Room, NorOnceThatCopyHasEnded) {
+  SharedLink link(0.2);
+  const double before = link.load_of_half(Demand::kOwed);
+  link.run(20s, 0.8);
+  link.run(1s, 0);
+  EXPECT_NEAR(link.load_of_half(Demand::kOwed), before, 0.02);
+}
+
+TEST(Room, KeepsVictimsFromOverfillingALinkThatAnotherProgramUsesSteadily) {
   SharedLink link(0.2);
   link.run(20s, 0.55);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(link.load_of_half(Demand::kOwed), 1), "kOwed");
+  EXPECT_GT(link.load_of_half(Demand::kOwed), 1);
+  // Those who fit leave it so little room that the traffic could pass for a copy.
+  link.carry(0.37);
+  link.run(20s, 0.55);
+  EXPECT_GT(link.load_of_half(Demand::kOwed), 1);
 }
 
 TEST(Room, TakesAStillSlideForNoWiderLink) {
@@ -159,13 +166,12 @@ class RoomWithALongerRoute : public ::testing::Test {
   }
 
   Paths paths{8};
-  Room room{paths, nullptr, {.least_links = 8, .delay = 60ms, .backlog = 25ms}};
+  Room room{paths, nullptr, {.least_links = 8, .delay = 60ms}};
   Room::Carried carried;
 };
 
 TEST_F(RoomWithALongerRoute, RefusesNobodyInASteepRush) {
   EXPECT_EQ(run(8s, 15), 0s);
-  ASSERT_TRUE(room.in_steep_rush());
   lengthen();
   EXPECT_EQ(run(24s, 15), 0s);
 }
