@@ -9,7 +9,7 @@ namespace {
 void send_bare(const SenderSettings& settings) {
   const auto viewers = accept_viewers(settings);
   Feed feed(settings.feed, [&](std::size_t stream, const Bytes& message) {
-    const Bytes frame = make_bytes(websocket_frame(*message));
+    const Bytes frame = make_bytes(websocket_frame(message->joined()));
     for (const BlockingViewer& viewer : viewers[stream]) viewer.write(frame);
   });
   run_turns([&](Time now) { return feed.poll(now); });

@@ -22,15 +22,15 @@ Time Feed::poll(Time now) {
   start_ = std::min(start_, now);
   for (; due() <= now; ++messages_) {
     const std::size_t stream = messages_ % shape_.streams;
-    std::vector<std::string> payloads(shape_.frames_per_message);
-    for (std::string& payload : payloads) payload = readers_[stream]->next().value_or("");
-    const wire::Frames frames{
+    std::vector<Slice> payloads(shape_.frames_per_message);
+    for (Slice& payload : payloads) payload = readers_[stream]->next().value_or(Slice());
+    const wire::OutgoingFrames frames{
         .shared = true,
         .stream = stream + 1,
         .first = static_cast<Frame>(messages_ / shape_.streams * shape_.frames_per_message),
         .period = kPeriod,
-        .payloads = {payloads.begin(), payloads.end()}};
-    sink_(stream, make_bytes(wire::encode(frames)));
+        .payloads = payloads};
+    sink_(stream, wire::encode(frames));
   }
   return due();
 }

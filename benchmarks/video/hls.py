@@ -23,6 +23,7 @@ from catalogue import BYTES_A_SECOND
 
 SEGMENT_SECONDS = 4
 SEGMENTS = 400
+CLIENT_PROCESSES = 10
 # The first rounds have the handshakes, and fill the cache until it evicts.
 WARM_ROUNDS, ROUNDS = 2, 4
 
@@ -30,7 +31,7 @@ CONFIG = """
 daemon off;
 user root;
 pid {port}.pid;
-worker_processes 1;
+worker_processes {workers};
 events {{ worker_connections 16000; }}
 http {{
   access_log off;
@@ -43,7 +44,7 @@ http {{
   ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   output_buffers 1 128k;
   {shared}
-  server {{ listen 127.0.0.1:{port} ssl backlog=4096; location / {{ {location} }} }}
+  server {{ listen 127.0.0.1:{port} ssl reuseport backlog=4096; location / {{ {location} }} }}
 }}
 """
 FROM_FILES = "root .; open_file_cache max=1000;"
@@ -95,7 +96,8 @@ def nginx(folder: Path, cores: list[int], location: str, shared: str = "") -> It
     """Gives its process and its port."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    (folder / f"{port}.conf").write_text(CONFIG.format(port=port, location=location, shared=shared))
+    config = CONFIG.format(port=port, workers=len(cores), location=location, shared=shared)
+    (folder / f"{port}.conf").write_text(config)
     command = ["/usr/sbin/nginx", "-e", "stderr", "-p", str(folder), "-c", f"{port}.conf"]
     with subprocess.Popen(command, preexec_fn=lambda: os.sched_setaffinity(0, cores)) as server:
         try:
@@ -105,7 +107,7 @@ def nginx(folder: Path, cores: list[int], location: str, shared: str = "") -> It
 
 
 def measure(viewers: int, cached: bool, front_cores: list[int], other_cores: list[int]) -> dict[str, int]:
-    share = viewers // len(other_cores)
+    share = viewers // CLIENT_PROCESSES
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         prepare(folder)
@@ -115,9 +117,9 @@ def measure(viewers: int, cached: bool, front_cores: list[int], other_cores: lis
             memory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
             upstream = UPSTREAM.format(port=port, memory=memory)
             tiers["cache"], port = stack.enter_context(nginx(folder, front_cores, FROM_CACHE, upstream))
-        pool = stack.enter_context(ProcessPoolExecutor(len(other_cores)))
+        pool = stack.enter_context(ProcessPoolExecutor(CLIENT_PROCESSES))
         start = time.monotonic() + 1
-        clients = [pool.submit(watch, folder, port, share, start, other_cores) for _ in other_cores]
+        clients = [pool.submit(watch, folder, port, share, start, other_cores) for _ in range(CLIENT_PROCESSES)]
         time.sleep(start + WARM_ROUNDS * SEGMENT_SECONDS - time.monotonic())
         families = {tier: processes.family_of(pid) for tier, pid in tiers.items()}
         before = {tier: processes.cpu_seconds(pids) for tier, pids in families.items()}

@@ -49,7 +49,7 @@ class Tamperer : public Network {
     const auto due =
         std::ranges::find_if(edits_, [&](auto& e) { return start_ + e.time <= host.now(); });
     if (due != edits_.end()) {
-      std::string edited = *message;
+      std::string edited = message->joined();
       edited.replace(due->offset % (edited.size() + 1), due->bytes.size(), due->bytes);
       message = make_bytes(std::move(edited));
       edits_.erase(due);

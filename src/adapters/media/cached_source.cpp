@@ -43,7 +43,7 @@ void CachedSource::attempt(const Place& place, const InHand& in_hand,
                            const std::weak_ptr<void>& wanter, const Done& done) {
   if (wanter.expired()) return;
   std::vector<Chunk> used;
-  std::vector<std::string> payloads;
+  std::vector<Slice> payloads;
   try {
     const bool cached = read_cached(place, in_hand, used, payloads);
     if (!cached) {
@@ -66,7 +66,7 @@ void CachedSource::attempt(const Place& place, const InHand& in_hand,
 }
 
 bool CachedSource::read_cached(const Place& place, const InHand& in_hand, std::vector<Chunk>& used,
-                               std::vector<std::string>& payloads) {
+                               std::vector<Slice>& payloads) {
   const Recording& recording = place.lecture->recording;
   const StoredRendition& rendition = recording.renditions.at(place.rendition);
   const auto read_range = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
@@ -81,10 +81,10 @@ bool CachedSource::read_cached(const Place& place, const InHand& in_hand, std::v
       used.push_back({place.lecture, file, file_bytes, at / kChunkBytes});
       const std::string name = used.back().name();
       const std::size_t length = std::min(size - bytes.size(), kChunkBytes - at % kChunkBytes);
-      const auto part = in_hand.contains(name) ? in_hand.at(name)->substr(at % kChunkBytes, length)
-                                               : cache_.read(name, at % kChunkBytes, length);
+      auto part = in_hand.contains(name) ? in_hand.at(name)->substr(at % kChunkBytes, length)
+                                         : cache_.read(name, at % kChunkBytes, length);
       if (!part) throw NotCached{};
-      bytes += *part;
+      bytes = bytes.empty() ? std::move(*part) : std::move(bytes) + *part;
     }
     return bytes;
   };

@@ -47,7 +47,7 @@ class CachedSource : public BlockSource {
                const Done& done);
   // False if a chunk is missing, which is then the last of `used`.
   bool read_cached(const Place& place, const InHand& in_hand, std::vector<Chunk>& used,
-                   std::vector<std::string>& payloads);
+                   std::vector<Slice>& payloads);
   void fetch_ahead(const Place& place, Chunk from, const std::weak_ptr<void>& wanter, bool cold);
   void fetch(const Chunk& chunk, bool urgent, Waiter waiter);
   void run_fetch(const Chunk& chunk);

@@ -16,7 +16,7 @@ constexpr Duration kLongestFolderScan = 10s;
 
 class NoFrames : public FrameReader {
  public:
-  std::optional<std::string> next() override { return std::nullopt; }
+  std::optional<Slice> next() override { return std::nullopt; }
   bool failing() const override { return true; }
 };
 

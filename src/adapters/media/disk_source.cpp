@@ -67,7 +67,7 @@ void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, D
     const Lecture& lecture = *place.lecture;
     if (wanter.expired()) return;
     if (!take_turn(lecture.id)) return read(place, kWaitForTurn, wanter, done);
-    std::vector<std::string> payloads;
+    std::vector<Slice> payloads;
     try {
       payloads =
           read_block([&](const auto&... range) { return storage_.read(lecture.id, range...); },

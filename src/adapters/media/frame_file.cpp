@@ -73,8 +73,8 @@ StoredRendition FrameFileWriter::finish() {
   return rendition_;
 }
 
-std::vector<std::string> read_block(const ReadRange& read, const Recording& recording,
-                                    Rendition rendition, Frame first) {
+std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
+                              Rendition rendition, Frame first) {
   const StoredRendition& stored = recording.renditions.at(rendition);
   const Frame block = first / kBlockFrames;
   const std::string entries = read(stored.index_file(), block * 8ULL, 16);
@@ -85,9 +85,10 @@ std::vector<std::string> read_block(const ReadRange& read, const Recording& reco
     throw std::runtime_error(fmt::format("the index is damaged at frame {}", first));
   }
 
-  const std::string records = read(stored.frames_file(), begin, end - begin);
+  const Slice records(read(stored.frames_file(), begin, end - begin));
   rest = records;
-  std::vector<std::string> payloads;
+  std::vector<Slice> payloads;
+  payloads.reserve(kBlockFrames);
   const Frame block_end = std::min((block + 1) * kBlockFrames, recording.frames);
   for (Frame frame = block * kBlockFrames; frame < block_end; ++frame) {
     const auto damaged = [frame] {
@@ -101,7 +102,7 @@ std::vector<std::string> read_block(const ReadRange& read, const Recording& reco
       throw damaged();
     }
     rest.remove_prefix(size);
-    if (frame >= first) payloads.emplace_back(payload);
+    if (frame >= first) payloads.push_back(records.narrowed_to(payload));
   }
   return payloads;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "adapters/media/lecture.h"
+#include "base/core/bytes.h"
 #include "base/core/file.h"
 
 // A rendition's `frames` and `index` files, as docs/library.md lays them out.
@@ -46,7 +47,7 @@ using ReadRange =
     std::function<std::string(const std::string& file, std::uint64_t offset, std::size_t size)>;
 
 // The payloads from `first` to the end of its block. Throws if any of them is damaged.
-std::vector<std::string> read_block(const ReadRange& read, const Recording& recording,
-                                    Rendition rendition, Frame first);
+std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
+                              Rendition rendition, Frame first);
 
 }  // namespace convoy::media

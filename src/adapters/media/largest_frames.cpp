@@ -16,8 +16,7 @@ std::uint32_t measure(const Storage& storage, const Lecture& lecture, Rendition 
   };
   std::vector<std::size_t> largest((recording.frames + kBlockFrames - 1) / kBlockFrames);
   in_parallel(largest.size(), [&](std::size_t block) {
-    for (const std::string& payload :
-         read_block(read, recording, rendition, block * kBlockFrames)) {
+    for (const Slice& payload : read_block(read, recording, rendition, block * kBlockFrames)) {
       largest[block] = std::max(largest[block], payload.size());
     }
   });

@@ -7,11 +7,11 @@
 namespace convoy::media {
 namespace {
 
-// A second at the highest speed.
-constexpr std::size_t kReadAheadFrames = 2 * kFramesPerSecond;
+// Beyond the one that is being sent. They are a second at the highest speed.
+constexpr std::size_t kReadAheadBlocks = 2;
 constexpr Duration kRetryAfter = 1s;
 
-// The frames between the disk and one reader. At most one read is queued or running for it, and
+// The blocks between the disk and one reader. At most one read is queued or running for it, and
 // the lock is never held across one.
 class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
  public:
@@ -23,13 +23,14 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     top_up();
   }
 
-  std::optional<std::string> take() {
+  // Empty if none is ready.
+  std::vector<Slice> take() {
     const std::scoped_lock lock(mutex_);
-    if (ready_.empty()) return std::nullopt;
-    std::string payload = std::move(ready_.front());
+    if (ready_.empty()) return {};
+    std::vector<Slice> block = std::move(ready_.front());
     ready_.pop_front();
     top_up();
-    return payload;
+    return block;
   }
 
   bool failing() const { return failing_; }
@@ -37,28 +38,28 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
  private:
   void top_up() {
     if (reading_ || unread_.frame >= unread_.lecture->recording.frames ||
-        ready_.size() >= kReadAheadFrames) {
+        ready_.size() >= kReadAheadBlocks) {
       return;
     }
     reading_ = true;
     source_.read(unread_, failing_ ? kRetryAfter : Duration{}, weak_from_this(),
-                 [weak = weak_from_this()](std::vector<std::string> payloads) {
+                 [weak = weak_from_this()](std::vector<Slice> payloads) {
                    if (const auto self = weak.lock()) self->receive(std::move(payloads));
                  });
   }
 
-  void receive(std::vector<std::string> payloads) {
+  void receive(std::vector<Slice> payloads) {
     const std::scoped_lock lock(mutex_);
-    std::ranges::move(payloads, std::back_inserter(ready_));
     unread_.frame += payloads.size();
     failing_ = payloads.empty();
+    if (!payloads.empty()) ready_.push_back(std::move(payloads));
     reading_ = false;
     top_up();
   }
 
   BlockSource& source_;
   std::mutex mutex_;
-  std::deque<std::string> ready_;
+  std::deque<std::vector<Slice>> ready_;
   BlockSource::Place unread_;
   bool reading_ = false;
   std::atomic<bool> failing_ = false;
@@ -67,11 +68,22 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
 class Reader : public FrameReader {
  public:
   explicit Reader(std::shared_ptr<ReadAhead> ahead) : ahead_(std::move(ahead)) { ahead_->start(); }
-  std::optional<std::string> next() override { return ahead_->take(); }
+
+  std::optional<Slice> next() override {
+    if (taken_ == block_.size()) {
+      block_ = ahead_->take();
+      taken_ = 0;
+    }
+    if (block_.empty()) return std::nullopt;
+    return std::move(block_[taken_++]);
+  }
+
   bool failing() const override { return ahead_->failing(); }
 
  private:
   std::shared_ptr<ReadAhead> ahead_;
+  std::vector<Slice> block_;
+  std::size_t taken_ = 0;
 };
 
 }  // namespace

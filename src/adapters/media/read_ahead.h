@@ -18,7 +18,7 @@ class BlockSource {
     Frame frame = 0;
   };
   // Takes the payloads from the place to the end of its block, or none if they cannot be read.
-  using Done = std::function<void(std::vector<std::string>)>;
+  using Done = std::function<void(std::vector<Slice>)>;
 
   virtual ~BlockSource() = default;
   // Begins after `delay`, unless `wanter` is gone by then. Never calls `done` before it returns.

@@ -56,6 +56,10 @@ class Connection {
   // No other machine can read it: it is encrypted, or the peer has a loopback address.
   virtual bool is_confidential() const = 0;
 
+  // For on_start. From then on no input is overwritten, and on_bytes may keep what it is given.
+  virtual void keep_input() = 0;
+  virtual Slice keep(std::string_view input) const = 0;
+
   virtual void write(const Prefix& prefix, Bytes body) = 0;
   void write(std::string bytes) { write({}, make_bytes(std::move(bytes))); }
   virtual std::size_t backlog_bytes() const = 0;

@@ -371,6 +371,23 @@ LinkId EventLoop::dial_node(const Address& address, LinkHandler& handler) {
                       state_->counters.nodes, state_->options.handshake_timeout, kResendWait);
 }
 
+LinkId EventLoop::dial_for_video(const Address& address, VideoLinkHandler& handler) {
+  const LinkId link = ++state_->connections.last_id;
+  if (state_->socket_threads) {
+    state_->socket_threads->dial_for_video(link, address, handler);
+  } else {
+    dial_for_video(link, address, handler);
+  }
+  return link;
+}
+
+void EventLoop::dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler) {
+  const auto connection =
+      state_->connections.add(link, make_video_link(state_->node_context, handler),
+                              state_->counters.nodes, state_->options.handshake_timeout);
+  connection->dial(state_->resolver, address, nullptr, kResendWait);
+}
+
 LinkId EventLoop::dial_edge(const Address& address, const std::string& token,
                             const std::string& first_message, LinkHandler& handler) {
   return state_->dial(address.substr(0, address.find('/')), state_->options.edge_tls,

@@ -31,8 +31,9 @@ struct LoopOptions {
   Tls edge_tls;
   // For a link to open, or for an HTTP request to arrive in full.
   Duration handshake_timeout = 5s;
-  // Threads that serve the viewer port's sockets, each with one more for its TLS handshakes. With
-  // none the loop serves them. Handlers are called on the loop's thread either way.
+  // Threads that serve the viewer port's sockets, each with one more for its TLS handshakes.
+  // Another then serves the links that bring video. With none the loop serves them all. Handlers
+  // are called on the loop's thread either way.
   std::size_t socket_threads = 0;
   // For TLS handshakes. With none, the loop gives them a short time in each turn: on a single core
   // a thread has nothing to add.
@@ -126,6 +127,7 @@ class EventLoop final : public Network {
   void fetch(HttpCall call, std::function<void(HttpResult)> done);
 
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
+  LinkId dial_for_video(const Address& address, VideoLinkHandler& handler) override;
   LinkId dial_edge(const Address& address, const std::string& token,
                    const std::string& first_message, LinkHandler& handler) override;
   void send(LinkId link, Encoding encoding, Bytes message) override;
@@ -148,6 +150,7 @@ class EventLoop final : public Network {
   void make_room();
   // The result serves a socket that somebody has accepted on that port.
   Adopt serve_viewers(ViewerPort port, ViewerLinkHandler& handler);
+  void dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler);
   std::shared_ptr<const SocketGauge> gauge(LinkId link);
   // What arrived before this time has been read, and the actors have been polled since. kNever
   // while the loop waits with nothing to read. Any thread may call it.

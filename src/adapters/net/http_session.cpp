@@ -77,8 +77,9 @@ class ServerSession final : public Protocol {
   void respond(HttpResponse response) {
     awaited_.reset();
     connection().write(format_response_head(response, keep_alive_));
-    if (!response.shared_body) response.shared_body = make_bytes(std::move(response.body));
-    if (!head_only_) connection().write({}, std::move(response.shared_body));
+    auto body = std::make_shared<Parcel>(std::move(response.body));
+    if (response.shared_body) body->append(Slice(response.shared_body, *response.shared_body));
+    if (!head_only_) connection().write({}, std::move(body));
     if (keep_alive_) {
       connection().set_timeout(kExchangeTimeout);
     } else {

@@ -13,7 +13,7 @@ constexpr std::size_t kNonceBytes = 32;
 constexpr std::size_t kProofBytes = 32;
 constexpr std::size_t kLengthBytes = 4;
 
-class NodeLink final : public Link {
+class NodeLink : public Link {
  public:
   NodeLink(NodeRole role, NodeLinkContext& context, LinkHandler& handler, std::string request)
       : Link(handler, kMaxNodeBacklogBytes),
@@ -21,6 +21,7 @@ class NodeLink final : public Link {
         context_(context),
         owner_(handler),
         request_(std::move(request)) {
+    invariant(!context.secret.empty(), "links between nodes have a cluster secret");
     if (role == NodeRole::kAcceptor) set_handler(nullptr);
   }
 
@@ -50,6 +51,10 @@ class NodeLink final : public Link {
   }
 
  private:
+  virtual void hand_over(Time now, std::string_view message) {
+    handler()->on_message(now, connection().id(), Encoding::kBinary, message);
+  }
+
   std::string make_nonce() const {
     const std::string mark(context_.tls ? kEncrypts : "");
     return mark + crypto::random_bytes(kNonceBytes - mark.size());
@@ -106,8 +111,7 @@ class NodeLink final : public Link {
     const std::size_t length = read_big_endian(input.substr(0, kLengthBytes));
     if (length > kMaxNodeMessageBytes) return drop(now, "sent a message over the size limit");
     if (input.size() < kLengthBytes + length) return 0;
-    handler()->on_message(now, connection().id(), Encoding::kBinary,
-                          input.substr(kLengthBytes, length));
+    hand_over(now, input.substr(kLengthBytes, length));
     return kLengthBytes + length;
   }
 
@@ -137,12 +141,33 @@ class NodeLink final : public Link {
   std::string nonces_;  // The acceptor's, then the dialler's.
 };
 
+class VideoLink final : public NodeLink {
+ public:
+  VideoLink(NodeLinkContext& context, VideoLinkHandler& handler)
+      : NodeLink(NodeRole::kDialler, context, handler, {}), receiver_(handler) {}
+
+  void on_start(Time now) override {
+    connection().keep_input();
+    NodeLink::on_start(now);
+  }
+
+ private:
+  void hand_over(Time now, std::string_view message) override {
+    receiver_.on_video(now, connection().id(), connection().keep(message));
+  }
+
+  VideoLinkHandler& receiver_;
+};
+
 }  // namespace
 
 std::unique_ptr<Protocol> make_node_link(NodeRole role, NodeLinkContext& context,
                                          LinkHandler& handler, std::string request) {
-  invariant(!context.secret.empty(), "links between nodes have a cluster secret");
   return std::make_unique<NodeLink>(role, context, handler, std::move(request));
+}
+
+std::unique_ptr<Protocol> make_video_link(NodeLinkContext& context, VideoLinkHandler& handler) {
+  return std::make_unique<VideoLink>(context, handler);
 }
 
 }  // namespace convoy::net

@@ -33,5 +33,7 @@ enum class NodeRole : std::uint8_t { kDialler, kAcceptor };
 // A dialler sends `request` before anything else.
 std::unique_ptr<Protocol> make_node_link(NodeRole role, NodeLinkContext& context,
                                          LinkHandler& handler, std::string request = {});
+// A dialler that hands each message over where it arrived.
+std::unique_ptr<Protocol> make_video_link(NodeLinkContext& context, VideoLinkHandler& handler);
 
 }  // namespace convoy::net

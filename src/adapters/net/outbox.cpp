@@ -12,7 +12,7 @@ std::string_view Outbox::Reader::take(std::size_t most) {
   const std::string_view part =
       offset_ < piece.prefix.size
           ? piece.prefix.view().substr(offset_, most)
-          : std::string_view(*piece.body).substr(offset_ - piece.prefix.size, most);
+          : piece.body->part_from(offset_ - piece.prefix.size).substr(0, most);
   offset_ += part.size();
   left_ -= part.size();
   if (offset_ == piece.prefix.size + piece.body->size()) {

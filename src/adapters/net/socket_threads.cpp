@@ -36,6 +36,13 @@ LoopOptions for_one_thread(const LoopOptions& options) {
           .max_unfinished_handshakes = share(options.max_unfinished_handshakes)};
 }
 
+LoopOptions for_video(const LoopOptions& options) {
+  return {.cluster_secret = options.cluster_secret,
+          .encrypt_node_links = options.encrypt_node_links,
+          .handshake_timeout = options.handshake_timeout,
+          .handshake_threads = 0};
+}
+
 void add(Traffic& sum, const Traffic& part) {
   sum.bytes_sent += part.bytes_sent;
   sum.bytes_received += part.bytes_received;
@@ -52,22 +59,23 @@ struct SocketThreads::Shared {
 };
 
 struct SocketThreads::Order {
-  enum class Kind : std::uint8_t { kAdopt, kSend, kClose, kReset };
+  enum class Kind : std::uint8_t { kAdopt, kDial, kSend, kClose, kReset };
   Kind kind;
   LinkId link;
-  Bytes message;
+  Bytes message;  // Or the address to dial.
   Encoding encoding{};
   int socket = -1;
 };
 
 struct SocketThreads::Event {
-  enum class Kind : std::uint8_t { kViewer, kMessage, kEnd };
+  enum class Kind : std::uint8_t { kViewer, kMessage, kOpen, kVideo, kEnd };
   Kind kind;
   LinkId link;
   std::string message;
   Encoding encoding{};
   std::unique_ptr<Grant> grant;
   std::shared_ptr<Shared> shared;
+  Slice video;
 };
 
 class SocketThreads::Thread final : ViewerLinkHandler, Actor {
@@ -76,11 +84,12 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
       : owner_(owner), loop_(for_one_thread(options)) {
     if (port.http) port.http = std::bind_front(&Thread::ask_home, this);
     adopt_ = loop_.serve_viewers(std::move(port), *this);
-    loop_.add(*this);
-    thread_ = std::jthread([this] {
-      pthread_setname_np(pthread_self(), "sockets");
-      loop_.run();
-    });
+    start("sockets");
+  }
+
+  Thread(SocketThreads& owner, const LoopOptions& options)
+      : owner_(owner), loop_(for_video(options)) {
+    start("video");
   }
 
   ~Thread() override {
@@ -118,6 +127,33 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
   }
 
  private:
+  // Nothing limits what waits for the home, as a stream server stops when it hears no orders.
+  class Video final : public VideoLinkHandler {
+   public:
+    explicit Video(Thread& thread) : thread_(thread) {}
+
+    void on_open(Time /*now*/, LinkId link) override {
+      const auto& shared = thread_.links_.at(link);
+      shared->gauge = thread_.loop_.gauge(link);
+      thread_.events_.push_back({.kind = Event::Kind::kOpen, .link = link, .shared = shared});
+    }
+    void on_video(Time /*now*/, LinkId link, const Slice& message) override {
+      thread_.events_.push_back({.kind = Event::Kind::kVideo, .link = link, .video = message});
+    }
+    void on_close(Time now, LinkId link) override { thread_.on_close(now, link); }
+
+   private:
+    Thread& thread_;
+  };
+
+  void start(const char* name) {
+    loop_.add(*this);
+    thread_ = std::jthread([this, name] {
+      pthread_setname_np(pthread_self(), name);
+      loop_.run();
+    });
+  }
+
   void on_viewer(Time /*now*/, LinkId link, const Grant& grant) override {
     const auto& shared = links_[link] = std::make_shared<Shared>();
     shared->gauge = loop_.gauge(link);
@@ -181,6 +217,9 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
       case Order::Kind::kAdopt:
         ++sockets_adopted_;
         return adopt_(order.link, order.socket);
+      case Order::Kind::kDial:
+        links_[order.link] = std::make_shared<Shared>();
+        return loop_.dial_for_video(order.link, order.message->joined(), video_);
       case Order::Kind::kSend:
         return loop_.send(order.link, order.encoding, std::move(order.message));
       case Order::Kind::kClose:
@@ -203,6 +242,7 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
 
   // This thread's.
   alignas(64) SocketThreads& owner_;
+  Video video_{*this};
   EventLoop loop_;
   EventLoop::Adopt adopt_;
   std::uint64_t sockets_adopted_ = 0;
@@ -215,7 +255,8 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
 SocketThreads::SocketThreads(EventLoop& home, const LoopOptions& options, const ViewerPort& port,
                              ViewerLinkHandler& handler)
     : home_(home), http_(port.http), handler_(handler) {
-  while (threads_.size() < options.socket_threads) {
+  threads_.push_back(std::make_unique<Thread>(*this, options));
+  while (threads_.size() <= options.socket_threads) {
     threads_.push_back(std::make_unique<Thread>(*this, options, port));
   }
 }
@@ -223,8 +264,14 @@ SocketThreads::SocketThreads(EventLoop& home, const LoopOptions& options, const 
 SocketThreads::~SocketThreads() { hand_over(); }
 
 void SocketThreads::adopt(LinkId link, int socket) {
-  Thread& thread = **std::ranges::min_element(threads_, {}, &Thread::sockets);
+  Thread& thread =
+      **std::ranges::min_element(threads_.begin() + 1, threads_.end(), {}, &Thread::sockets);
   thread.order({.kind = Order::Kind::kAdopt, .link = link, .socket = socket});
+}
+
+void SocketThreads::dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler) {
+  routes_.emplace(link, Route{.thread = threads_.front().get(), .video = &handler});
+  threads_.front()->order({Order::Kind::kDial, link, make_bytes(address)});
 }
 
 void SocketThreads::send(LinkId link, Encoding encoding, Bytes&& message) {
@@ -242,21 +289,24 @@ bool SocketThreads::end(LinkId link, bool by_reset) {
   return true;
 }
 
-std::size_t SocketThreads::backlog_bytes(LinkId link) const {
+const SocketThreads::Route* SocketThreads::open_route(LinkId link) const {
   const auto found = routes_.find(link);
-  if (found == routes_.end()) return 0;
-  return found->second.shared->gauge->backlog_bytes();
+  return found == routes_.end() || !found->second.shared ? nullptr : &found->second;
+}
+
+std::size_t SocketThreads::backlog_bytes(LinkId link) const {
+  const Route* route = open_route(link);
+  return route == nullptr ? 0 : route->shared->gauge->backlog_bytes();
 }
 
 std::optional<PathState> SocketThreads::path(LinkId link) const {
-  const auto found = routes_.find(link);
-  if (found == routes_.end()) return std::nullopt;
-  return found->second.shared->gauge->path(found->second.sent_bytes);
+  const Route* route = open_route(link);
+  return route == nullptr ? std::nullopt : route->shared->gauge->path(route->sent_bytes);
 }
 
 std::string SocketThreads::peer_host(LinkId link) const {
-  const auto found = routes_.find(link);
-  return found == routes_.end() ? "" : found->second.shared->gauge->peer_host();
+  const Route* route = open_route(link);
+  return route == nullptr ? "" : route->shared->gauge->peer_host();
 }
 
 void SocketThreads::hand_over() {
@@ -275,6 +325,7 @@ Time SocketThreads::posted_until(Time now) const {
 void SocketThreads::add_counters_to(LoopCounters& counters) const {
   for (const auto& thread : threads_) {
     const LoopCounters part = thread->counters();
+    add(counters.nodes, part.nodes);
     add(counters.viewers, part.viewers);
     add(counters.http, part.http);
     counters.rejected_peers += part.rejected_peers;
@@ -288,11 +339,24 @@ void SocketThreads::deliver(Thread& from, std::vector<Event>& events) {
     if (event.kind == Event::Kind::kViewer) {
       routes_.emplace(event.link, Route{&from, std::move(event.shared)});
       handler_.on_viewer(now, event.link, *event.grant);
-    } else if (event.kind == Event::Kind::kEnd) {
-      if (end(event.link, false)) handler_.on_close(now, event.link);
-    } else if (const auto found = routes_.find(event.link); found != routes_.end()) {
-      --found->second.shared->unhandled_messages;
+      continue;
+    }
+    const auto found = routes_.find(event.link);
+    if (found == routes_.end()) continue;
+    Route& route = found->second;
+    if (event.kind == Event::Kind::kMessage) {
+      --route.shared->unhandled_messages;
       handler_.on_message(now, event.link, event.encoding, event.message);
+    } else if (event.kind == Event::Kind::kVideo) {
+      route.video->on_video(now, event.link, event.video);
+    } else if (event.kind == Event::Kind::kOpen) {
+      route.shared = std::move(event.shared);
+      route.video->on_open(now, event.link);
+    } else {
+      LinkHandler& handler =
+          route.video != nullptr ? static_cast<LinkHandler&>(*route.video) : handler_;
+      end(event.link, false);
+      handler.on_close(now, event.link);
     }
   }
 }

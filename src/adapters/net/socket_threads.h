@@ -13,8 +13,8 @@ namespace convoy::net {
 
 // Threads that serve the connections of one viewer port for a loop, called their home. Each runs a
 // loop of its own, and does all that concerns one socket alone: TLS, HTTP, tokens, WebSocket
-// frames, reads and writes. The port's handlers are called on the home's thread, and so are these
-// methods.
+// frames, reads and writes. One more reads and decrypts the links that bring video, so that they
+// never wait behind viewers. Handlers are called on the home's thread, and so are these methods.
 //
 // Each side collects what it has for the other during a turn, and hands it over at the turn's end.
 class SocketThreads {
@@ -28,6 +28,7 @@ class SocketThreads {
   void adopt(LinkId link, int socket);
 
   // As in Network.
+  void dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler);
   void send(LinkId link, Encoding encoding, Bytes&& message);
   void close(LinkId link) { end(link, false); }
   void reset(LinkId link) { end(link, true); }
@@ -49,20 +50,22 @@ class SocketThreads {
   struct Shared;
   struct Route {
     Thread* thread;
-    std::shared_ptr<Shared> shared;
+    std::shared_ptr<Shared> shared;     // Null while it is being dialled.
+    VideoLinkHandler* video = nullptr;  // Null for a viewer's.
     std::uint64_t sent_bytes = 0;
   };
 
   // False if the link was not open.
   bool end(LinkId link, bool by_reset);
   void deliver(Thread& from, std::vector<Event>& events);
+  const Route* open_route(LinkId link) const;
 
   EventLoop& home_;
   HttpHandler http_;
   ViewerLinkHandler& handler_;
   ThrottledLog log_;
   std::atomic<std::size_t> waiting_request_bytes_ = 0;
-  std::vector<std::unique_ptr<Thread>> threads_;
+  std::vector<std::unique_ptr<Thread>> threads_;  // The first is for video.
   boost::unordered_flat_map<LinkId, Route> routes_;
 };
 

@@ -298,7 +298,8 @@ void TcpConnection::read() {
   for (std::size_t total = 0; phase_ != Phase::kEnded;) {
     const std::size_t carried =
         unused_input_.size() <= kMostBytesCarriedOver ? unused_input_.size() : 0;
-    Transfer transfer = channel_->read(space.subspan(carried), table_.scratch);
+    Transfer transfer =
+        channel_->read(kept_input_ ? kept_input_->room() : space.subspan(carried), table_.scratch);
     if (transfer.status == Status::kEnded) {
       flush();  // A peer that has only shut its own half may still want the answer.
       input_ended_ = transfer.failure.empty() && protocol_->owes_answer();
@@ -308,13 +309,16 @@ void TcpConnection::read() {
     if (transfer.status == Status::kWantsWrite) return await_writable();
     if (transfer.status == Status::kWantsRead) break;
     traffic_->bytes_received += transfer.bytes;
-    if (phase_ == Phase::kOpen) {
+    if (phase_ == Phase::kOpen && kept_input_) {
+      kept_input_->use(feed_protocol(kept_input_->fill(transfer.bytes)));
+    } else if (phase_ == Phase::kOpen) {
       unused_input_.copy(space.data(), carried);
       unused_input_.erase(0, carried);
       deliver(space.first(carried + transfer.bytes));
     }
     if (phase_ == Phase::kShakingHands) {
-      return unused_input_.empty() ? submit_handshake_step() : abort("it spoke before TLS began");
+      const bool all_used = kept_input_ ? kept_input_->all_used() : unused_input_.empty();
+      return all_used ? submit_handshake_step() : abort("it spoke before TLS began");
     }
     // More is likely to be waiting.
     if (total += transfer.bytes; total >= table_.scratch.size() / 2) return queue_read();

@@ -9,6 +9,7 @@
 #include "adapters/net/address_race.h"
 #include "adapters/net/connection.h"
 #include "adapters/net/handshake_pool.h"
+#include "adapters/net/kept_input.h"
 #include "adapters/net/poller.h"
 #include "adapters/net/resolver.h"
 #include "adapters/net/socket_gauge.h"
@@ -91,6 +92,8 @@ class TcpConnection final : public Connection,
   LinkId id() const override { return id_; }
   std::string peer() const override;
   bool is_confidential() const override;
+  void keep_input() override { kept_input_ = std::make_unique<KeptInput>(); }
+  Slice keep(std::string_view input) const override { return kept_input_->keep(input); }
   void write(const Prefix& prefix, Bytes body) override;
   std::size_t backlog_bytes() const override {
     return outbox_.size() + (channel_ ? channel_->unsent_bytes() : 0);
@@ -169,6 +172,7 @@ class TcpConnection final : public Connection,
   std::string failure_;
   Address dialled_;
   std::string unused_input_;
+  std::unique_ptr<KeptInput> kept_input_;  // Takes its place, and that of the table's `read_space`.
   std::unique_ptr<Protocol> next_protocol_;
   std::shared_ptr<boost::asio::steady_timer> timer_;
 };

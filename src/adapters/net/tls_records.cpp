@@ -38,9 +38,6 @@ constexpr std::uint64_t kBytesForEachKeyUpdate = 1 << 20;
 constexpr std::string_view kCloseNotice = "\x01\0"sv;
 constexpr char kUserCancelled = 90;  // Announces a close notice.
 
-// Shorter parts are joined first, as each call of the cipher costs as much as copying this.
-constexpr std::size_t kLeastBytesSealedUncopied = 2 << 10;
-
 std::string_view view(const char& type) { return {&type, 1}; }
 
 // HKDF-Expand-Label with no context. No length that TLS asks for takes a second block.
@@ -162,14 +159,14 @@ Transfer TlsRecords::send_unsent() {
 
 // Short parts are copied to where their cipher text will be, and encrypted there.
 std::size_t TlsRecords::seal_data(Outbox::Reader& reader, char* record) {
-  std::array<std::string_view, 2 * kMostContentBytes / kLeastBytesSealedUncopied + 2> parts;
+  std::array<std::string_view, 2 * kMostContentBytes / kLeastBytesUncopied + 2> parts;
   std::size_t count = 0;
   char* const content = record + kHeaderBytes;
   char* joined = content;
   char* end = content;
   while (!reader.at_end() && end < content + kMostContentBytes) {
     const std::string_view part = reader.take(content + kMostContentBytes - end);
-    if (part.size() < kLeastBytesSealedUncopied) {
+    if (part.size() < kLeastBytesUncopied) {
       end = std::ranges::copy(part, end).out;
       continue;
     }

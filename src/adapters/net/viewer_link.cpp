@@ -97,7 +97,7 @@ class WebSocket : public Link {
 
   void write_frame(Opcode opcode, Bytes payload) {
     if (side_ == WebSocketSide::kClient) {
-      connection().write(masked_frame(opcode, *payload, crypto::random_bytes(4)));
+      connection().write(masked_frame(opcode, payload->joined(), crypto::random_bytes(4)));
       return;
     }
     const Prefix header = frame_header(opcode, payload->size());

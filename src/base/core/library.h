@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/bytes.h"
 #include "base/core/types.h"
 
 namespace convoy {
@@ -34,7 +35,7 @@ class FrameReader {
  public:
   virtual ~FrameReader() = default;
   // The next frame's payload, or nothing if the disk has not delivered it yet.
-  virtual std::optional<std::string> next() = 0;
+  virtual std::optional<Slice> next() = 0;
   // The latest read met damage, so waiting is unlikely to help.
   virtual bool failing() const { return false; }
 };

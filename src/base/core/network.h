@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/bytes.h"
 #include "base/core/grant.h"
 #include "base/core/time.h"
 #include "base/core/types.h"
@@ -20,13 +21,6 @@ namespace convoy {
 
 // An ordered, reliable, two-way channel of whole messages. Never 0 and never reused.
 using LinkId = std::uint64_t;
-
-// Shared, so that a message is encoded once however many links it goes to.
-using Bytes = std::shared_ptr<const std::string>;
-
-inline Bytes make_bytes(std::string content) {
-  return std::make_shared<const std::string>(std::move(content));
-}
 
 // Viewer links (WebSocket) carry both kinds. Links between nodes carry binary alone.
 enum class Encoding : std::uint8_t { kBinary, kText };
@@ -65,10 +59,23 @@ class ViewerLinkHandler : public LinkHandler {
   virtual void on_viewer(Time now, LinkId link, const Grant& grant) = 0;
 };
 
+// For a link that brings video. It may keep any part of a message.
+class VideoLinkHandler : public LinkHandler {
+ public:
+  virtual void on_video(Time now, LinkId link, const Slice& message) = 0;
+  void on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) final {
+    on_video(now, link, Slice(std::string(message)));
+  }
+};
+
 class Network {
  public:
   virtual ~Network() = default;
   virtual LinkId dial_node(const Address& address, LinkHandler& handler) = 0;
+  // The same, but nothing that arrives need be copied.
+  virtual LinkId dial_for_video(const Address& address, VideoLinkHandler& handler) {
+    return dial_node(address, handler);
+  }
   // `first_message` rides on the WebSocket handshake.
   virtual LinkId dial_edge(const Address& address, const std::string& token,
                            const std::string& first_message, LinkHandler& handler) = 0;

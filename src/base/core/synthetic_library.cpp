@@ -10,9 +10,10 @@ class SyntheticReader : public FrameReader {
   SyntheticReader(LectureId lecture, Frame first, std::size_t words)
       : lecture_(lecture), frame_(first), words_(words) {}
 
-  std::optional<std::string> next() override {
-    std::string payload(words_ * 4, '\0');
-    auto* bytes = reinterpret_cast<unsigned char*>(payload.data());
+  std::optional<Slice> next() override {
+    auto payload = std::make_shared_for_overwrite<char[]>(words_ * 4);
+    const std::string_view content(payload.get(), words_ * 4);
+    auto* bytes = reinterpret_cast<unsigned char*>(payload.get());
     const std::uint32_t seed = lecture_ * 0x9E3779B1U + frame_ * 0x85EBCA77U;
     const auto fill = [bytes, seed](std::size_t first, std::size_t count) {
       for (std::size_t index = 0; index < count; ++index) {
@@ -27,7 +28,7 @@ class SyntheticReader : public FrameReader {
     boost::endian::store_little_u32(bytes, lecture_);
     boost::endian::store_little_u32(bytes + 4, frame_);
     ++frame_;
-    return payload;
+    return Slice(std::move(payload), content);
   }
 
  private:

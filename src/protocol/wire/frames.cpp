@@ -20,13 +20,37 @@ constexpr int kRenditionShift = 4;
 constexpr std::size_t kHeaderBytes = 20;
 constexpr std::size_t kLengthBytes = 4;
 
-}  // namespace
-
-std::size_t Frames::payload_bytes() const {
-  std::size_t bytes = 0;
-  for (const std::string_view payload : payloads) bytes += payload.size();
-  return bytes;
+template <typename Payloads>
+Parcel pack(const BasicFrames<Payloads>& frames, bool with_stamp) {
+  const bool stamped = with_stamp && frames.stamp;
+  invariant(frames.payloads.size() <= std::numeric_limits<std::uint16_t>::max(),
+            "a message's count of frames fits 16 bits");
+  std::size_t copied = kHeaderBytes + sizeof(Stamp);
+  for (const auto& payload : frames.payloads) {
+    copied += kLengthBytes + (payload.size() < kLeastBytesUncopied ? payload.size() : 0);
+  }
+  std::string out;
+  out.reserve(copied);
+  put<std::uint8_t>(out, frames.lead_in ? kLeadInKind : kFramesKind);
+  put<std::uint8_t>(out, (frames.shared ? kSharedFlag : 0) | (stamped ? kStampFlag : 0) |
+                             (stamped && frames.apart ? kApartFlag : 0) |
+                             frames.rendition << kRenditionShift);
+  put<std::uint16_t>(out, frames.payloads.size());
+  put<std::uint32_t>(out, frames.first);
+  put<std::uint64_t>(out, frames.stream);
+  put<std::uint32_t>(out, frames.period.count());
+  if (stamped) put<Stamp>(out, *frames.stamp);
+  Parcel parcel(std::move(out));
+  for (const auto& payload : frames.payloads) {
+    std::string length;
+    put<std::uint32_t>(length, payload.size());
+    parcel.append(length);
+    parcel.append(payload);
+  }
+  return parcel;
 }
+
+}  // namespace
 
 std::string as_repair(std::string binary) {
   binary.at(1) = static_cast<char>(binary.at(1) | kRepairFlag);
@@ -38,26 +62,11 @@ bool is_repair(std::string_view binary) {
 }
 
 std::string encode(const Frames& frames, bool with_stamp) {
-  const bool stamped = with_stamp && frames.stamp;
-  invariant(frames.payloads.size() <= std::numeric_limits<std::uint16_t>::max(),
-            "a message's count of frames fits 16 bits");
-  std::string out;
-  out.reserve(kHeaderBytes + sizeof(Stamp) + frames.payloads.size() * kLengthBytes +
-              frames.payload_bytes());
-  put<std::uint8_t>(out, frames.lead_in ? kLeadInKind : kFramesKind);
-  put<std::uint8_t>(out, (frames.shared ? kSharedFlag : 0) | (stamped ? kStampFlag : 0) |
-                             (stamped && frames.apart ? kApartFlag : 0) |
-                             frames.rendition << kRenditionShift);
-  put<std::uint16_t>(out, frames.payloads.size());
-  put<std::uint32_t>(out, frames.first);
-  put<std::uint64_t>(out, frames.stream);
-  put<std::uint32_t>(out, frames.period.count());
-  if (stamped) put<Stamp>(out, *frames.stamp);
-  for (const std::string_view payload : frames.payloads) {
-    put<std::uint32_t>(out, payload.size());
-    out.append(payload);
-  }
-  return out;
+  return pack(frames, with_stamp).joined();
+}
+
+Bytes encode(const OutgoingFrames& frames, bool with_stamp) {
+  return std::make_shared<const Parcel>(pack(frames, with_stamp));
 }
 
 bool decode_frames(std::string_view binary, Frames& frames) {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/core/bytes.h"
 #include "base/core/multicast.h"
 #include "base/core/promises.h"
 #include "base/core/types.h"
@@ -269,21 +270,31 @@ using EdgeMessage =
     std::variant<Admitted, Refused, Ended, Saved, Unsaved, Ticket, Source, Interrupted, Rewound,
                  Detached, Handover, Route, Beat, Error, Pass, Tune>;
 
-// The one binary message. The payloads point into the caller's memory.
-struct Frames {
+// The one binary message.
+template <typename Payloads>
+struct BasicFrames {
   bool lead_in = false;
   bool shared = false;
   Rendition rendition = kStandardRendition;
   StreamId stream = 0;
   Frame first = 0;
   Duration period{};
-  std::vector<std::string_view> payloads;
+  Payloads payloads;
   // Only for a viewer whose play reports.
   std::optional<Stamp> stamp;  // It left no sooner.
   bool apart = false;          // It is off its stream's schedule, so must be reported as late.
 
-  std::size_t payload_bytes() const;
+  std::size_t payload_bytes() const {
+    std::size_t bytes = 0;
+    for (const auto& payload : payloads) bytes += payload.size();
+    return bytes;
+  }
 };
+
+// The payloads point into the caller's memory.
+using Frames = BasicFrames<std::vector<std::string_view>>;
+// Its encoding refers to the payloads, and keeps them.
+using OutgoingFrames = BasicFrames<std::span<const Slice>>;
 
 // Either the message or what is wrong with it, in words for the client's author.
 template <typename Message>
@@ -306,6 +317,7 @@ std::string_view name_of(Reason reason, Cause cause) {
 std::string encode(const PlayerMessage& message);
 std::string encode(const EdgeMessage& message);
 std::string encode(const Frames& frames, bool with_stamp = true);
+Bytes encode(const OutgoingFrames& frames, bool with_stamp = true);
 // Marks encoded frames as the answer to a `repair`, which is out of their order.
 std::string as_repair(std::string binary);
 bool is_repair(std::string_view binary);

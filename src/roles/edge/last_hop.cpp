@@ -9,7 +9,7 @@ std::unique_ptr<LastHop> make_last_hop(Sender& sender, MulticastSender* multicas
   return std::make_unique<MulticastLastHop>(sender, *multicast);
 }
 
-void UnicastLastHop::send_apart(Time now, const wire::Frames& frames,
+void UnicastLastHop::send_apart(Time now, const wire::OutgoingFrames& frames,
                                 std::span<Viewer* const> viewers) {
   Bytes stamped;
   Bytes plain;
@@ -17,7 +17,7 @@ void UnicastLastHop::send_apart(Time now, const wire::Frames& frames,
   for (Viewer* viewer : viewers) {
     const bool reports = viewer->path.reports();
     Bytes& message = reports ? stamped : plain;
-    if (!message) message = make_bytes(wire::encode(frames, /*with_stamp=*/reports));
+    if (!message) message = wire::encode(frames, /*with_stamp=*/reports);
     sender_.send(now, *viewer, Encoding::kBinary, message, bytes);
     bytes += bytes_on_link(message->size());
   }

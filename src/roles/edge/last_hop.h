@@ -12,10 +12,10 @@ class LastHop {
   virtual ~LastHop() = default;
   // The stream's next frames, for all of its members who are in step with it. Each frame of a
   // stream comes here once at most, in order.
-  virtual void send_in_step(Time now, const wire::Frames& frames,
+  virtual void send_in_step(Time now, const wire::OutgoingFrames& frames,
                             std::span<Viewer* const> viewers) = 0;
   // A lead-in, or frames that the others have had already.
-  virtual void send_apart(Time now, const wire::Frames& frames,
+  virtual void send_apart(Time now, const wire::OutgoingFrames& frames,
                           std::span<Viewer* const> viewers) = 0;
   // The viewer is owed the frames before `next`, and no more for now.
   virtual void leave(Viewer& /*viewer*/, Frame /*next*/) {}
@@ -28,11 +28,12 @@ class UnicastLastHop : public LastHop {
  public:
   explicit UnicastLastHop(Sender& sender) : sender_(sender) {}
 
-  void send_in_step(Time now, const wire::Frames& frames,
+  void send_in_step(Time now, const wire::OutgoingFrames& frames,
                     std::span<Viewer* const> viewers) override {
     send_apart(now, frames, viewers);
   }
-  void send_apart(Time now, const wire::Frames& frames, std::span<Viewer* const> viewers) override;
+  void send_apart(Time now, const wire::OutgoingFrames& frames,
+                  std::span<Viewer* const> viewers) override;
 
  private:
   Sender& sender_;

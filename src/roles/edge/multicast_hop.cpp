@@ -24,7 +24,8 @@ constexpr Duration kBrakeNotice = 600ms;
 constexpr Duration kLongestLead = 200ms;
 
 // When the viewer's brake lets go, if it may hold back any frame within kBrakeNotice.
-std::optional<Time> braked_until(Time now, const Viewer& viewer, const wire::Frames& frames) {
+std::optional<Time> braked_until(Time now, const Viewer& viewer,
+                                 const wire::OutgoingFrames& frames) {
   const Brake& brake = viewer.path.brake();
   if (brake.first_held(now) == Brake::kNoFrame) return std::nullopt;
   for (Frame ahead = 0; ahead * frames.period < kBrakeNotice + kLongestLead; ++ahead) {
@@ -42,7 +43,7 @@ void MulticastLastHop::on_listen(Time now, Viewer& viewer, const wire::Listen& l
   if (own.channel_ != 0 && own.channel_ == listen.channel) own.hears_ = true;
 }
 
-void MulticastLastHop::send_in_step(Time now, const wire::Frames& frames,
+void MulticastLastHop::send_in_step(Time now, const wire::OutgoingFrames& frames,
                                     std::span<Viewer* const> viewers) {
   forget_closed(now);
   Outlet* outlet = frames.shared ? outlet_for(now, frames.stream, viewers) : nullptr;
@@ -60,7 +61,7 @@ void MulticastLastHop::send_in_step(Time now, const wire::Frames& frames,
   }
   const auto end = static_cast<Frame>(frames.first + frames.payloads.size());
   const Sent& sent = outlet->history.emplace_back(
-      Sent{now, frames.first, end, frames.payload_bytes(), wire::encode(frames)});
+      Sent{now, frames.first, end, frames.payload_bytes(), wire::encode(frames)->joined()});
   if (outlet->listeners > 1) send(*outlet, sent);
   release(*outlet);
 }
@@ -76,7 +77,7 @@ MulticastLastHop::Outlet* MulticastLastHop::outlet_for(Time now, StreamId stream
 }
 
 bool MulticastLastHop::listens(Time now, Viewer& viewer, Outlet& outlet,
-                               const wire::Frames& frames) {
+                               const wire::OutgoingFrames& frames) {
   Viewer::Listening& own = viewer.listening;
   if (now < own.ready_at_) return false;
   if (const std::optional<Time> until = braked_until(now, viewer, frames)) {
@@ -93,7 +94,7 @@ bool MulticastLastHop::listens(Time now, Viewer& viewer, Outlet& outlet,
   return own.hears_;
 }
 
-void MulticastLastHop::send_apart(Time now, const wire::Frames& frames,
+void MulticastLastHop::send_apart(Time now, const wire::OutgoingFrames& frames,
                                   std::span<Viewer* const> viewers) {
   for (Viewer* viewer : viewers) leave(*viewer, frames.first);
   unicast_.send_apart(now, frames, viewers);

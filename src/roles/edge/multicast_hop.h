@@ -15,9 +15,10 @@ class MulticastLastHop final : public LastHop {
   MulticastLastHop(Sender& sender, MulticastSender& network)
       : sender_(sender), network_(network), unicast_(sender) {}
 
-  void send_in_step(Time now, const wire::Frames& frames,
+  void send_in_step(Time now, const wire::OutgoingFrames& frames,
                     std::span<Viewer* const> viewers) override;
-  void send_apart(Time now, const wire::Frames& frames, std::span<Viewer* const> viewers) override;
+  void send_apart(Time now, const wire::OutgoingFrames& frames,
+                  std::span<Viewer* const> viewers) override;
   void leave(Viewer& viewer, Frame next) override;
   void on_listen(Time now, Viewer& viewer, const wire::Listen& listen) override;
   void on_repair(Time now, Viewer& viewer, const wire::Repair& request) override;
@@ -42,7 +43,7 @@ class MulticastLastHop final : public LastHop {
 
   Outlet* outlet_for(Time now, StreamId stream, std::span<Viewer* const> viewers);
   // Offers or withdraws the channel as needed. Returns whether it alone carries these frames.
-  bool listens(Time now, Viewer& viewer, Outlet& outlet, const wire::Frames& frames);
+  bool listens(Time now, Viewer& viewer, Outlet& outlet, const wire::OutgoingFrames& frames);
   void fall_back(Viewer& viewer, Frame next, Time until);
   void repair(Time now, Viewer& viewer, Outlet& outlet, Sent& sent);
   void send(const Outlet& outlet, const Sent& sent);

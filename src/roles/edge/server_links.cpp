@@ -206,7 +206,7 @@ void ServerLinks::tend(Time now, Server& server) {
   const bool quiet = network_.read_until(now) - server.heard > kSuspectAfter;
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
-    server.link = network_.dial_node(server.entry.address, *this);
+    server.link = network_.dial_for_video(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
   } else if (quiet && out_of_touch > (server.answering ? kServerSilence : kDialDeadline)) {
@@ -230,39 +230,38 @@ void ServerLinks::send_orders(Time now, Server& server) {
   server.next_beat = now + kEdgeBeat;
 }
 
-void ServerLinks::on_message(Time now, LinkId link, Encoding, std::string_view message) {
+void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   Server& server = *by_link_.at(link);
-  if (!delivery_.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-    return lose(now, server, "it sent a malformed delivery");
-  }
+  if (!reader_.read(message)) return lose(now, server, "it sent a malformed delivery");
+  const Delivery& delivery = reader_.rest();
   // After a blackout the echo comes last, behind all that was held up.
   if (now - server.heard > kSuspectAfter && server.owes_since != kNever) {
     server.owes_since += now - std::max(server.heard, server.owes_since);
   }
   server.heard = last_heard_ = now;
-  if (delivery_.has_clock_us())
-    servers_clock_offset_ = Duration(delivery_.clock_us()) - now.time_since_epoch();
+  if (delivery.has_clock_us())
+    servers_clock_offset_ = Duration(delivery.clock_us()) - now.time_since_epoch();
   // Any newer echo shows that it hears, however long its deliveries take to come.
-  if (std::exchange(server.echo, delivery_.sent_micros()) != delivery_.sent_micros()) {
+  if (std::exchange(server.echo, delivery.sent_micros()) != delivery.sent_micros()) {
     server.awaited = server.owes_since = kNever;
   }
   const bool is_back = !std::exchange(server.answering, true);
   server.back_off = {};
-  server.used_millislots = delivery_.used_millislots();
-  server.total_millislots = delivery_.total_millislots();
-  server.margin_millislots = delivery_.margin_millislots();
-  server.promised_millislots = delivery_.promised_millislots();
-  server.congested = delivery_.congested();
-  server.guarded = delivery_.guarded();
-  server.unready = delivery_.unready() || (delivery_.empty() && !library_.empty());
+  server.used_millislots = delivery.used_millislots();
+  server.total_millislots = delivery.total_millislots();
+  server.margin_millislots = delivery.margin_millislots();
+  server.promised_millislots = delivery.promised_millislots();
+  server.congested = delivery.congested();
+  server.guarded = delivery.guarded();
+  server.unready = delivery.unready() || (delivery.empty() && !library_.empty());
   server.tightest = static_cast<wire::Shortage>(
-      std::min(delivery_.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
+      std::min(delivery.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {
     // An edge that was deaf has lost every server, and none of their slots.
     if (orphans_fit()) short_until_ = Time::min();
     review_reserve(now);
   }
-  listener_.on_delivery(now, server, delivery_);
+  listener_.on_delivery(now, server, delivery, reader_.runs());
 }
 
 void ServerLinks::on_close(Time now, LinkId link) {

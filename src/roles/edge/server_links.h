@@ -9,11 +9,12 @@
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/stream_link/link_rules.h"
+#include "protocol/stream_link/runs.h"
 
 namespace convoy {
 
 // Keeps a warm link to each stream server of this edge's subset, and notices when one fails.
-class ServerLinks : public LinkHandler {
+class ServerLinks : public VideoLinkHandler {
  public:
   struct Server {
     StreamServerEntry entry;
@@ -51,7 +52,8 @@ class ServerLinks : public LinkHandler {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_delivery(Time now, Server& server, stream_link::Delivery& delivery) = 0;
+    virtual void on_delivery(Time now, Server& server, const stream_link::Delivery& delivery,
+                             std::span<const stream_link::RunOfSlices> runs) = 0;
     virtual void on_server_lost(Time now, const std::set<StreamId>& streams) = 0;
     // The last chance to add to `server.orders` before they are sent.
     virtual void before_orders(Time now, Server& server) = 0;
@@ -94,7 +96,7 @@ class ServerLinks : public LinkHandler {
   void drop_all(Time now);
   Time poll(Time now);
 
-  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
+  void on_video(Time now, LinkId link, const Slice& message) override;
   void on_close(Time now, LinkId link) override;
 
  private:
@@ -113,7 +115,7 @@ class ServerLinks : public LinkHandler {
   std::map<Address, Server> servers_;
   std::map<LinkId, Server*> by_link_;
   std::optional<std::uint64_t> revision_;
-  stream_link::Delivery delivery_;  // Reused, to keep its memory.
+  stream_link::DeliveryReader reader_;
   // What servers that have just failed carried, for all edges, and until when it needs a place.
   std::map<Address, std::pair<Time, std::uint64_t>> orphaned_;
   Time short_until_ = Time::min();

@@ -163,24 +163,22 @@ void SharedStream::move_to(Frame first) {
 
 void SharedStream::skip_to(Frame first) {
   invariant(audience_size() == 0 && first >= next_, "only an unwatched stream skips, and forwards");
-  for (; !held_.empty() && held_.first() < first; held_.drop_first()) {
-    lead_in_.emplace_back(held_.payloads(held_.first(), held_.first() + 1).front());
-  }
+  while (!held_.empty() && held_.first() < first) lead_in_.push_back(held_.take_first());
   if (held_.empty()) held_.move_to(first);
   next_ = first;
 }
 
-void SharedStream::receive(Time now, Frame first, HeldFrames::Payloads payloads) {
+void SharedStream::receive(Time now, Frame first, std::span<Slice> payloads) {
   const auto early =
       payloads.first(std::min<std::size_t>(first_missing() - first, payloads.size()));
-  lead_in_.insert(lead_in_.end(), early.begin(), early.end());
+  std::ranges::move(early, std::back_inserter(lead_in_));
   held_.append(payloads.subspan(early.size()));
   if (!running_) return;
   // A frame stays until the next is due, as a merge may bring viewers who have not had it yet.
   Frame needed = std::min(next_, earliest_needed());
   for (const Viewer* viewer : behind()) needed = std::min(needed, viewer->seat.behind_at_);
   const Time past = now < keeps_sent_until_ ? now - edge_rules::kWayBack : now;
-  while (held_.first() < needed && schedule_.due(held_.first() + 1) < past) held_.drop_first();
+  while (held_.first() < needed && schedule_.due(held_.first() + 1) < past) held_.take_first();
 }
 
 void SharedStream::start(Time when, int batch) {
@@ -214,13 +212,21 @@ Time SharedStream::ready(const Viewer& behind) const {
                Time{}));
 }
 
+std::span<const Slice> SharedStream::next_batch() const {
+  return held_.payloads(next_, std::min<Frame>(next_ + batch_, first_missing()));
+}
+
 void SharedStream::prefetch_parts() const {
-  held_.prefetch_frame(next_);
+  const std::span<const Slice> batch = next_batch();
+  fetch_early(batch.data(), batch.size_bytes());
   brake_.prefetch_ends();
   if (!members_.empty()) fetch_early(members_.data(), sizeof(void*));
 }
 
 void SharedStream::prefetch_members() const {
+  for (const std::string_view payload : next_batch()) {
+    if (payload.size() < kLeastBytesUncopied) fetch_early(payload.data(), payload.size());
+  }
   for (const Viewer* viewer : members_) fetch_early(viewer, kViewerBytesForAFrame);
 }
 
@@ -257,18 +263,19 @@ void SharedStream::admit_waiters(Time now, Frame up_to, LastHop& hop) {
 }
 
 void SharedStream::send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop) {
-  wire::Frames part = message(next_, next_, now);
+  wire::OutgoingFrames part = message(next_, next_, now);
   part.lead_in = true;
   // A stream that has skipped may have passed a later key frame.
   const Frame count = std::min<std::size_t>(next_ % lecture_.key_interval, lead_in_.size());
   part.first -= count;
   for (auto next = lead_in_.end() - count; next != lead_in_.end();) {
     part.first += part.payloads.size();
-    part.payloads.clear();
+    const auto from = next;
     std::size_t bytes = 0;
     do {
-      bytes += part.payloads.emplace_back(*next++).size();
+      bytes += (next++)->size();
     } while (next != lead_in_.end() && bytes + next->size() <= wire::kLeadInPartBytes);
+    part.payloads = {from, next};
     hop.send_apart(now, part, viewers);
   }
   lead_in_ = {};
@@ -310,7 +317,7 @@ void SharedStream::send_to_those_behind(Time now, LastHop& hop, std::vector<View
   std::pair<Frame, Frame> range;
   const auto send = [&] {
     if (alike.empty()) return;
-    wire::Frames frames = message(range.first, range.second, now);
+    wire::OutgoingFrames frames = message(range.first, range.second, now);
     frames.apart = true;
     hop.send_apart(now, frames, std::exchange(alike, {}));
   };
@@ -332,7 +339,7 @@ void SharedStream::send_to_those_behind(Time now, LastHop& hop, std::vector<View
   send();
 }
 
-wire::Frames SharedStream::message(Frame first, Frame end, Time stamp) const {
+wire::OutgoingFrames SharedStream::message(Frame first, Frame end, Time stamp) const {
   return {.shared = audience_size() > 1,
           .rendition = group_.rendition,
           .stream = id_,

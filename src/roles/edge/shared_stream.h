@@ -79,8 +79,8 @@ class SharedStream {
   void move_to(Frame first);
   // For a stream that has sent nothing: the frames before `first` become its lead-in.
   void skip_to(Frame first);
-  // Frames come in order. Those before the stream's first are its lead-in.
-  void receive(Time now, Frame first, HeldFrames::Payloads payloads);
+  // Frames come in order. Those before the stream's first are its lead-in. Moves them away.
+  void receive(Time now, Frame first, std::span<Slice> payloads);
   // Puts the first frame not sent at `when`, at nominal rate.
   void start(Time when, int batch);
   void steer(Time at, double position, double drift, int batch);
@@ -118,7 +118,8 @@ class SharedStream {
   friend class StreamTable;
   static constexpr LinkId kNoViewer = 0;
 
-  wire::Frames message(Frame first, Frame end, Time stamp) const;
+  wire::OutgoingFrames message(Frame first, Frame end, Time stamp) const;
+  std::span<const Slice> next_batch() const;
   void admit_waiters(Time now, Frame up_to, LastHop& hop);
   void send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop);
   void send_batch(Time now, LastHop& hop);
@@ -144,7 +145,7 @@ class SharedStream {
   Brake brake_;
   Duration spacing_ = promise::kRateWindow + promise::kFastMargin;
   HeldFrames held_;
-  std::vector<std::string> lead_in_;
+  std::vector<Slice> lead_in_;
   Frame next_;
   std::vector<Viewer*> members_;  // Those in step come first.
   std::size_t in_step_ = 0;

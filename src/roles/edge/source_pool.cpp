@@ -173,7 +173,8 @@ Denial SourcePool::lack_of_room() const {
           links_.tightest()};
 }
 
-void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& delivery) {
+void SourcePool::on_delivery(Time now, ServerLinks::Server& server, const Delivery& delivery,
+                             std::span<const RunOfSlices> runs) {
   for (const StreamId tap : delivery.refused()) {
     const auto found = stream_of_tap_.find(tap);
     if (found == stream_of_tap_.end()) continue;
@@ -192,8 +193,8 @@ void SourcePool::on_delivery(Time now, ServerLinks::Server& server, Delivery& de
     }
     next_opening_round_ = now;
   }
-  prefetch_for(delivery);
-  for (const Run& run : delivery.runs()) take_run(now, run);
+  prefetch_for(runs);
+  for (const RunOfSlices& run : runs) take_run(now, run);
   for (const StreamId tap : delivery.starving()) take_starving(now, tap);
   if (delivery.shed_share() > 0) relieve(now, server, std::min(delivery.shed_share(), 1.0));
 }
@@ -260,34 +261,33 @@ void SourcePool::rehouse(Time now, StreamId stream, Source& source) {
   listener_.on_denied(now, stream, lack_of_room());
 }
 
-void SourcePool::prefetch_for(const Delivery& delivery) {
-  for (const Run& run : delivery.runs()) {
-    const auto found = stream_of_tap_.find(run.stream());
+void SourcePool::prefetch_for(std::span<const RunOfSlices> runs) {
+  for (const RunOfSlices& run : runs) {
+    const auto found = stream_of_tap_.find(run.stream);
     if (found == stream_of_tap_.end()) continue;
     fetch_early(*sources_.at(found->second));
     listener_.expect_frames(found->second);
   }
 }
 
-void SourcePool::take_run(Time now, const Run& run) {
-  const auto found = stream_of_tap_.find(run.stream());
+void SourcePool::take_run(Time now, const RunOfSlices& run) {
+  const auto found = stream_of_tap_.find(run.stream);
   if (found == stream_of_tap_.end()) return;
   const StreamId stream = found->second;
   Source& source = *sources_.at(stream);
-  if (run.first() > source.next) return;
-  if (run.stream() == source.trial.id) {
+  if (run.first > source.next) return;
+  if (run.stream == source.trial.id) {
     adopt_trial(now, stream, source);
     source.starved_on.clear();
     source.evicted_from.clear();
   }
   source.starving_since = kNever;
   const bool had_started = source.started();
-  const std::uint64_t end = std::min<std::uint64_t>(
-      std::uint64_t{run.first()} + run.payloads_size(), source.request.lecture.frames);
+  const std::uint64_t end = std::min<std::uint64_t>(std::uint64_t{run.first} + run.payloads.size(),
+                                                    source.request.lecture.frames);
   if (source.next < end) {
-    const auto payloads = run.payloads().begin();
-    payloads_.assign(payloads + (source.next - run.first()), payloads + (end - run.first()));
-    listener_.on_frames(now, stream, std::exchange(source.next, end), payloads_);
+    const auto payloads = run.payloads.subspan(source.next - run.first, end - source.next);
+    listener_.on_frames(now, stream, std::exchange(source.next, end), payloads);
   }
   if (!source.started()) return;
   if (!had_started) {

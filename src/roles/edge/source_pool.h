@@ -23,9 +23,8 @@ class SourcePool : ServerLinks::Listener {
     virtual void on_source(Time now, StreamId stream, const std::string& server) = 0;
     // Only a hint, for prefetching.
     virtual void expect_frames(StreamId stream) = 0;
-    // Each frame once, in order.
-    virtual void on_frames(Time now, StreamId stream, Frame first,
-                           std::span<const std::string_view> payloads) = 0;
+    // Each frame once, in order. They may be moved away.
+    virtual void on_frames(Time now, StreamId stream, Frame first, std::span<Slice> payloads) = 0;
     virtual void on_frames_done(Time now, StreamId stream) = 0;
     // After either of these two, the stream is closed.
     virtual void on_denied(Time now, StreamId stream, const Denial& denial) = 0;
@@ -94,15 +93,16 @@ class SourcePool : ServerLinks::Listener {
     bool started() const { return next > request.first; }
   };
 
-  void on_delivery(Time now, ServerLinks::Server& server, stream_link::Delivery& delivery) override;
+  void on_delivery(Time now, ServerLinks::Server& server, const stream_link::Delivery& delivery,
+                   std::span<const stream_link::RunOfSlices> runs) override;
   void on_server_lost(Time now, const std::set<StreamId>& taps) override;
   void before_orders(Time now, ServerLinks::Server& server) override;
 
   void relieve(Time now, const ServerLinks::Server& server, double share);
   // Asks one more server to take an evicted stream, or gives the stream up.
   void rehouse(Time now, StreamId stream, Source& source);
-  void prefetch_for(const stream_link::Delivery& delivery);
-  void take_run(Time now, const stream_link::Run& run);
+  void prefetch_for(std::span<const stream_link::RunOfSlices> runs);
+  void take_run(Time now, const stream_link::RunOfSlices& run);
   static void note_starved(Source& source, const Tap& tap);
   void take_starving(Time now, StreamId tap);
   void adopt_trial(Time now, StreamId stream, Source& source);
@@ -118,7 +118,6 @@ class SourcePool : ServerLinks::Listener {
   boost::unordered_flat_map<StreamId, std::unique_ptr<Source>> sources_;
   boost::unordered_flat_map<StreamId, StreamId> stream_of_tap_;
   std::vector<StreamId> owed_paces_;
-  std::vector<std::string_view> payloads_;  // Reused, to keep its memory.
   std::set<StreamId> opening_;
   StreamId next_tap_ = 1;
   std::uint64_t promised_millislots_ = 0;

@@ -137,7 +137,7 @@ void StreamTable::on_source(Time now, StreamId id, const std::string& server) {
   for (Viewer* viewer : stream.audience()) name_server(now, *viewer);
 }
 
-void StreamTable::on_frames(Time now, StreamId id, Frame first, HeldFrames::Payloads payloads) {
+void StreamTable::on_frames(Time now, StreamId id, Frame first, std::span<Slice> payloads) {
   find(id)->receive(now, first, payloads);
 }
 

@@ -75,7 +75,7 @@ class StreamTable : SourcePool::Listener {
   };
 
   void on_source(Time now, StreamId id, const std::string& server) override;
-  void on_frames(Time now, StreamId id, Frame first, HeldFrames::Payloads payloads) override;
+  void on_frames(Time now, StreamId id, Frame first, std::span<Slice> payloads) override;
   void expect_frames(StreamId id) override { fetch_early(*find(id)); }
   void on_frames_done(Time now, StreamId id) override;
   void on_denied(Time now, StreamId id, const Denial& denial) override;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/core/promises.h"
+#include "protocol/stream_link/runs.h"
 #include "roles/room/key_frames.h"
 
 namespace convoy {
@@ -91,7 +92,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   // A first frame does not wait for the tick.
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
-    if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, link);
+    if (runs_.size() >= kDeliveryBytes) send_delivery(now, link);
     if (stream != edge.streams.end())
       edge.frames += append_due_frames(now, stream->first, stream->second, kMostAtOnce);
   }
@@ -100,7 +101,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     const auto stream = edge.streams.find(request.stream());
     if (stream == edge.streams.end() || ++opened_this_tick_ > kWholeLeadsATick) continue;
     edge.frames += append_due_frames(now, stream->first, stream->second, kLead);
-    if (delivery_bytes_ > 0) send_delivery(now, link);
+    if (runs_.size() > 0) send_delivery(now, link);
   }
 }
 
@@ -131,7 +132,7 @@ Time StreamServer::poll(Time now) {
       continue;
     }
     for (auto& [id, stream] : edge->second.streams) {
-      if (delivery_bytes_ >= kDeliveryBytes) send_delivery(now, edge->first);
+      if (runs_.size() >= kDeliveryBytes) send_delivery(now, edge->first);
       edge->second.frames += append_due_frames(now, id, stream, kMostAtOnce);
     }
     send_delivery(now, edge->first);
@@ -289,26 +290,21 @@ int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Durat
   const double needed = horizon;
   if (now >= stream.runs_from && stream.next < needed) horizon += stream.rate * to_seconds(kRun);
   horizon = std::min(horizon, std::max(stream.next, stream.first) + stream.rate * to_seconds(most));
-  Run* run = nullptr;
-  int count = 0;
+  const Frame first = stream.next;
   bool behind = false;
   while (stream.next < stream.end && stream.next < horizon) {
-    std::optional<std::string> payload = stream.reader->next();
+    std::optional<Slice> payload = stream.reader->next();
     if (!payload) {
       behind = stream.next < needed;
       break;
     }
-    if (run == nullptr) {
-      run = delivery_.add_runs();
-      run->set_stream(id);
-      run->set_first(stream.next);
-    }
     stats_.payload_bytes += payload->size();
-    delivery_bytes_ += payload->size();
-    run->add_payloads()->assign(*payload);  // A move would free the reused string.
+    payloads_.push_back(std::move(*payload));
     ++stream.next;
-    ++count;
   }
+  const auto count = static_cast<int>(payloads_.size());
+  if (count > 0) append_run(runs_, {id, first, payloads_});
+  payloads_.clear();
   stream.behind_since = behind ? std::min(stream.behind_since, now) : kNever;
   if (behind && (stream.reader->failing() || now - stream.behind_since >= kStarvedAfter)) {
     delivery_.add_starving(id);
@@ -337,11 +333,10 @@ void StreamServer::send_delivery(Time now, LinkId link) {
   delivery_.set_empty(library_.empty());
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
-  Bytes message = make_bytes(delivery_.SerializeAsString());
-  stats_.message_bytes += message->size();
-  network_.send(link, Encoding::kBinary, std::move(message));
+  runs_.append(delivery_.SerializeAsString());
   delivery_.Clear();
-  delivery_bytes_ = 0;
+  stats_.message_bytes += runs_.size();
+  network_.send(link, Encoding::kBinary, std::make_shared<const Parcel>(std::exchange(runs_, {})));
 }
 
 }  // namespace convoy

@@ -106,9 +106,11 @@ class StreamServer : public LinkHandler, public Actor {
   stream_link::KeptSlots kept_;
   Edges edges_;
   std::unordered_map<LectureId, double> seconds_by_lecture_;
-  stream_link::Orders orders_;      // Reused, to keep its memory.
-  stream_link::Delivery delivery_;  // Likewise.
-  std::size_t delivery_bytes_ = 0;
+  // The next delivery: its runs, and the rest.
+  Parcel runs_;
+  stream_link::Delivery delivery_;
+  stream_link::Orders orders_;   // Reused, to keep its memory.
+  std::vector<Slice> payloads_;  // Likewise.
   Time next_tick_;
   int opened_this_tick_ = 0;
   StreamServerStats stats_;

@@ -9,12 +9,12 @@ namespace convoy::load {
 namespace {
 
 // At least `count`, unless the lecture ends sooner.
-std::vector<std::string> read_frames(const media::Storage* storage, LectureId lecture, Frame first,
-                                     std::size_t count) {
-  std::vector<std::string> payloads;
+std::vector<Slice> read_frames(const media::Storage* storage, LectureId lecture, Frame first,
+                               std::size_t count) {
+  std::vector<Slice> payloads;
   if (lecture < media::kFirstIngestedLecture) {
     const auto reader = SyntheticLibrary().open(lecture, first);
-    while (payloads.size() < count) payloads.push_back(reader->next().value_or(""));
+    while (payloads.size() < count) payloads.push_back(reader->next().value_or(Slice()));
     return payloads;
   }
   const media::Recording recording = storage->describe(lecture).recording;

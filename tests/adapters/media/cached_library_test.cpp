@@ -71,7 +71,7 @@ class CachedLibraryTest : public ScratchTest {
   void expect_frames(LectureId id, Frame first, Frame end) {
     const auto reader = library->open(id, first);
     for (Frame frame = first; frame < end; ++frame) {
-      std::optional<std::string> payload;
+      std::optional<Slice> payload;
       ASSERT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
       ASSERT_EQ(payload, frame_of(id, frame));
     }

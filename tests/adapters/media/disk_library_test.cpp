@@ -21,7 +21,7 @@ class DiskLibraryTest : public ScratchTest {
 
   static void expect_frames(FrameReader& reader, Frame first, Frame end) {
     for (Frame frame = first; frame < end; ++frame) {
-      std::optional<std::string> payload;
+      std::optional<Slice> payload;
       ASSERT_TRUE(eventually([&] { return (payload = reader.next()).has_value(); }));
       ASSERT_EQ(payload, payload_of(frame));
     }
@@ -114,9 +114,9 @@ TEST_F(DiskLibraryTest, ReadsEachRenditionAndChargesForIt) {
   const auto reader = library.open(id, 0, 1);
   std::size_t largest = 0;
   for (Frame frame = 0; frame < 30; ++frame) {
-    std::optional<std::string> payload;
+    std::optional<Slice> payload;
     ASSERT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
-    largest = std::max(largest, payload.value_or("").size());
+    largest = std::max(largest, payload.value_or(Slice()).size());
   }
   EXPECT_EQ(library.find(id, 1)->largest_frame_bytes, largest);
   EXPECT_FALSE(library.find(id, 2));
@@ -167,9 +167,9 @@ TEST_F(DiskLibraryTest, PlaysAndEditsALectureOfFormat1) {
     std::string bytes;
     const auto reader = library.open(id, 0);
     for (Frame frame = 0; frame < 60; ++frame) {
-      std::optional<std::string> payload;
+      std::optional<Slice> payload;
       EXPECT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
-      bytes += payload.value_or("");
+      bytes += payload.value_or(Slice());
     }
     return bytes;
   };
@@ -219,9 +219,9 @@ TEST_F(DiskLibraryTest, OpensLecturesOfFormat2Whole) {
       const auto reader = library.open(id, 0, rendition++);
       std::uint64_t bytes = 0;
       for (Frame frame = 0; frame < lecture->recording.frames; ++frame) {
-        std::optional<std::string> payload;
+        std::optional<Slice> payload;
         ASSERT_TRUE(eventually([&] { return (payload = reader->next()).has_value(); }));
-        bytes += 8 + payload.value_or("").size();
+        bytes += 8 + payload.value_or(Slice()).size();
       }
       EXPECT_EQ(bytes, fs::file_size(folder.path_of(id) / stored.frames_file()));
     }

@@ -46,8 +46,10 @@ class ScratchTest : public ::testing::Test {
 
   std::vector<std::string> block(const Lecture& lecture, Frame first,
                                  Rendition rendition = 0) const {
-    return read_block([&](const auto&... range) { return folder.read(lecture.id, range...); },
-                      lecture.recording, rendition, first);
+    const std::vector<Slice> payloads =
+        read_block([&](const auto&... range) { return folder.read(lecture.id, range...); },
+                   lecture.recording, rendition, first);
+    return {payloads.begin(), payloads.end()};
   }
 
   // Waits for another thread. The deadline only turns a hang into a failure.

@@ -148,7 +148,7 @@ TEST_P(RawViewer, ShowsAsBacklogSoonAfterItStopsReadingAndLosesNothing) {
   run_until(loop, [&] { return !edge.opened.empty(); });
   const LinkId link = edge.opened.at(0);
   const Bytes frame = make_bytes(patterned(7500));
-  const std::string framed = "\x82\x7e\x1d\x4c" + *frame;
+  const std::string framed = "\x82\x7e\x1d\x4c" + frame->joined();
   std::string sent;
   run_until(loop, [&] {
     if (loop.backlog_bytes(link) > 3 * framed.size()) return true;

@@ -37,7 +37,7 @@ class Copy : public SyntheticLibrary {
         : copy(copy), frames(std::move(frames)), frame(first) {}
     bool stuck() const { return frame >= copy.bad.first && frame < copy.bad.second; }
     bool failing() const override { return stuck() && !copy.hangs; }
-    std::optional<std::string> next() override {
+    std::optional<Slice> next() override {
       if (stuck()) return std::nullopt;
       ++frame;
       return frames->next();

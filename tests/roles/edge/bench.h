@@ -257,8 +257,8 @@ class BenchLibrary : public SyntheticLibrary {
       key_bytes = 44'000;
       other_bytes = 3700;
     }
-    std::optional<std::string> next() override {
-      return std::string(frame++ % kKeyInterval == 0 ? key_bytes : other_bytes, 'x');
+    std::optional<Slice> next() override {
+      return Slice(std::string(frame++ % kKeyInterval == 0 ? key_bytes : other_bytes, 'x'));
     }
     Frame frame;
     std::size_t key_bytes = 80'000;

@@ -8,9 +8,12 @@ namespace {
 using testing::ElementsAre;
 
 struct Holding : HeldFrames {
-  Holding(Frame first, std::initializer_list<std::vector<std::string_view>> runs)
-      : HeldFrames(first) {
-    for (const auto& run : runs) append(run);
+  Holding(Frame first, std::initializer_list<std::vector<std::string>> runs) : HeldFrames(first) {
+    for (const auto& run : runs) add(run);
+  }
+  void add(const std::vector<std::string>& run) {
+    std::vector<Slice> payloads(run.begin(), run.end());
+    append(payloads);
   }
 };
 
@@ -23,22 +26,22 @@ TEST(HeldFrames, ReadsAcrossRuns) {
 
 TEST(HeldFrames, GoesOnAfterAllAreDropped) {
   Holding held(0, {{"a", "b"}});
-  held.drop_first();
+  held.take_first();
   EXPECT_THAT(held.payloads(1, 2), ElementsAre("b"));
-  held.drop_first();
+  held.take_first();
   EXPECT_TRUE(held.empty());
-  held.append(std::vector<std::string_view>{"c"});
+  held.add({"c"});
   EXPECT_THAT(held.payloads(2, 3), ElementsAre("c"));
 }
 
 TEST(HeldFrames, ExtendsBackIntoARunThatIsPartlyDropped) {
   Holding held(2, {{"c", "d", "e"}});
-  held.drop_first();
-  held.drop_first();
+  held.take_first();
+  held.take_first();
   held.extend_back(Holding(0, {{"a"}, {"b", "c", "d", "e", "f"}}));
   EXPECT_EQ(held.end(), 5);
   EXPECT_THAT(held.payloads(0, 5), ElementsAre("a", "b", "c", "d", "e"));
-  for (int dropped = 0; dropped < 4; ++dropped) held.drop_first();
+  for (int dropped = 0; dropped < 4; ++dropped) held.take_first();
   EXPECT_THAT(held.payloads(4, 5), ElementsAre("e"));
 }
 

@@ -27,8 +27,8 @@ class Sending : public ::testing::Test, public Network {
       all.push_back(&viewer);
       viewer.link = all.size();
     }
-    const std::string frame(9400, 'x');
-    UnicastLastHop(sender).send_in_step(Time{}, {.payloads = {frame}}, all);
+    const Slice frame(std::string(9400, 'x'));
+    UnicastLastHop(sender).send_in_step(Time{}, {.payloads = {&frame, 1}}, all);
   }
 
   std::map<LinkId, std::vector<Encoding>> sent;

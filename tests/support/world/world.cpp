@@ -167,7 +167,7 @@ void World::deliver(Host& host, LinkId link, const Packet& packet) {
   LinkHandler& handler = *found->second;
   if (packet.kind == Packet::Kind::kAccept) return handler.on_open(host.now(), link);
   if (packet.kind == Packet::Kind::kMessage) {
-    return handler.on_message(host.now(), link, packet.encoding, *packet.bytes);
+    return handler.on_message(host.now(), link, packet.encoding, packet.bytes->joined());
   }
   host.close(link);
   handler.on_close(host.now(), link);
@@ -176,12 +176,13 @@ void World::deliver(Host& host, LinkId link, const Packet& packet) {
 void World::accept(Host& host, LinkId link, const Packet& packet) {
   const bool viewer = packet.kind == Packet::Kind::kViewerDial;
   LinkHandler* handler = viewer ? host.viewer_handler_ : host.node_handler_;
-  if (handler == nullptr || packet.refused || (viewer && packet.bytes->empty())) {
+  if (handler == nullptr || packet.refused || (viewer && packet.bytes->size() == 0)) {
     return push(link, {Packet::Kind::kClose});
   }
   host.links_.emplace(link, handler);
   push(link, {Packet::Kind::kAccept});
-  if (viewer) return host.viewer_handler_->on_viewer(host.now(), link, Grant{*packet.bytes});
+  if (viewer)
+    return host.viewer_handler_->on_viewer(host.now(), link, Grant{packet.bytes->joined()});
   handler->on_open(host.now(), link);
 }
 

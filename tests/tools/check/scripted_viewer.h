@@ -11,7 +11,7 @@ namespace convoy::check {
 inline constexpr LectureId kLecture = 7;
 
 inline std::string payload_of(Frame frame, LectureId lecture = kLecture) {
-  return SyntheticLibrary().open(lecture, frame)->next().value_or("");
+  return std::string(SyntheticLibrary().open(lecture, frame)->next().value_or(Slice()));
 }
 
 // Acts out a flawless player with no buffer, on edge "edge:1" and stream server "stream-1". Each

@@ -1,0 +1,1 @@
+convoy_test(stream_link convoy_stream_link)
