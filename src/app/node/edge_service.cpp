@@ -147,6 +147,8 @@ class EdgeService final : public Service {
     return true;
   }
 
+  double drain_share() const override { return member_.drain_share(); }
+
   void measure(Readings& out, std::optional<LectureId> /*lecture*/) override {
     const EdgeStats stats = edge_.stats();
     out.gauge("viewers", stats.viewers, "Viewers connected");

@@ -116,7 +116,8 @@ void Node::begin_drain() {
 }
 
 void Node::watch_drain(Duration spent) {
-  const bool out_of_time = spent >= context_.config.cluster.drain_seconds * 1s;
+  const bool out_of_time =
+      to_seconds(spent) >= context_.config.cluster.drain_seconds * service_->drain_share();
   if (service_->load() == 0 && (out_of_time || spent >= kShortestDrain)) {
     spdlog::info("drained in {:.1f} s", to_seconds(spent));
     loop_.stop();

@@ -40,6 +40,8 @@ class Service {
 
   // Asks others to take over its load. False if it can stop at once without anyone noticing.
   virtual bool begin_drain() { return false; }
+  // How much of the drain's time it should use.
+  virtual double drain_share() const { return 1; }
 
   // Takes the links that other nodes make to the admin port, for a role with no port for them.
   virtual LinkHandler* admin_links() { return nullptr; }

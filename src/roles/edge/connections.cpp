@@ -184,7 +184,8 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   // Another edge may still reach the stream servers that this one has lost.
   if (play.feed && table_.sources().links().answering() == 0)
     return Denial{.cause = Cause::kNoStreamServer};
-  if (!viewer.place.held() && directory_.draining()) return Denial{.cause = Cause::kDraining};
+  if (!viewer.place.held() && directory_.turns_newcomers_away())
+    return Denial{.cause = Cause::kDraining};
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
       viewer.conduct.decline_.declines(play)) {
     return Denial{RefusalReason::kEdgeFull};
