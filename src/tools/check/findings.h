@@ -79,9 +79,6 @@ struct Suspicion {
   // For a row of rate windows: each such stretch, moved later by up to this, must have a failure.
   Duration slide{};
   NoQuorum no_quorum = NoQuorum::kIrrelevant;
-  // The run began with frames that a brief failure may have held up, and then stopped again. Such a
-  // failure counts from its end.
-  bool after_held_frames = false;
 };
 
 // A viewer's frames stopped without their asking.

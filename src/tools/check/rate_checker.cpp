@@ -146,8 +146,7 @@ void RateChecker::file_episode() {
                 .from = from,
                 .to = episode.first_end,
                 .services = std::move(services),
-                .slide = std::max(episode.last_start - kRecoveryLimit - from, Duration{}),
-                .after_held_frames = lost_again && !episode.overfull});
+                .slide = std::max(episode.last_start - kRecoveryLimit - from, Duration{})});
 }
 
 }  // namespace convoy::check

@@ -22,14 +22,12 @@ bool hits(const Fault& fault, const Service& service) {
 
 std::optional<Duration> latest_failure(std::span<const Fault> faults,
                                        const std::vector<Service>& services, Duration from,
-                                       Duration to, bool by_its_end = false) {
+                                       Duration to) {
   std::optional<Duration> latest;
   for (const Fault& fault : faults) {
-    const bool held = by_its_end && fault.at < from && fault.until <= fault.at + kRecoveryLimit;
-    const Duration at = held ? fault.until : fault.at;
-    if (at < from || at - kLateNotice > to) continue;
+    if (fault.at < from || fault.at - kLateNotice > to) continue;
     if (std::ranges::none_of(services, [&](const Service& s) { return hits(fault, s); })) continue;
-    latest = std::max(latest.value_or(at), at);
+    latest = std::max(latest.value_or(fault.at), fault.at);
   }
   return latest;
 }
@@ -75,8 +73,8 @@ bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
   if (suspicion.no_quorum == NoQuorum::kExcusesAlone && store_down) return true;
   if (suspicion.no_quorum == NoQuorum::kNeededToo && !store_down) return false;
   for (Duration shift{}; shift <= suspicion.slide;) {
-    const auto failure = latest_failure(faults, suspicion.services, suspicion.from + shift,
-                                        suspicion.to + shift, suspicion.after_held_frames);
+    const auto failure =
+        latest_failure(faults, suspicion.services, suspicion.from + shift, suspicion.to + shift);
     if (!failure) return false;
     shift = *failure - suspicion.from + 1us;
   }

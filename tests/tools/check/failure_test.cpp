@@ -150,7 +150,7 @@ TEST_F(Failure, MayComeWhileTheLastRecoverysFramesAreInFlight) {
               Contains(broke("rate", "")));
 }
 
-TEST_F(Failure, ThatHeldUpARecoveryCountsFromItsEndOnlyIfItWasBriefAndOfTheServingNode) {
+TEST_F(Failure, ThatHeldUpARecoveryExcusesNothingByItsEnd) {
   interrupt(1500ms);
   const Duration arrived = elapsed();
   events.on_feed_lost(now + 700ms, "silent");
@@ -158,14 +158,10 @@ TEST_F(Failure, ThatHeldUpARecoveryCountsFromItsEndOnlyIfItWasBriefAndOfTheServi
   save();
   admit(next, true, "edge:2");
   flow(15s);
-  const auto rate_violations = [&](const char* address, Duration until) {
-    const Fault cut{.kind = "cut", .address = address, .at = arrived - 1200ms, .until = until};
-    return verdict({server, cut}).violations[Promise::kRate];
-  };
-  EXPECT_EQ(rate_violations("edge:1", arrived), 0);
-  EXPECT_GT(rate_violations("edge:9", arrived), 0);
-  EXPECT_GT(rate_violations("edge:1", arrived - 1100ms), 0);
-  EXPECT_GT(rate_violations("edge:1", arrived + 2s), 0);
+  for (const char* kind : {"cut", "freeze", "kill"}) {
+    const Fault brief{.kind = kind, .address = "edge:1", .at = arrived - 1200ms, .until = arrived};
+    EXPECT_GT(verdict({server, brief}).violations[Promise::kRate], 0) << kind;
+  }
 }
 
 TEST_F(Failure, DoesNotExcuseASkippedFrame) {
