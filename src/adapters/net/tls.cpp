@@ -63,9 +63,7 @@ Tls make_client_tls(const std::filesystem::path& trusted) {
 }
 
 Tls make_unshared_client_tls(const std::filesystem::path& trusted) {
-  const std::shared_ptr<OSSL_LIB_CTX> library(OSSL_LIB_CTX_new(), OSSL_LIB_CTX_free);
-  invariant(library != nullptr, "OpenSSL starts");
-  return trusting(trusted, make_settings(TLS_client_method(), library));
+  return trusting(trusted, make_settings(TLS_client_method(), make_lean_library()));
 }
 
 }  // namespace convoy::net

@@ -20,7 +20,7 @@ struct TlsIdentity {
   std::string private_key;
   bool operator==(const TlsIdentity&) const = default;
 };
-// Asked at each handshake, by one thread at a time. May throw std::runtime_error.
+// Asked for each handshake or burst of them, by one thread at a time. May throw std::runtime_error.
 using TlsIdentitySource = std::function<TlsIdentity()>;
 TlsIdentitySource identity_in(const std::filesystem::path& certificate_chain,
                               const std::filesystem::path& private_key);
@@ -45,8 +45,8 @@ Tls make_identified_client_tls(const std::filesystem::path& trusted, TlsIdentity
 // The same as make_client_tls, for an authority's certificate in PEM.
 Tls make_client_tls_trusting(std::string_view authority);
 
-// The same for one loop of a load generator. It has its own tables of algorithms, whose locks
-// otherwise double the cost of handshakes made side by side. Every other thread that has used it
+// The same for one loop of a load generator. It has tables of algorithms of its own: see
+// make_lean_library. Every other thread that has used it
 // must end before it is freed.
 Tls make_unshared_client_tls(const std::filesystem::path& trusted);
 

@@ -48,6 +48,7 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
       start_(settings.start),
       loop_({.cluster_secret = auth::random_secret(),
              .edge_tls = tls,
+             .handshake_timeout = 30s,  // A player times its own attempts.
              .handshake_threads = handshake_threads(),
              .gather_time = 1ms}),
       router_(map.published.map),

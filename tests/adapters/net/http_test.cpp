@@ -157,6 +157,25 @@ TEST_F(Http, AcceptsOnlyATrustedCertificateForTheRightHost) {
   EXPECT_THROW(make_server_tls(keys.certificate(), strangers.private_key()), std::runtime_error);
 }
 
+TEST_F(Http, ALoadGeneratorChecksTheServerAsStrictly) {
+  const TemporaryKeys keys({"localhost"});
+  const TemporaryKeys strangers;
+  const Tls trusting = make_unshared_client_tls(keys.certificate());
+  const Tls distrusting = make_unshared_client_tls(strangers.certificate());
+  EventLoop both({.handshake_threads = 0});
+  const Address secure = both.listen_http(kFreePort, handler, keys.server());
+  const auto error_of = [&](const std::string& host, const Tls& tls) {
+    std::optional<std::string> error;
+    both.fetch({.url = "https://" + host + secure.substr(secure.find(':')), .tls = tls},
+               [&](const HttpResult& result) { error = result.error; });
+    run_until(both, [&] { return error.has_value(); });
+    return error.value_or("no answer");
+  };
+  EXPECT_EQ(error_of("localhost", trusting), "");
+  EXPECT_THAT(error_of("127.0.0.1", trusting), HasSubstr("mismatch"));
+  EXPECT_THAT(error_of("localhost", distrusting), HasSubstr("self-signed"));
+}
+
 TEST_F(Http, PresentsARenewedCertificateOnceBothFilesAreThere) {
   const TemporaryKeys keys;
   const TemporaryKeys renewed;
