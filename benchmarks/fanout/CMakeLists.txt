@@ -8,6 +8,9 @@ target_link_libraries(fanout_common PUBLIC convoy_auth convoy_config convoy_net 
 add_executable(fanout main.cpp audience.cpp flood.cpp servers.cpp)
 target_link_libraries(fanout PRIVATE fanout_common convoy_check convoy_local)
 
+add_executable(greetings greetings.cpp servers.cpp)
+target_link_libraries(greetings PRIVATE fanout_common convoy_check convoy_local mimalloc)
+
 foreach(sender bare transport)
   add_executable(fanout_${sender} ${sender}_sender.cpp)
   target_link_libraries(fanout_${sender} PRIVATE fanout_common)
