@@ -48,6 +48,6 @@ class PlainChannel final : public Channel {
 };
 
 Transfer receive_some(int socket, std::span<char> space);
-Transfer send_some(int socket, std::span<const char> bytes);
+Transfer send_some(int socket, std::span<const char> bytes, int flags = 0);
 
 }  // namespace convoy::net

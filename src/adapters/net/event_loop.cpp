@@ -156,9 +156,7 @@ struct EventLoop::State {
   }
 
   Listener& listen(const Address& address, Adopt adopt) {
-    Listener& listener = listeners.emplace_back(
-        io, address,
-        [this, adopt = std::move(adopt)](int socket) { adopt(++connections.last_id, socket); });
+    Listener& listener = listeners.emplace_back(io, address, connections.last_id, std::move(adopt));
     listener.when_short_of_files([this] { make_room(); });
     actors.push_back(&listener);
     return listener;
@@ -249,7 +247,6 @@ void EventLoop::run() {
     const Time turn = batch.heard_until;
     if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;
     const bool links_read = batch.drained && state.connections.costly_reads.empty();
-    // Handshakes may wait: they go newest first, for which they must have been accepted.
     state.caught_up = links_read && state.connections.http_reads.empty();
     if (links_read && turn >= peers_awake) {
       state.last_drained = std::max(state.last_drained, std::min(turn, posted_until));
@@ -317,8 +314,14 @@ Address EventLoop::listen_viewers(ViewerPort port, ViewerLinkHandler& handler) {
   // at once, and needs no privilege.
   listener.use_congestion_control("reno", "frames may arrive unevenly");
   listener.resend_after(kResendWait);
-  listener.give_way(state_->caught_up);
+  listener.give_way(state_->caught_up, [this] { return room_for_greetings(); });
   return listener.address();
+}
+
+std::size_t EventLoop::room_for_greetings() const {
+  if (state_->socket_threads) return state_->socket_threads->room_for_greetings();
+  const std::size_t most = Listener::kGreetingsPerTurn;
+  return most - std::min(most, state_->connections.handshake_pool.waiting());
 }
 
 EventLoop::Adopt EventLoop::serve_viewers(ViewerPort port, ViewerLinkHandler& handler) {
@@ -443,6 +446,7 @@ LoopCounters EventLoop::counters() const {
   LoopCounters counters = state_->counters;
   counters.greeting_time =
       state_->connections.greeting_time + state_->connections.handshake_pool.spent();
+  for (const Listener& listener : state_->listeners) counters.greeting_time += listener.spent();
   if (state_->socket_threads) state_->socket_threads->add_counters_to(counters);
   return counters;
 }

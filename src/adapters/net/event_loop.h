@@ -148,6 +148,8 @@ class EventLoop final : public Network {
 
   // Closes a few strangers, for the sake of their files.
   void make_room();
+  // How many more connections its handshakes could soon begin with. Any thread may call it.
+  std::size_t room_for_greetings() const;
   // The result serves a socket that somebody has accepted on that port.
   Adopt serve_viewers(ViewerPort port, ViewerLinkHandler& handler);
   void dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler);

@@ -34,6 +34,11 @@ bool HandshakePool::withdraw(Rank rank) {
   return waiting_.erase(rank) == 1;
 }
 
+std::size_t HandshakePool::waiting() const {
+  const std::scoped_lock lock(mutex_);
+  return waiting_.size();
+}
+
 void HandshakePool::work(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "handshakes");
   std::ignore = ::nice(kNiceness);  // On Linux it applies to this thread alone.

@@ -37,6 +37,9 @@ class HandshakePool {
   // False if the step has begun, so that `on_stepped` is still to come.
   bool withdraw(Rank rank);
 
+  // Steps that have not begun. Any thread may ask.
+  std::size_t waiting() const;
+
   // A pool of no threads leaves the steps to its caller, who takes them when there is time.
   bool needs_caller() const { return thread_count_ == 0 && !waiting_.empty(); }
   void step_on_caller() { step(std::unique_lock(mutex_)); }
@@ -50,7 +53,7 @@ class HandshakePool {
   std::size_t thread_count_;
   OnStepped on_stepped_;
   std::atomic<Duration::rep> spent_ = 0;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::map<Rank, TlsSession*, std::greater<>> waiting_;
   std::vector<std::jthread> threads_;

@@ -96,7 +96,7 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
     loop_.post([this] { loop_.stop(); });
   }
 
-  // These six are for the home's thread.
+  // These seven are for the home's thread.
   void order(Order order) {
     if (order.kind == Order::Kind::kAdopt) ++sockets_given_;
     collected_.push_back(std::move(order));
@@ -119,6 +119,7 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
   }
 
   std::uint64_t sockets() const { return sockets_given_ - sockets_ended_; }
+  std::size_t room_for_greetings() const { return loop_.room_for_greetings(); }
   Time unread_since() const { return loop_.unread_since(); }
 
   LoopCounters counters() const {
@@ -315,6 +316,11 @@ void SocketThreads::hand_over() {
 
 void SocketThreads::make_room() {
   for (const auto& thread : threads_) thread->make_room();
+}
+
+// That of the thread which is to get the next.
+std::size_t SocketThreads::room_for_greetings() const {
+  return (*std::ranges::min_element(threads_, {}, &Thread::sockets))->room_for_greetings();
 }
 
 Time SocketThreads::posted_until(Time now) const {

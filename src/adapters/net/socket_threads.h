@@ -39,6 +39,7 @@ class SocketThreads {
   void hand_over();
   // Each thread closes a few strangers, for the sake of their files.
   void make_room();
+  std::size_t room_for_greetings() const;
   // What had arrived by this time has been posted to the home.
   Time posted_until(Time now) const;
   void add_counters_to(LoopCounters& counters) const;

@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <utility>
@@ -16,6 +18,11 @@ namespace {
 using Status = Transfer::Status;
 
 constexpr std::size_t kRecordBytes = 16 << 10;
+
+bool has_hung_up(int socket) {
+  pollfd watched{socket, POLLRDHUP};
+  return ::poll(&watched, 1, 0) == 1;
+}
 
 }  // namespace
 
@@ -45,10 +52,18 @@ void TlsSession::begin() {
 }
 
 Transfer TlsSession::shake_hands() {
-  if (!ssl_) begin();
+  if (!ssl_) {
+    // Its greeting can still be read, and would be answered at full cost.
+    if (has_hung_up(socket_)) return {Status::kEnded, 0, "the peer left before the TLS handshake"};
+    begin();
+  }
   ERR_clear_error();
   Transfer transfer = outcome(SSL_do_handshake(ssl_.get()), 0);
-  Transfer sending = send_written();  // After a failure, that is the alert.
+  // Nobody waits for a ticket, so it shares the packet of the first answer.
+  const bool only_ticket = transfer.status == Status::kMoved && start_.is_server &&
+                           SSL_version(ssl_.get()) == TLS1_3_VERSION;
+  Transfer sending =
+      send_written(only_ticket ? MSG_MORE : 0);  // After a failure, that is the alert.
   if (transfer.status == Status::kEnded) return transfer;
   if (sending.status != Status::kMoved) return sending;
   if (transfer.status == Status::kMoved) choose_records();
@@ -61,9 +76,9 @@ std::string_view TlsSession::written() const {
   return {bytes, size};
 }
 
-Transfer TlsSession::send_written() {
+Transfer TlsSession::send_written(int flags) {
   while (handshake_bytes_sent_ < written().size()) {
-    Transfer sent = send_some(socket_, written().substr(handshake_bytes_sent_));
+    Transfer sent = send_some(socket_, written().substr(handshake_bytes_sent_), flags);
     if (sent.status != Status::kMoved) return sent;
     handshake_bytes_sent_ += sent.bytes;
   }

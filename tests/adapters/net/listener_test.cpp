@@ -1,5 +1,7 @@
 #include <netinet/tcp.h>
 
+#include <deque>
+
 #include "adapters/net/fixture.h"
 #include "adapters/net/listener.h"
 #include "adapters/net/raw_socket.h"
@@ -19,12 +21,41 @@ TEST(Listener, AcceptedSocketsInheritTheWaitBeforeAResend) {
 
   boost::asio::io_context io;
   Duration accepted{};
-  Listener listener(io, "127.0.0.1:0", [&](int socket) { accepted = wait_of(socket); });
+  LinkId last_id = 0;
+  Listener listener(io, "127.0.0.1:0", last_id,
+                    [&](LinkId /*link*/, int socket) { accepted = wait_of(socket); });
   listener.resend_after(60ms);
   const RawSocket viewer(listener.address());
   listener.poll(EventLoop::now());
   io.run_one();
+  listener.poll(EventLoop::now());
   EXPECT_EQ(accepted, 60ms);
+}
+
+TEST(Listener, PassesOnTheNewestForWhichThereIsRoomAndLosesNobody) {
+  boost::asio::io_context io;
+  std::string greeted;
+  LinkId last_id = 0;
+  Listener listener(io, "127.0.0.1:0", last_id, [&](LinkId /*link*/, int socket) {
+    ::recv(socket, &greeted.append("?").back(), 1, 0);
+    ::close(socket);
+  });
+  const bool caught_up = true;
+  std::size_t room = 0;
+  listener.give_way(caught_up, [&] { return room; });
+  std::deque<RawSocket> peers;
+  for (const char* name : {"a", "b", "c", "d", "e"})
+    peers.emplace_back(listener.address()).send(name);
+  listener.poll(EventLoop::now());
+  io.run_one();
+  EXPECT_NE(listener.poll(EventLoop::now()), kNever);
+  EXPECT_EQ(greeted, "");
+
+  room = 2;
+  for (const char* expected : {"de", "debc", "debca"}) {
+    listener.poll(EventLoop::now());
+    EXPECT_EQ(greeted, expected);
+  }
 }
 
 TEST(NodeLink, BothEndsResendAsSoon) {

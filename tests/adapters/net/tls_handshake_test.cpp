@@ -34,9 +34,11 @@ class Gate {
     shut_.notify_all();
   }
   int held() const { return held_; }
+  int greetings() const { return greetings_; }
 
  private:
   void pass() {
+    ++greetings_;
     if (!shut_) return;
     ++held_;
     shut_.wait(true);
@@ -44,6 +46,7 @@ class Gate {
 
   std::atomic<bool> shut_ = false;
   std::atomic<int> held_ = 0;
+  std::atomic<int> greetings_ = 0;
 };
 
 // An edge with one thread for handshakes, and room for three that are unfinished.
@@ -139,6 +142,21 @@ TEST_F(TlsHandshakes, ThatWaitForTheirStepCanEndAtOnce) {
 
   connect_silently(3);
   EXPECT_THAT(run_beside(loop, [&] { return waiting.receive_until_closed(); }), IsEmpty());
+}
+
+TEST_F(TlsHandshakes, AreNotBegunForAPeerThatHasGivenUp) {
+  hold_one_in_its_step();
+  const LinkId impatient = players.dial_edge(address, "impatient", "", player);
+  const Time gives_up = EventLoop::now() + 100ms;
+  run_both_until(
+      [&] { return EventLoop::now() > gives_up && loop.counters().http.connections == 2; });
+  players.close(impatient);
+  run_both_until([&] { return players.counters().viewers.connections == 1; });
+
+  gate.open();
+  run_both_until([&] { return loop.counters().http.connections == 0; });
+  EXPECT_EQ(gate.greetings(), 1);
+  EXPECT_THAT(edge.students, ElementsAre("held"));
 }
 
 TEST_F(TlsHandshakes, WorkWithOlderClientsAndAfterARetryForAnotherCurve) {
