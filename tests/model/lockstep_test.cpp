@@ -14,9 +14,8 @@ namespace {
 // As on a replica's disk, each answer shows the whole batch.
 class BatchingStore : public PositionStore {
  public:
-  void read(Time, const PositionKey&, Time, Callback) override { FAIL() << "writers never read"; }
-  void write(Time, const PositionKey&, const store::Written& written, Callback done) override {
-    batch_.emplace_back(written, std::move(done));
+  void submit(Time, Request request, Callback done) override {
+    batch_.emplace_back(request.written.value(), std::move(done));  // Writers never read.
   }
 
   void run(int batches) {

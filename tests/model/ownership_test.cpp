@@ -51,26 +51,25 @@ class Site : private PositionStore {
     host.add_actor(*client_);
   }
 
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
-    client_.value().read(now, key, deadline, judged(std::move(done)));
-  }
+  using PositionStore::read;
 
   Host& host;
 
  private:
-  void write(Time now, const PositionKey& key, const store::Written& given,
-             Callback done) override {
-    store::Written written = given;
+  void hurry() override { client_.value().hurry(); }
+  void submit(Time now, Request request, Callback done) override {
+    if (!request.written) return client_.value().submit(now, request, judged(std::move(done)));
+    store::Written& written = *request.written;
     if (auto* record = std::get_if<PositionRecord>(&written)) {
       if (bug_ == Bug::kPushOutAnother) push_out_another(record->places);
       ledger_.on_write(last_answer_, record->places);
     }
     const bool update = std::holds_alternative<PlaceUpdate>(written);
-    client_.value().write(now, key, written,
-                          judged([=, this, done = std::move(done)](Time then, Result result) {
-                            if (result.record) plant_bug(*result.record, update);
-                            done(then, result);
-                          }));
+    client_.value().submit(now, request,
+                           judged([=, this, done = std::move(done)](Time then, Result result) {
+                             if (result.record) plant_bug(*result.record, update);
+                             done(then, result);
+                           }));
   }
   WallTime clock(Time now, const PositionKey&) const override {
     return (480'000h + clock_error_ + now.time_since_epoch()) / 1us;

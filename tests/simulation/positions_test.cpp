@@ -32,8 +32,8 @@ const ReplicaFault kReplicaFaults[] = {
 
 class Replicas : public ::testing::TestWithParam<ReplicaFault> {};
 
-TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
-  Simulation simulation(kSeed, {});
+void fail_in_turn(const ReplicaFault& fault, const Shape& shape, Duration longest_save) {
+  Simulation simulation(kSeed, shape);
   Cluster& cluster = simulation.cluster();
   const std::size_t audience = add_restless(simulation, "r", 100, 0s, 45s);
   TraceBuilder builder(kSeed);
@@ -44,7 +44,7 @@ TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
     const SimulatedDisk::Contents old = replica.disk().contents;
     simulation.run_until(cluster.elapsed() + 5s);
     ASSERT_TRUE(cluster.serving());
-    GetParam().strike(cluster, replica, old);
+    fault.strike(cluster, replica, old);
     simulation.run_until(cluster.elapsed() + 5s);
     replica.disk().full = false;
     cluster.repair(replica);
@@ -52,10 +52,19 @@ TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
   finish_with_no_harm_to(simulation, {audience, settled});
   const check::Findings& findings = simulation.findings(audience);
   EXPECT_GT(findings.continues, 30);
-  EXPECT_LT(findings.acknowledgement.max, 50ms);
-  EXPECT_LT(simulation.findings(settled).acknowledgement.max, 50ms);
+  EXPECT_LT(findings.acknowledgement.max, longest_save);
+  EXPECT_LT(simulation.findings(settled).acknowledgement.max, longest_save);
   EXPECT_THAT(findings.refusals, IsEmpty());
   EXPECT_EQ(total(cluster, &EdgeStats::unsaved), 0);
+}
+
+TEST_P(Replicas, FailingOneAfterAnotherLoseNothingAndDelayNoSave) {
+  fail_in_turn(GetParam(), {.gathers_saves = false}, 50ms);
+}
+
+// A save may wait behind a first one, which takes two rounds.
+TEST_P(Replicas, FailingOneAfterAnotherAddNothingToThreeGatherings) {
+  fail_in_turn(GetParam(), {}, 3 * 250ms + 50ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, Replicas, ::testing::ValuesIn(kReplicaFaults));

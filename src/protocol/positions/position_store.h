@@ -13,7 +13,7 @@ namespace convoy {
 // Every call gets its callback exactly once, later, on the caller's thread.
 class PositionStore {
  public:
-  // Without a quorum, a write's callback comes within this time.
+  // Without a quorum, a write's callback comes within this time of its leaving.
   static constexpr Duration kWriteDeadline = promise::kLongestSave;
 
   struct Result {
@@ -29,16 +29,28 @@ class PositionStore {
   };
   using Callback = std::function<void(Time now, const Result&)>;
 
+  enum class Urgency : std::uint8_t {
+    kRoutine,  // No screen waits for it, so it may be gathered with others.
+    kPrompt,
+    kVictim,  // Its time is partly spent: an outage that is known is not waited out again.
+  };
+  struct Request {
+    PositionKey key;
+    std::optional<store::Written> written;  // Nothing for a read.
+    Urgency urgency = Urgency::kPrompt;
+    Time read_by = kNever;  // Without a quorum, a read's callback comes by then.
+  };
+
   virtual ~PositionStore() = default;
-  // Without a quorum, the callback comes by `deadline`.
-  virtual void read(Time now, const PositionKey& key, Time deadline, Callback done) = 0;
-  virtual void write(Time now, const PositionKey& key, const store::Written& written,
-                     Callback done) = 0;
-  // For a victim, whose time is partly spent: an outage that is known is not waited out again.
-  virtual void write_in_haste(Time now, const PositionKey& key, const store::Written& written,
-                              Callback done) {
-    write(now, key, written, std::move(done));
+  virtual void submit(Time now, Request request, Callback done) = 0;
+  void read(Time now, const PositionKey& key, Time deadline, Callback done) {
+    submit(now, {.key = key, .read_by = deadline}, std::move(done));
   }
+  void write(Time now, const PositionKey& key, const store::Written& written, Callback done) {
+    submit(now, {key, written}, std::move(done));
+  }
+  // Somebody now waits for a routine write, so those that are being gathered leave.
+  virtual void hurry() {}
   // The time, as well as it is known. While the store keeps its data, no save's safety rests on it.
   virtual WallTime clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }
 };

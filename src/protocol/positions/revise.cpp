@@ -6,6 +6,7 @@ namespace convoy {
 namespace {
 
 using Result = PositionStore::Result;
+using enum PositionStore::Urgency;
 
 // Only a rival's reservation makes an attempt fail.
 constexpr int kMostAttempts = 12;
@@ -44,6 +45,7 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
   // Two that each reserved at once would go on voiding each other's lists. A rival needs one more
   // round, but it may be slower or dead, so each attempt waits for more rounds than the last.
   void give_way(Time now) {
+    least_urgency_ = kPrompt;
     rounds_to_wait_ = attempts_ * attempts_;
     wait(now);
   }
@@ -55,19 +57,19 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
 
   void write(Time now, PositionRecord record, void (Reviser::*next)(Time)) {
     record.day = task_.day;
-    const auto send = task_.in_haste ? &PositionStore::write_in_haste : &PositionStore::write;
-    (store_.*send)(now, task_.key, record,
-                   [self = shared_from_this(), next](Time then, const Result& result) {
-                     if (!result.quorum) return self->task_.done(then, result);
-                     self->task_.known = result;
-                     std::invoke(next, *self, then);
-                   });
+    store_.submit(now, {task_.key, record, std::max(task_.urgency(), least_urgency_)},
+                  [self = shared_from_this(), next](Time then, const Result& result) {
+                    if (!result.quorum) return self->task_.done(then, result);
+                    self->task_.known = result;
+                    std::invoke(next, *self, then);
+                  });
   }
 
   PositionStore& store_;
   Revising task_;
   Time began_;
   Revision own_;
+  PositionStore::Urgency least_urgency_ = kRoutine;  // Until it meets a rival.
   int attempts_ = 0;
   int rounds_to_wait_ = 0;
 };

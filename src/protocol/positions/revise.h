@@ -19,7 +19,8 @@ struct Revising {
   PositionStore::Callback done;
   PositionStore::Result known;  // An earlier answer for this key, if any. It saves a round.
   WallTime clock = 0;           // The time at the call. 0 asks the store.
-  bool in_haste = false;
+  // Asked before each write, as somebody may have begun to wait.
+  std::function<PositionStore::Urgency()> urgency = [] { return PositionStore::Urgency::kPrompt; };
   Day day = 0;  // Of its writes, for retention. 0 is today.
 };
 

@@ -101,6 +101,7 @@ void Connections::on_message(Time now, LinkId link, Encoding encoding, std::stri
 void Connections::on_close(LinkId link) {
   Viewer* viewer = find(link);
   if (viewer == nullptr) return;
+  Saving::hurry(*viewer);
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
   table_.sources().stop_keeping(link);

@@ -49,7 +49,18 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
+  if (save.awaited || save.interrupted || in_haste_) hurry();
   if (!busy_) begin_next(now);
+}
+
+void PositionWriter::hurry() {
+  if (busy_ && !hurried_) store_.hurry();
+  hurried_ = hurried_ || busy_ || waiting_;
+}
+
+PositionStore::Urgency PositionWriter::urgency() const {
+  using enum PositionStore::Urgency;
+  return in_haste_ ? kVictim : hurried_ ? kPrompt : kRoutine;
 }
 
 void PositionWriter::begin_next(Time now) {
@@ -61,8 +72,8 @@ void PositionWriter::begin_next(Time now) {
   const bool changes_list =
       in_hand_.claim && (began_at_ || (overtakes_ && in_hand_.epoch == offer_));
   if (changes_list) return revise_list(now);
-  const auto write = in_haste_ ? &PositionStore::write_in_haste : &PositionStore::write;
-  (store_.*write)(now, key_, PlaceUpdate{place_to_save(now)}, then(&PositionWriter::judge_update));
+  store_.submit(now, {key_, PlaceUpdate{place_to_save(now)}, urgency()},
+                then(&PositionWriter::judge_update));
 }
 
 // Unless the record is settled, somebody has read it to make the next list, and may have missed the
@@ -80,7 +91,10 @@ void PositionWriter::revise_list(Time now) {
   const auto edit = [this](Time then, const PositionRecord& record) {
     std::optional<Places> places = with_save(then, record);
     const bool moves_up = in_hand_.claim || !is_first(viewing_, record.shown());
-    if (places && is_first(viewing_, *places) && moves_up) first_since_ = places->front().time;
+    const bool first = places && is_first(viewing_, *places);
+    if (first && moves_up) first_since_ = places->front().time;
+    // It needs a ticket, which a pause would leave unused.
+    if (!first && in_hand_.claim) hurried_ = true;
     return places;
   };
   revise(now, store_,
@@ -89,7 +103,7 @@ void PositionWriter::revise_list(Time now) {
           .edit = edit,
           .done = then(&PositionWriter::answer),
           .known = known_,
-          .in_haste = in_haste_});
+          .urgency = [this] { return urgency(); }});
 }
 
 Place PositionWriter::place_to_save(Time now) const {
@@ -184,6 +198,8 @@ PositionStore::Callback PositionWriter::then(void (PositionWriter::*next)(Time))
 
 void PositionWriter::finish(Time now, const wire::EdgeMessage& answer) {
   in_haste_ = false;
+  // A ticket lapses when the first place moves.
+  hurried_ = (hurried_ && waiting_) || std::holds_alternative<wire::Ticket>(answer);
   answer_(now, answer);
   begin_next(now);
 }

@@ -29,8 +29,11 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void on_admitted(const wire::Play& play, std::optional<Frame> saved);
   // One save is in hand at a time, and only the newest waits behind it.
   void save(Time now, const wire::Save& save);
+  // The saves that it has now wait for no gathering.
+  void hurry();
 
  private:
+  PositionStore::Urgency urgency() const;
   void begin_next(Time now);
   void judge_update(Time now);
   void revise_list(Time now);
@@ -65,6 +68,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
   bool busy_ = false;
+  bool hurried_ = false;   // Until it has no save left.
   bool in_haste_ = false;  // Until the save that came with a recovery is answered.
 };
 

@@ -8,6 +8,7 @@ using wire::PlayReason;
 using wire::RefusalReason;
 
 void Saving::read_saved_position(Time now, Viewer& viewer) {
+  hurry(viewer);
   const auto asked = std::pair(viewer.request->play.request, now);
   store_.read(now, {viewer.grant.student, viewer.group->lecture}, viewer.request->deadline(),
               [this, link = viewer.link, asked](Time then, const PositionStore::Result& result) {
@@ -33,6 +34,7 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
   std::uint64_t id = starts ? play.device : play.viewing;
   if (id == 0) id = 1 + random_below(random_, wire::kLargestInteger);
   if (starts || !viewer.writer || id != viewer.writer->viewing()) {
+    hurry(viewer);
     viewer.acknowledged = starts ? 0 : play.acknowledged.value_or(0);
     viewer.writer = std::make_shared<PositionWriter>(
         now, store_, random_, PositionKey{viewer.grant.student, play.lecture}, id,
@@ -50,6 +52,10 @@ void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
   within.position = std::min(save.position, viewer.lecture.frames);
   Recovery::on_save(now, viewer, within);
   viewer.writer->save(now, within);
+}
+
+void Saving::hurry(const Viewer& viewer) {
+  if (viewer.writer) viewer.writer->hurry();
 }
 
 void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,

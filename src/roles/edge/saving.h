@@ -31,6 +31,8 @@ class Saving {
   std::uint64_t on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Requires that the viewer has been admitted.
   void save(Time now, Viewer& viewer, const wire::Save& save);
+  // For a viewing that ends here. The student's next start must find its last save.
+  static void hurry(const Viewer& viewer);
 
  private:
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,

@@ -9,7 +9,7 @@ namespace convoy::store {
 namespace {
 
 constexpr Duration kRetryPause = 50ms;
-constexpr Duration kIdlePause = 1s;
+constexpr Duration kFollowPeriod = 1s;
 // In pages of a comparison: 64 MiB, or a minute of 90,000 viewers' saves.
 constexpr std::size_t kMaxGatheredPages = 256;
 // More than players can add meanwhile, or a follower would fall behind a store that is at its
@@ -92,7 +92,7 @@ void Follower::take_greeting(Time now, const pb::Reply* reply) {
 }
 
 void Follower::take(Time now, const pb::Reply* reply) {
-  const Duration pause = serving_ ? surroundings_.settings.follow_period : kRetryPause;
+  const Duration pause = serving_ ? kFollowPeriod : kRetryPause;
   if (reply != nullptr) surroundings_.on_answer(*reply);
   peer_never_served_ = reply != nullptr && reply->never_served();
   refused_ = reply == nullptr || !reply->ok();
@@ -126,7 +126,7 @@ void Follower::compare(Time now, const pb::Reply& reply) {
   keep_from_ = cursor_->offset;
   reached_head_ = true;
   head_was_served_ = peer_serves_;
-  rest(now + surroundings_.settings.follow_period);
+  rest(now + kFollowPeriod);
 }
 
 // In portions, between which players' saves get their turn.
@@ -144,9 +144,7 @@ void Follower::merge_gathered(Time now) {
     if (comparison_) keep_from_ = read_to_.value_or(Mark()).offset;
     reached_head_ = reached_head_ || read_all_;
     if (read_all_) head_was_served_ = peer_serves_;
-    const Duration period = surroundings_.settings.follow_period;
-    return rest(!read_all_ ? now
-                           : now + (gathered_.empty() ? std::max(period, kIdlePause) : period));
+    return rest(read_all_ ? now + kFollowPeriod : now);
   }
   surroundings_.disk.merge(std::move(page), while_alive(this, &Follower::on_merged));
 }

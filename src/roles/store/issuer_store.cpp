@@ -29,45 +29,24 @@ void IssuerStore::look(Time now) {
       spdlog::info(
           "the store began under another issuer: this one's students have their own places");
     }
-    for (Waiting& each : std::exchange(waiting_, {})) each.begin(then, std::move(each.done));
+    for (Waiting& each : std::exchange(waiting_, {})) submit(then, each.request, each.done);
   });
 }
 
 // An answer from another store may be about another platform's student.
-template <typename Operation>
-void IssuerStore::scoped(Time now, const PositionKey& key, Time deadline, Callback done,
-                         Operation operation) {
+void IssuerStore::submit(Time now, Request request, Callback done) {
   if (!knows_first()) {
-    return waiting_.push_back({deadline, std::move(done), [=, this](Time then, Callback callback) {
-                                 scoped(then, key, deadline, std::move(callback), operation);
-                               }});
+    const bool victim = request.urgency == Urgency::kVictim;
+    const Time write_by = now + (victim ? promise::kLongestAnswer : kWriteDeadline);
+    request.urgency = std::max(request.urgency, Urgency::kPrompt);  // It is gathered here.
+    return waiting_.push_back({request.written ? write_by : request.read_by, request, done});
   }
-  operation(now, {first_.stored_id(issuer_, key.student), key.lecture},
-            [this, store = known_in_, done = std::move(done)](Time then, const Result& result) {
-              done(then, store == client_.layout().store ? result : Result());
-            });
-}
-
-void IssuerStore::read(Time now, const PositionKey& key, Time deadline, Callback done) {
-  scoped(now, key, deadline, std::move(done),
-         [this, deadline](Time then, const PositionKey& stored, Callback callback) {
-           client_.read(then, stored, deadline, std::move(callback));
-         });
-}
-
-void IssuerStore::write(Time now, const PositionKey& key, const Written& written, Callback done) {
-  scoped(now, key, now + kWriteDeadline, std::move(done),
-         [this, written](Time then, const PositionKey& stored, Callback callback) {
-           client_.write(then, stored, written, std::move(callback));
-         });
-}
-
-void IssuerStore::write_in_haste(Time now, const PositionKey& key, const Written& written,
-                                 Callback done) {
-  scoped(now, key, now + promise::kLongestAnswer, std::move(done),
-         [this, written](Time then, const PositionKey& stored, Callback callback) {
-           client_.write_in_haste(then, stored, written, std::move(callback));
-         });
+  request.key.student = first_.stored_id(issuer_, request.key.student);
+  client_.submit(
+      now, std::move(request),
+      [this, store = known_in_, done = std::move(done)](Time then, const Result& result) {
+        done(then, store == client_.layout().store ? result : Result());
+      });
 }
 
 WallTime IssuerStore::clock(Time now, const PositionKey& key) const {

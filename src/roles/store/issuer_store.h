@@ -13,24 +13,20 @@ class IssuerStore final : public PositionStore, public Actor {
   // `issuer` may be empty. `client` must outlive this, and be polled after it.
   IssuerStore(StoreClient& client, const std::string& issuer);
 
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
-  void write_in_haste(Time now, const PositionKey& key, const Written& written,
-                      Callback done) override;
+  void submit(Time now, Request request, Callback done) override;
+  void hurry() override { client_.hurry(); }
   WallTime clock(Time now, const PositionKey& key) const override;
   Time poll(Time now) override;
 
  private:
   struct Waiting {
     Time deadline;
+    Request request;
     Callback done;
-    std::function<void(Time, Callback)> begin;
   };
 
   bool knows_first() const { return known_in_ == client_.layout().store; }
   void look(Time now);
-  template <typename Operation>
-  void scoped(Time now, const PositionKey& key, Time deadline, Callback done, Operation operation);
 
   StoreClient& client_;
   IssuerId issuer_;

@@ -15,8 +15,6 @@ struct PullSettings {
   // Of the local disk. The peer may answer with twice as much.
   std::size_t page_bytes = 256 << 10;
   std::size_t entries_per_bucket = 8;
-  // Short enough that a round of a busy peer's changes holds up no save for long.
-  Duration follow_period = 200ms;
 
   std::size_t log_page_bytes() const { return 4 * page_bytes; }
 };

@@ -53,15 +53,10 @@ void Session::await_layout(Task task) {
   });
 }
 
-void Session::read(Time now, const PositionKey& key, Time deadline, Callback done) {
-  client_.read(now, key, now + kWriteDeadline, [=, this](Time then, const Result& result) {
-    result.quorum ? done(then, result) : read(then, key, deadline, done);
-  });
-}
-
-void Session::write(Time now, const PositionKey& key, const Written& written, Callback done) {
-  client_.write(now, key, written, [=, this](Time then, const Result& result) {
-    result.quorum ? done(then, result) : write(then, key, written, done);
+void Session::submit(Time now, Request request, Callback done) {
+  request.read_by = now + kWriteDeadline;
+  client_.submit(now, request, [=, this](Time then, const Result& result) {
+    result.quorum ? done(then, result) : submit(then, request, done);
   });
 }
 

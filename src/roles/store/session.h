@@ -38,9 +38,8 @@ class Session final : public PositionStore, public Actor {
   void await_layout(Task task);
   void at(Time when, Task task) { timers_.emplace(when, std::move(task)); }
 
-  // These try until a quorum answers, so only a stall of the whole session ends them without one.
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
+  // It tries until a quorum answers, so only a stall of the whole session ends it without one.
+  void submit(Time now, Request request, Callback done) override;
 
   // Tells it what this machine's clock says now.
   void set_clock(Time now, WallTime time) { clock_offset_ = time * 1us - now.time_since_epoch(); }

@@ -42,40 +42,41 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
           network, layout_, [this](Time now, const Layout& layout) { hear(now, layout); },
           kPatience) {}
 
-void StoreClient::read(Time now, const PositionKey& key, Time deadline, Callback done) {
-  submit(now, key, {.deadline = deadline, .done = std::move(done), .is_read = true});
+void StoreClient::submit(Time now, Request request, Callback done) {
+  Operation operation{.done = std::move(done), .is_read = !request.written};
+  if (++stats_.pending > kMaxPending || request.key.student.size() > kMaxStudentBytes) {
+    return failed_.push_back(std::move(operation));
+  }
+  operation.key = encode_key(request.key);
+  if (request.written) operation.value = encode_value(*request.written);
+  if (request.urgency != Urgency::kRoutine) {
+    if (request.written && !gathered_.empty()) hurry();  // They can share its sync.
+    return enqueue(now, std::move(operation), deadline_of(now, request));
+  }
+  if (gathered_.empty()) gathered_until_ = tick_after(std::max(now, routine_rests_until_));
+  gathered_.push_back(std::move(operation));
 }
 
-void StoreClient::write(Time now, const PositionKey& key, const Written& written, Callback done) {
-  submit(
-      now, key,
-      {.value = encode_value(written), .deadline = now + kWriteDeadline, .done = std::move(done)});
-}
-
-void StoreClient::write_in_haste(Time now, const PositionKey& key, const Written& written,
-                                 Callback done) {
-  const Time deadline = hasty_deadline(now, key);
-  submit(now, key, {.value = encode_value(written), .deadline = deadline, .done = std::move(done)});
+Time StoreClient::tick_after(Time time) const {
+  const std::uint64_t clock = agreed_epoch(time, {}, time.time_since_epoch() / 1us);
+  return time + kRoutineTick - static_cast<int>(clock % (kRoutineTick / 1us)) * 1us;
 }
 
 // The wait for a quorum counts from the first greeting that found none, so a victim does not sit
 // out at each edge an outage that the edge knows of. A shard that is back gets as long as a read.
-Time StoreClient::hasty_deadline(Time now, const PositionKey& key) const {
-  const Time latest = now + kWriteDeadline;
-  if (!layout_.known() || key.student.size() > kMaxStudentBytes) return latest;
-  const std::size_t shard = layout_.route(slot_of(encode_key(key))).source;
+Time StoreClient::deadline_of(Time now, const Request& request) const {
+  const Time latest = request.written ? now + kWriteDeadline : request.read_by;
+  if (request.urgency != Urgency::kVictim || !layout_.known()) return latest;
+  const std::size_t shard = layout_.route(slot_of(encode_key(request.key))).source;
   const Time reached = std::max(reach_.completed(shard), last_without_layout_);
   const Duration missed_for = network_.read_until(now) - (reached + Reach::kRollPeriod);
   return std::clamp(latest - missed_for, now + promise::kLongestAnswer, latest);
 }
 
-void StoreClient::submit(Time now, const PositionKey& key, Operation operation) {
-  next_review_ = std::min(next_review_, std::max(operation.deadline, now));
-  if (++stats_.pending > kMaxPending || key.student.size() > kMaxStudentBytes) {
-    return failed_.push_back(std::move(operation));
-  }
+void StoreClient::enqueue(Time now, Operation operation, Time deadline) {
+  operation.deadline = deadline;
+  next_review_ = std::min(next_review_, std::max(deadline, now));
   if (operation.is_read || queued_.size() >= kBurstOperations) next_send_ = {};
-  operation.key = encode_key(key);
   queued_.push_back(std::move(operation));
 }
 
@@ -85,6 +86,12 @@ Time StoreClient::poll(Time now) {
   if (!layout_.known() || now >= next_greeting_) choose_store(now);
   if (now >= next_greeting_) greet(now);
   reach_.poll(now);
+  if (now >= gathered_until_) {
+    for (Operation& operation : gathered_) enqueue(now, std::move(operation), now + kWriteDeadline);
+    gathered_.clear();
+    gathered_until_ = kNever;
+    routine_rests_until_ = now + kRoutineRest;
+  }
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
   const auto send_time = [this] {
@@ -93,8 +100,8 @@ Time StoreClient::poll(Time now) {
   if (now >= send_time()) send_queued(now);
   // The actors that were called back have had their poll in this turn, and need another.
   if (stats_.failures != failures) return now;
-  return std::min(
-      {caller_.poll(now), next_greeting_, send_time(), stats_.pending > 0 ? next_review_ : kNever});
+  return std::min({caller_.poll(now), next_greeting_, gathered_until_, send_time(),
+                   stats_.pending > 0 ? next_review_ : kNever});
 }
 
 std::uint64_t StoreClient::shards_reached(Time now) const {

@@ -33,15 +33,17 @@ class StoreClient final : public PositionStore, public Actor {
   // A trickle of writes leaves at most this often, since a message costs far more than a write in
   // it. A write after a pause, a read or a burst leaves at once.
   static constexpr Duration kGatherTime = 10ms;
+  // Routine writes leave at a tick of the store's clock, so that several edges' share a sync, and
+  // then rest. If all edges took the same tick, a read could wait behind all their writes.
+  static constexpr Duration kRoutineTick = 50ms;
+  static constexpr Duration kRoutineRest = 220ms;
 
   // The layout is learnt from the seeds, so one live replica among them is enough. Once it has
   // found a quorum it keeps to that store, unless every shard's members answer for another.
   StoreClient(Network& network, std::vector<Address> seeds);
 
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-  void write(Time now, const PositionKey& key, const Written& written, Callback done) override;
-  void write_in_haste(Time now, const PositionKey& key, const Written& written,
-                      Callback done) override;
+  void submit(Time now, Request request, Callback done) override;
+  void hurry() override { gathered_until_ = {}; }
   Time poll(Time now) override;
 
   // For a shard that is out of reach, it tries the nodes that `relays` names. Each runs a Relay.
@@ -88,8 +90,9 @@ class StoreClient final : public PositionStore, public Actor {
     Time rests_until{};  // Set while it waits after a busy replica's refusal.
   };
 
-  Time hasty_deadline(Time now, const PositionKey& key) const;
-  void submit(Time now, const PositionKey& key, Operation operation);
+  Time deadline_of(Time now, const Request& request) const;
+  Time tick_after(Time time) const;
+  void enqueue(Time now, Operation operation, Time deadline);
   void hear(Time now, const Layout& layout);
   void choose_store(Time now);
   void adopt(const Layout& layout);
@@ -117,6 +120,9 @@ class StoreClient final : public PositionStore, public Actor {
   StoreChoice choice_{caller_};
   bool bound_ = false;  // To the store of `layout_`.
   std::size_t shards_left_ = 0;
+  std::vector<Operation> gathered_;
+  Time gathered_until_ = kNever;
+  Time routine_rests_until_{};
   std::vector<Operation> queued_;
   std::vector<Operation> failed_;
   std::map<std::uint64_t, Batch> batches_;

@@ -31,12 +31,12 @@ class FakeStore : public PositionStore {
  public:
   explicit FakeStore(Host& host) : host_(host) {}
 
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
-    answer(key, std::nullopt, deadline - now, std::move(done));
+  void submit(Time now, Request request, Callback done) override {
+    urgency = request.urgency;
+    answer(request.key, request.written, request.written ? kWriteDeadline : request.read_by - now,
+           std::move(done));
   }
-  void write(Time, const PositionKey& key, const store::Written& written, Callback done) override {
-    answer(key, written, kWriteDeadline, std::move(done));
-  }
+  void hurry() override { ++hurries; }
 
   WallTime clock(Time now, const PositionKey&) const override {
     return (started + now.time_since_epoch()) / 1us;
@@ -46,6 +46,8 @@ class FakeStore : public PositionStore {
   Time intact_since = Time::min();
   std::map<PositionKey, std::optional<PositionRecord>> records;
   std::map<PositionKey, int> operations;
+  Urgency urgency = Urgency::kPrompt;  // Of the last one.
+  int hurries = 0;
   bool quorum = true;
   Duration latency = 5ms;
   // A write of this position times out, and takes effect only at `deliver_stray_write`.

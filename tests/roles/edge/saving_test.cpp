@@ -103,6 +103,42 @@ class Saving : public EdgeBench {
   std::map<const Client*, std::uint64_t> epochs_;
 };
 
+TEST_F(Saving, OnlyASaveThatNobodyWaitsForIsGathered) {
+  using enum PositionStore::Urgency;
+  Client& laptop = watch_and_save(100);
+  EXPECT_EQ(store.urgency, kRoutine);
+  const auto urgency_of = [&](wire::Save sent) {
+    sent.sequence = ++laptop.sequence;
+    laptop.send(sent);
+    world.run_for(100ms);
+    return store.urgency;
+  };
+  EXPECT_EQ(urgency_of({.position = 200, .awaited = true}), kPrompt);
+  EXPECT_EQ(urgency_of({.position = 300, .interrupted = 300}), kPrompt);
+  EXPECT_EQ(urgency_of({.position = 400}), kRoutine);
+
+  Client& phone = watch_and_save(5000);
+  EXPECT_EQ(phone.told<wire::Ticket>().size(), 1);
+  EXPECT_EQ(store.urgency, kPrompt);
+  save(phone, 5100);
+  EXPECT_EQ(store.urgency, kRoutine);
+  EXPECT_EQ(store.hurries, 0);
+}
+
+TEST_F(Saving, AGatheredSaveLeavesOnceAnotherWaitsBehindItOrItsPageCloses) {
+  Client& client = watch_and_save(100);
+  store.latency = 100ms;
+  client.send(wire::Save{++client.sequence, 200});
+  client.send(wire::Save{.sequence = ++client.sequence, .position = 300, .awaited = true});
+  world.run_for(1s);
+  EXPECT_EQ(store.hurries, 1);
+  EXPECT_EQ(store.urgency, PositionStore::Urgency::kPrompt);
+  client.send(wire::Save{++client.sequence, 400});
+  client.close();
+  world.run_for(1s);
+  EXPECT_EQ(store.hurries, 2);
+}
+
 TEST_F(Saving, ContinuesFromTheLatestPositionNotTheLargest) {
   EXPECT_EQ(continues_at(), 0U);
   watch_and_save(5000).save(300);

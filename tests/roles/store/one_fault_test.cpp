@@ -168,8 +168,9 @@ TEST_F(OneFault, AShardThatAnswersSlowlyStaysInReachAndGivesEveryVictimTheWholeD
   for (std::uint64_t sequence = 2; sequence < 50; ++sequence) {
     cluster.await([&](Time now) {
       EXPECT_EQ(cluster.client.shards_reached(now), 1);
-      cluster.client.write_in_haste(
-          now, key(1), record(sequence), [now](Time then, const auto& got) {
+      cluster.client.submit(
+          now, {key(1), record(sequence), PositionStore::Urgency::kVictim},
+          [now](Time then, const auto& got) {
             EXPECT_TRUE(got.quorum || then - now >= PositionStore::kWriteDeadline);
           });
     });
@@ -184,8 +185,8 @@ TEST_F(OneFault, AVictimIsSavedAsSoonAsItsEdgesNetworkIsBack) {
     cluster.world.run_for(outage);
     cluster.world.heal_all_with_backoff(1s);
     cluster.await([&](Time now) {
-      cluster.client.write_in_haste(
-          now, key(1), record(outage.count()),
+      cluster.client.submit(
+          now, {key(1), record(outage.count()), PositionStore::Urgency::kVictim},
           [&](Time, const auto& got) { EXPECT_TRUE(got.quorum) << to_seconds(outage); });
     });
     cluster.world.run_for(3s);

@@ -112,6 +112,37 @@ TEST(Replication, ATrickleOfWritesIsGatheredAndAReadIsNot) {
   EXPECT_LE(cluster.world.now() - start, 5ms);
 }
 
+TEST(Replication, RoutineWritesLeaveTogetherAndHoldUpNoOther) {
+  using enum PositionStore::Urgency;
+  StoreCluster cluster;
+  cluster.read(key(0));
+  for (const Address& address : cluster.seeds()) cluster.node(address).disk().latency = 1ms;
+  const auto time_to_write = [&](PositionStore::Urgency urgency, bool hurry) {
+    cluster.world.run_for(2s - cluster.world.now().time_since_epoch() % 1s + 20ms);
+    Duration taken{};
+    cluster.await([&](Time now) {
+      cluster.client.submit(now, {key(1), record(1), urgency},
+                            [&taken, now](Time then, const auto&) { taken = then - now; });
+      if (hurry) cluster.client.hurry();
+    });
+    return taken;
+  };
+  EXPECT_NEAR(to_seconds(time_to_write(kRoutine, false)), 0.030, 0.005);
+  EXPECT_LE(time_to_write(kRoutine, true), 5ms);
+  EXPECT_LE(time_to_write(kPrompt, false), 5ms);
+  EXPECT_LE(time_to_write(kVictim, false), 5ms);
+
+  const store::ClientStats before = cluster.client.stats();
+  for (std::size_t i = 0; i < 1000; ++i) {
+    cluster.client_host.post(i * 1ms, [&, i](Time now) {
+      cluster.client.submit(now, {key(i), record(2), kRoutine}, [](Time, const auto&) {});
+    });
+  }
+  cluster.world.run_for(1255ms);
+  EXPECT_EQ(cluster.client.stats().writes - before.writes, 1000);
+  EXPECT_LE(cluster.client.stats().batches - before.batches, 5);
+}
+
 // As an edge with 3,000 viewers saves.
 TEST(Replication, MoreShardsEachGetFewerBatches) {
   for (const auto& [shards, batches] : {std::pair(1, 100), {4, 80}, {16, 33}}) {
@@ -184,8 +215,8 @@ TEST(Replication, AVictimDoesNotWaitOutAnOutageThatIsKnown) {
   const auto time_to_fail = [&](const PositionRecord& written) {
     const Time start = cluster.world.now();
     cluster.await([&](Time now) {
-      cluster.client.write_in_haste(now, key(1), written,
-                                    [](Time, const auto& result) { EXPECT_FALSE(result.quorum); });
+      cluster.client.submit(now, {key(1), written, PositionStore::Urgency::kVictim},
+                            [](Time, const auto& result) { EXPECT_FALSE(result.quorum); });
     });
     return to_seconds(cluster.world.now() - start);
   };

@@ -106,18 +106,15 @@ void Students::judge(const PositionKey& key, const Sequences& floor, const Place
   }
 }
 
-void Students::Edge::read(Time now, const PositionKey& key, Time deadline, Callback done) {
-  store_.read(now, key, deadline, students_.judged(key, std::move(done)));
-}
-
-void Students::Edge::write(Time now, const PositionKey& key, const store::Written& written,
-                           Callback done) {
-  const bool hide = students_.hide_reservations_ && std::holds_alternative<PlaceUpdate>(written);
-  store_.write(now, key, written,
-               students_.judged(key, [hide, done = std::move(done)](Time then, Result result) {
-                 if (hide && result.record) result.record->reserved = result.record->revision;
-                 done(then, result);
-               }));
+void Students::Edge::submit(Time now, Request request, Callback done) {
+  const bool hide = students_.hide_reservations_ && request.written &&
+                    std::holds_alternative<PlaceUpdate>(*request.written);
+  store_.submit(
+      now, request,
+      students_.judged(request.key, [hide, done = std::move(done)](Time then, Result result) {
+        if (hide && result.record) result.record->reserved = result.record->revision;
+        done(then, result);
+      }));
 }
 
 WallTime Students::Edge::clock(Time now, const PositionKey& /*key*/) const {

@@ -38,9 +38,8 @@ class Students {
    public:
     Edge(Students& students, Host& host, PositionStore& store)
         : host(host), students_(students), store_(store) {}
-    void read(Time now, const PositionKey& key, Time deadline, Callback done) override;
-    void write(Time now, const PositionKey& key, const store::Written& written,
-               Callback done) override;
+    void submit(Time now, Request request, Callback done) override;
+    void hurry() override { store_.hurry(); }
     WallTime clock(Time now, const PositionKey& key) const override;
 
     Host& host;

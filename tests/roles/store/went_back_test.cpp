@@ -117,11 +117,8 @@ class TwoTabs : private PositionStore {
   Duration slow_by{};
 
  private:
-  void read(Time now, const PositionKey& key, Time deadline, Callback done) override {
-    store.client.read(now, key, deadline, std::move(done));
-  }
-  void write(Time now, const PositionKey& key, const Written& written, Callback done) override {
-    store.client.write(now, key, written, std::move(done));
+  void submit(Time now, Request request, Callback done) override {
+    store.client.submit(now, std::move(request), std::move(done));
   }
   WallTime clock(Time, const PositionKey&) const override { return clock(); }
 

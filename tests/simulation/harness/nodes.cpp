@@ -59,8 +59,8 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
               .store_reached = [this] { return store.last_reached(); },
               .probe_store = [this] { store.probe_soon(); },
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
-      edge(host, store, member, setting.library, edge_settings(setting, host),
-           setting.world.random()()) {
+      edge(host, setting.shape.gathers_saves ? static_cast<PositionStore&>(store) : prompt_store,
+           member, setting.library, edge_settings(setting, host), setting.world.random()()) {
   store.use_relays([this] { return member.relays(); });
   host.listen_for_nodes(relay);
   host.add_actor(relay);

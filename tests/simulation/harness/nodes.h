@@ -30,7 +30,20 @@ struct Shape {
   Duration jitter = 800us;
   Duration viewer_distance{};  // One way, on top of that.
   bool tls = false;
-  bool gauges = false;  // Edges and stream servers measure their hosts' machines.
+  bool gauges = false;        // Edges and stream servers measure their hosts' machines.
+  bool gathers_saves = true;  // Otherwise a save takes only the store's own time.
+};
+
+class PromptStore final : public PositionStore {
+ public:
+  explicit PromptStore(PositionStore& store) : store_(store) {}
+  void submit(Time now, Request request, Callback done) override {
+    request.urgency = std::max(request.urgency, Urgency::kPrompt);
+    store_.submit(now, std::move(request), std::move(done));
+  }
+
+ private:
+  PositionStore& store_;
 };
 
 // Synthetic frames that need a lead-in, as real video does.
@@ -133,6 +146,7 @@ struct EdgeProcess {
   std::uint64_t load() const { return edge.viewers(); }
 
   store::StoreClient store;
+  PromptStore prompt_store{store};
   store::Relay relay;
   Member member;
   Edge edge;
