@@ -97,7 +97,8 @@ def main(convoy: str, folder: Path, kind: str) -> None:
         payloads = read_payloads(lecture / f"{rendition['prefix']}frames")
         write_repeated(lecture, rendition, payloads)
         playlist += write_hls(hls, rendition, payloads)
-    recording["frames"] = MINUTES * 60 * FPS
+    recording.update(frames=MINUTES * 60 * FPS, thumbnails_file="")
+    recording.pop("sound_alone", None)
     fields = json.dumps(file["lecture"], sort_keys=True, separators=(",", ":"))
     file["checksum"] = zlib.crc32(fields.encode())
     (lecture / "lecture.json").write_text(json.dumps(file))

@@ -58,7 +58,7 @@ def make_library(convoy: str, library: Path) -> None:
     description = json.loads((first / "lecture.json").read_text())
     shutil.rmtree(first)
     recording = description["lecture"]["recording"]
-    recording.update(frames=SECONDS * FPS, key_interval=KEY_INTERVAL, poster_file="")
+    recording.update(frames=SECONDS * FPS, key_interval=KEY_INTERVAL, poster_file="", thumbnails_file="")
     (rendition,) = recording["renditions"]
     written = [write_recording(draft, salt) for salt in range(1, RECORDINGS + 1)]
     for number in range(LECTURES):

@@ -9,8 +9,8 @@
 
 #include "adapters/ingest/chapters.h"
 #include "adapters/ingest/sound.h"
+#include "adapters/ingest/stored_frames.h"
 #include "adapters/ingest/subtitle_script.h"
-#include "adapters/media/frame_file.h"
 #include "base/core/little_endian.h"
 
 namespace convoy::media {
@@ -61,50 +61,18 @@ class OpusFile {
   std::uint32_t pages_ = 0;
 };
 
-// A request to a store for each second would take minutes.
-class LargeReads {
- public:
-  LargeReads(const Storage& storage, LectureId id, std::string file, std::uint64_t bytes)
-      : storage_(storage), id_(id), file_(std::move(file)), bytes_(bytes) {}
-
-  std::string read(std::uint64_t offset, std::size_t size) {
-    constexpr std::uint64_t kAtOnce = 8 * kMaxBlockBytes;
-    if (offset > bytes_) throw std::runtime_error("the index is damaged");
-    if (offset < begin_ || offset + size > begin_ + held_.size()) {
-      begin_ = offset;
-      held_ = storage_.read(id_, file_, offset, std::min(kAtOnce, bytes_ - offset));
-    }
-    return held_.substr(offset - begin_, size);
-  }
-
- private:
-  const Storage& storage_;
-  const LectureId id_;
-  const std::string file_;
-  const std::uint64_t bytes_;
-  std::uint64_t begin_ = 0;
-  std::string held_;
-};
-
 void unpack(const Storage& storage, const Lecture& lecture, const fs::path& picture_file,
             const fs::path& sound_file) {
   const Recording& recording = lecture.recording;
   const auto largest = std::ranges::max_element(recording.renditions, {}, &StoredRendition::width);
   const auto rendition = static_cast<Rendition>(largest - recording.renditions.begin());
-  LargeReads frames(storage, lecture.id, largest->frames_file(), largest->bytes);
-  LargeReads index(storage, lecture.id, largest->index_file(), index_bytes(recording.frames));
-  const auto read = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
-    return (file == largest->frames_file() ? frames : index).read(offset, size);
-  };
-  File picture(picture_file, O_WRONLY | O_CREAT);
-  OpusFile sound(sound_file);
-  for (Frame first = 0; first < recording.frames; first += kBlockFrames) {
-    for (std::string_view payload : read_block(read, recording, rendition, first)) {
-      const auto sound_bytes = little_endian::take<std::uint16_t>(payload);
-      if (recording.sound) sound.append(payload.substr(0, sound_bytes));
-      picture.append(payload.substr(sound_bytes));
-    }
-  }
+  File pictures(picture_file, O_WRONLY | O_CREAT);
+  OpusFile sounds(sound_file);
+  read_frames(reader_of(storage, lecture.id), recording, rendition,
+              [&](Frame, std::string_view sound, std::string_view picture) {
+                if (recording.sound) sounds.append(sound);
+                pictures.append(picture);
+              });
 }
 
 // One that outlasts the recording would make the file as long as itself.

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <random>
 
+#include "adapters/ingest/extras.h"
 #include "adapters/media/frame_file.h"
 
 namespace convoy::media {
@@ -106,6 +107,7 @@ Recording make_recording(const Source& source, Frame key_interval, const fs::pat
   recording.poster_file = recording.standard().prefix + "poster.jpg";
   make_poster(files.pictures.front(), std::min(kPosterFrame, recording.frames / 3),
               folder / recording.poster_file);
+  add_extras(recording, folder);
   return recording;
 }
 

@@ -2,6 +2,9 @@
 
 #include <absl/time/time.h>
 
+#include "adapters/media/sound_rendition.h"
+#include "adapters/media/thumbnails.h"
+
 namespace convoy::media {
 namespace {
 
@@ -12,14 +15,19 @@ json picture_of(const StoredRendition& rendition) {
       {"codec", rendition.picture_codec}, {"width", rendition.width}, {"height", rendition.height}};
 }
 
+json rates_of(const Recording& recording, std::size_t id) {
+  const StoredRendition& rendition = recording.renditions.at(id);
+  return {{"id", id},
+          {"mean_kbit_s", rendition.bytes * 8 * kFramesPerSecond / recording.frames / 1000},
+          {"peak_kbit_s", rendition.peak_bits_per_second / 1000}};
+}
+
 json renditions_of(const Recording& recording) {
   std::vector<json> all;
   for (const StoredRendition& rendition : recording.renditions) {
-    json entry = picture_of(rendition);
-    entry["id"] = all.size();
-    entry["mean_kbit_s"] = rendition.bytes * 8 * kFramesPerSecond / recording.frames / 1000;
-    entry["peak_kbit_s"] = rendition.peak_bits_per_second / 1000;
-    all.push_back(std::move(entry));
+    if (rendition.picture_codec.empty()) break;
+    all.push_back(rates_of(recording, all.size()));
+    all.back().update(picture_of(rendition));
   }
   std::ranges::stable_sort(all, {}, [](const json& entry) {
     return std::pair<int, int>(entry.at("width"), entry.at("peak_kbit_s"));
@@ -68,6 +76,7 @@ json describe(const Lecture& lecture, const std::vector<std::string>& viewers_co
   const bool synthetic = lecture.id < kFirstIngestedLecture;
   const bool has_picture = !synthetic && !recording.standard().picture_codec.empty();
   const json sound{{"codec", "opus"}, {"sample_rate", 48'000}, {"channels", 2}};
+  const auto sound_alone = sound_rendition(recording);
   json tracks = json::array();
   for (const CaptionTrack& track : lecture.captions)
     tracks.push_back({{"language", track.language}});
@@ -88,6 +97,9 @@ json describe(const Lecture& lecture, const std::vector<std::string>& viewers_co
           {"picture", has_picture ? picture_of(recording.standard()) : json()},
           {"renditions", has_picture ? renditions_of(recording) : json::array()},
           {"sound", recording.sound ? sound : json()},
+          {"sound_rendition", sound_alone ? rates_of(recording, *sound_alone) : json()},
+          {"thumbnail_interval",
+           recording.thumbnails_file.empty() ? json() : json(thumbnail_interval(recording))},
           {"captions", tracks.empty() ? json() : tracks.front()},
           {"caption_tracks", tracks},
           {"chapters", chapters_of(lecture)}};

@@ -10,6 +10,7 @@
 #include <random>
 
 #include "adapters/media/edition_json.h"
+#include "adapters/media/sound_rendition.h"
 
 namespace convoy::media {
 
@@ -44,7 +45,24 @@ struct ListField {
 };
 constexpr std::array<ListField, 2> kListFields{{{"course", "courses"}, {"origin", "sources"}}};
 
+// Release 0.4.0 would take the sound alone for the smallest picture, so it is stored apart.
+constexpr const char* kSoundAlone = "sound_alone";
+
+json fields_of(const Lecture& lecture) {
+  json fields = lecture;
+  if (const auto sound_alone = sound_rendition(lecture.recording)) {
+    json& recording = fields["recording"];
+    recording[kSoundAlone] = recording["renditions"][*sound_alone];
+    recording["renditions"].erase(*sound_alone);
+  }
+  return fields;
+}
+
 Lecture from_format_2(json fields) {
+  if (const auto stored = fields.find("recording");
+      stored != fields.end() && stored->contains(kSoundAlone)) {
+    stored->at("renditions").push_back(stored->at(kSoundAlone));
+  }
   for (const auto [first, all] : kListFields) {
     if (!fields.value(first, "").empty()) fields.emplace(all, json::array({fields.at(first)}));
   }
@@ -212,7 +230,7 @@ std::set<std::string> Lecture::files() const {
 }
 
 std::string encode(const Lecture& lecture) {
-  const json fields = lecture;
+  const json fields = fields_of(lecture);
   const json file{
       {"format", format_for(lecture)}, {"lecture", fields}, {"checksum", checksum(fields.dump())}};
   return file.dump(2) + '\n';

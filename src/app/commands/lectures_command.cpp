@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "adapters/ingest/export.h"
+#include "adapters/ingest/extras.h"
 #include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
@@ -60,15 +61,17 @@ void print_changed(const Lecture& lecture, const Options& options) {
   std::cout << table_row(lecture) << std::flush;
 }
 
-int measure_lectures(const Storage& storage, const Options& options) {
+// `complete` says whether the lecture lacked anything.
+int complete_lectures(const Storage& storage, const Options& options, std::string_view verb,
+                      bool (*complete)(const Storage&, const Lecture&)) {
   const auto catalogue = CatalogueScanner(storage).scan();
   if (catalogue->trouble) return 2;
   bool all = catalogue->unreadable.empty();
   for (const auto& [id, lecture] : catalogue->lectures) {
     try {
-      if (record_largest_frames(storage, *lecture)) print_changed(*lecture, options);
+      if (complete(storage, *lecture)) print_changed(*lecture, options);
     } catch (const std::exception& error) {
-      spdlog::error("cannot measure lecture {}: {}", id, error.what());
+      spdlog::error("cannot {} lecture {}: {}", verb, id, error.what());
       storage.change_mark();  // Throws if the whole store is away.
       all = false;
     }
@@ -142,6 +145,8 @@ Command::Action define_lectures(CLI::App& app) {
   copy->add_option("folder", options->from)->required()->check(CLI::ExistingDirectory);
   CLI::App* measure =
       app.add_subcommand("measure", "Record the largest frames of lectures that lack them");
+  CLI::App* extras = app.add_subcommand(
+      "extras", "Give the sound alone and thumbnails to lectures that lack them");
   CLI::App* restored =
       app.add_subcommand("restored", "Make nodes take a library that was restored from a backup");
   add_recording_options(*replace, request)->required();
@@ -180,7 +185,9 @@ Command::Action define_lectures(CLI::App& app) {
     } else if (copy->parsed()) {
       copy_lectures(*storage, *options);
     } else if (measure->parsed()) {
-      return measure_lectures(*storage, *options);
+      return complete_lectures(*storage, *options, "measure", record_largest_frames);
+    } else if (extras->parsed()) {
+      return complete_lectures(*storage, *options, "make the extras of", add_extras);
     } else {
       return list_lectures(*storage, *options);
     }

@@ -537,7 +537,8 @@ TEST_F(AwkwardRecordingTest, RenditionsShareKeyFramesAndSoundAndKeepTheirCeiling
                                    "-f lavfi -i color=gray:s=640x360:d=3,noise=alls=100:allf=t "
                                    "-f lavfi -i anoisesrc=d=3 -c:v rawvideo -c:a flac"));
   const auto& renditions = lecture.recording.renditions;
-  ASSERT_EQ(renditions.size(), 3);
+  ASSERT_EQ(renditions.size(), 4);
+  EXPECT_EQ(renditions[3].picture_codec, "");
   EXPECT_LT(renditions[1].peak_bits_per_second, 850'000);
   EXPECT_LT(renditions[2].peak_bits_per_second, 350'000);
   EXPECT_EQ(renditions[2].width, 480);
