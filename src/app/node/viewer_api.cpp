@@ -35,7 +35,7 @@ nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
 
 bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::HttpReply& reply) {
   const std::optional<LectureId> lecture = lecture_to_start(request.path);
-  if (!lecture && request.path != "/v1/map") return false;
+  if (!lecture && request.path != "/v1/map" && request.path != "/v1/places") return false;
   // Course pages on other sites read these. The token, not the origin, is what admits them.
   const net::HttpReply answer = [reply](net::HttpResponse response) {
     response.allow_any_origin = true;
@@ -49,6 +49,8 @@ bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::Htt
     answer(refuse_token(std::get<TokenFault>(verdict)));
   } else if (lecture) {
     answer_start(now, *grant, *lecture, request, answer);
+  } else if (request.path == "/v1/places") {
+    places_.answer(now, *grant, request.query, answer);
   } else {
     answer({.body = member_.map_json(now)});
   }

@@ -3,12 +3,14 @@
 #include "adapters/media/disk_library.h"
 #include "adapters/net/http.h"
 #include "adapters/net/viewer_link.h"
+#include "app/site/place_lists.h"
 #include "protocol/positions/position_store.h"
 #include "protocol/routing/member.h"
 
 namespace convoy::node {
 
-// What a page asks an edge before it connects (docs/protocol.md): the map, and a lecture's start.
+// What a page asks an edge before it connects (docs/protocol.md): the map, a lecture's start, and
+// the student's places.
 class ViewerApi {
  public:
   ViewerApi(net::TokenCheck judge, const Member& member, const media::DiskLibrary& library,
@@ -26,6 +28,7 @@ class ViewerApi {
   const Member& member_;
   const media::DiskLibrary& library_;
   PositionStore& store_;
+  PlaceLists places_{library_, store_};
 };
 
 }  // namespace convoy::node

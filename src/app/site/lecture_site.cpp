@@ -1,15 +1,17 @@
 #include "app/site/lecture_site.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "adapters/media/description.h"
+#include "adapters/media/thumbnails.h"
+#include "app/site/lecture_lists.h"
 #include "app/site/token_refusal.h"
 #include "app/site/web_file.h"
 
@@ -22,39 +24,28 @@ namespace {
 using media::DiskLibrary;
 using media::Lecture;
 using net::HttpResponse;
-using nlohmann::json;
 
 constexpr std::string_view kLecturesPath = "/v1/lectures";
-constexpr std::size_t kPageLectures = 48;
 constexpr std::size_t kMaxWaiting = 1024;
 constexpr std::size_t kMaxListsOfAStudent = 16;
 constexpr std::size_t kMaxFilesOfAStudent = 2 * kPageLectures;
-// Room for the longest title in any Unicode form.
-constexpr std::size_t kMaxSearchBytes = 1024;
 // A page of the catalogue asks for its posters at once, and each may be a request to a store.
 constexpr std::size_t kFileThreads = 16;
+constexpr int kNiceness = 10;
 constexpr const char* kPagePolicy =
     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; "
     "connect-src * ws: wss:; img-src 'self' blob:; media-src blob:; "
     "base-uri 'none'; form-action 'none'";
 
-enum class Part : std::uint8_t { kList, kDescription, kCaptions, kPoster };
+enum class Part : std::uint8_t { kList, kMoments, kDescription, kCaptions, kPoster, kThumbnail };
 
 struct Target {
   Part part = Part::kList;
   LectureId lecture = 0;
 };
 
-// Takes the digits off the front of `text`.
-std::optional<LectureId> take_id(std::string_view& text) {
-  LectureId id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
-  if (error != std::errc()) return std::nullopt;
-  text.remove_prefix(end - text.data());
-  return id;
-}
-
 std::optional<Target> parse_target(std::string_view path) {
+  if (path == "/v1/moments") return Target{Part::kMoments};
   if (!path.starts_with(kLecturesPath)) return std::nullopt;
   path.remove_prefix(kLecturesPath.size());
   if (path.empty()) return Target{};
@@ -65,6 +56,7 @@ std::optional<Target> parse_target(std::string_view path) {
   if (path.empty()) return Target{Part::kDescription, *id};
   if (path == "/captions") return Target{Part::kCaptions, *id};
   if (path == "/poster") return Target{Part::kPoster, *id};
+  if (path == "/thumbnail") return Target{Part::kThumbnail, *id};
   return std::nullopt;
 }
 
@@ -75,23 +67,6 @@ std::optional<Lecture> find_lecture(const DiskLibrary& library, LectureId id) {
   return Lecture{.id = id,
                  .title = fmt::format("Synthetic lecture {}", id),
                  .recording = {.frames = synthetic->frames}};
-}
-
-// An empty folder may be a new library, or a mount point with nothing on it.
-HttpResponse unreadable(const DiskLibrary& library) {
-  if (!library.catalogue()->listed && !library.lost()) {
-    return net::text_response(
-        503, "No lectures are here yet, or this edge lacks the library: try another");
-  }
-  return net::text_response(503, "This edge cannot read the lectures: try another");
-}
-
-bool is_open(const Lecture& lecture, const Grant& grant) {
-  return lecture.id < media::kFirstIngestedLecture || grant.finds_open(lecture.id, lecture.info());
-}
-
-bool is_listed(const Lecture& lecture, const Grant& grant) {
-  return grant.allows(lecture.id, lecture.courses) && is_open(lecture, grant);
 }
 
 // The wait is by this clock, since a student's may be wrong.
@@ -118,49 +93,8 @@ std::optional<HttpResponse> refusal(const DiskLibrary& library, const Grant& gra
   return std::nullopt;
 }
 
-HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms,
-                           const Grant& grant, net::HttpFields query) {
-  const auto catalogue = library.catalogue();
-  if (!catalogue->listed) return unreadable(library);
-  if (query["title"].size() > kMaxSearchBytes) {
-    return net::text_response(400, "A search may have 1,024 bytes");
-  }
-  const media::Query words(query["title"]);
-  // The best match first, and the newest among equals.
-  using Place = std::pair<media::Query::Match, std::int64_t>;
-  const auto place_of = [&](const Lecture& lecture) {
-    return Place(forms.match(words, lecture), -std::int64_t{lecture.id});
-  };
-  std::optional<Place> after;
-  if (query.contains("before")) {
-    std::string_view text = query["before"];
-    const auto before = take_id(text);
-    if (!before || !text.empty()) return net::text_response(400, "`before` must be a lecture's id");
-    const auto last = catalogue->find(*before);
-    after = last && is_listed(*last, grant) ? place_of(*last) : Place({}, -std::int64_t{*before});
-  }
-  const std::string& course = query["course"];
-  std::map<Place, const Lecture*> found;
-  for (auto entry = catalogue->lectures.rbegin(); entry != catalogue->lectures.rend(); ++entry) {
-    const Lecture& lecture = *entry->second;
-    if (!is_listed(lecture, grant)) continue;
-    if (!course.empty() && !lecture.in_course(course)) continue;
-    const Place place = place_of(lecture);
-    if (place.first == media::Query::Match::kNone || place <= after) continue;
-    found.emplace(place, &lecture);
-    if (found.size() > kPageLectures + 1) found.erase(std::prev(found.end()));
-    if (words.empty() && found.size() > kPageLectures) break;
-  }
-  // A description that cannot be read costs one lecture, but "there are none" takes knowing them
-  // all.
-  const auto may_be_open = [&](LectureId id) { return grant.allows(id, grant.courses); };
-  if (found.empty() && std::ranges::any_of(catalogue->unreadable, may_be_open))
-    return unreadable(library);
-  json page{{"lectures", json::array()}, {"more", found.size() > kPageLectures}};
-  if (found.size() > kPageLectures) found.erase(std::prev(found.end()));
-  for (const auto& [place, lecture] : found)
-    page["lectures"].push_back(describe(*lecture, grant.courses));
-  return {.body = page.dump()};
+std::string read_file_of(const DiskLibrary& library, LectureId id, const std::string& file) {
+  return library.storage().read(id, file);
 }
 
 // With no language, the first.
@@ -192,6 +126,20 @@ HttpResponse read_part(media::SmallFiles& files, SharedBodies& bodies, const Lec
   return response;
 }
 
+HttpResponse read_thumbnail(media::SmallFiles& files, const Lecture& lecture,
+                            net::HttpFields query) {
+  std::string_view text = query["frame"];
+  const auto frame = take_id(text);
+  if (!frame || !text.empty()) return net::text_response(400, "`frame` must be a frame's number");
+  const std::string& name = lecture.recording.thumbnails_file;
+  const std::string file = name.empty() ? "" : files.read(lecture.id, name);
+  const std::string_view picture = media::find_thumbnail(file, *frame, lecture.bounds());
+  if (picture.empty()) return net::text_response(404, "The lecture has none");
+  return {.content_type = "image/jpeg",
+          .body = std::string(picture),
+          .headers = {{"Cache-Control", "no-store"}}};
+}
+
 }  // namespace
 
 std::optional<HttpResponse> refuse_lecture(const DiskLibrary& library, const Grant& grant,
@@ -213,6 +161,7 @@ class LectureSite::Worker {
     if (auto busy = enter(student)) return reply(*std::move(busy));
     boost::asio::post(
         threads_, [this, student, reply = std::move(reply), make = std::move(make)]() mutable {
+          ::setpriority(PRIO_PROCESS, 0, kNiceness);  // On Linux, of this thread alone.
           HttpResponse response = net::text_response(500, "The lecture's files cannot be read");
           try {
             response = make();
@@ -251,10 +200,11 @@ class LectureSite::Worker {
 LectureSite::LectureSite(const DiskLibrary& library, net::TokenCheck judge, Post post)
     : library_(library),
       judge_(std::move(judge)),
-      files_([&library](LectureId id, const std::string& file) {
-        return library.storage().read(id, file);
-      }),
+      files_(std::bind_front(read_file_of, std::cref(library))),
+      thumbnails_(std::bind_front(read_file_of, std::cref(library))),
+      captions_(std::bind_front(read_file_of, std::cref(library))),
       lister_(std::make_unique<Worker>(post, 1, kMaxListsOfAStudent)),
+      searcher_(std::make_unique<Worker>(post, 1, kMaxListsOfAStudent)),
       reader_(std::make_unique<Worker>(std::move(post), kFileThreads, kMaxFilesOfAStudent)) {}
 
 LectureSite::~LectureSite() = default;
@@ -282,16 +232,22 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
     lister_->answer(grant->student, std::move(send), [this, grant = *grant, query = request.query] {
       return list_lectures(library_, forms_, grant, query);
     });
+  } else if (target->part == Part::kMoments) {
+    searcher_->answer(grant->student, std::move(send),
+                      [this, grant = *grant, query = request.query] {
+                        return list_moments(library_, captions_, grant, query);
+                      });
   } else if (const auto lecture = find_lecture(library_, target->lecture);
              auto refused = refusal(library_, *grant, target->lecture, lecture)) {
     send(*std::move(refused));
   } else if (target->part == Part::kDescription) {
     send({.body = describe(*lecture, grant->courses).dump()});
   } else {
-    reader_->answer(grant->student, std::move(send),
-                    [this, lecture = *lecture, part = target->part, request] {
-                      return read_part(files_, bodies_, lecture, part, request);
-                    });
+    reader_->answer(
+        grant->student, std::move(send), [this, lecture = *lecture, part = target->part, request] {
+          return part == Part::kThumbnail ? read_thumbnail(thumbnails_, lecture, request.query)
+                                          : read_part(files_, bodies_, lecture, part, request);
+        });
   }
   return true;
 }

@@ -15,6 +15,7 @@ struct WebFile {
   std::string_view content_type;
   std::string_view hash;
   std::string_view content;
+  std::string_view gzipped;
 };
 
 // The answer for "/NAME", where "/" is index.html. Absent if the path names none of the files.

@@ -8,6 +8,7 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/token_key_file.h"
 #include "adapters/media/scratch.h"
+#include "adapters/media/thumbnails.h"
 
 namespace convoy {
 namespace {
@@ -92,6 +93,7 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
     "renditions": [
       {"id": 1, "codec": "avc1.64001f", "width": 32, "height": 36, "mean_kbit_s": 256, "peak_kbit_s": 288},
       {"id": 0, "codec": "avc1.64001f", "width": 64, "height": 36, "mean_kbit_s": 512, "peak_kbit_s": 576}],
+    "sound_rendition": null, "thumbnail_interval": null,
     "sound": null, "captions": {"language": "pt"}, "chapters": [],
     "owner": "PHY 2", "course_title": null, "order": 100000, "trim": null, "downloads": false,
     "caption_tracks": [{"language": "pt"}, {"language": "en-GB"}]})"_json);
@@ -135,6 +137,85 @@ TEST_F(LectureSiteTest, OnlyTheWebFilesNeedNoToken) {
   for (const char* path : {"/v1/lectures/7/start", "/v1/lectures/x", "/v1/lectures/7/frames"}) {
     EXPECT_EQ(get(path).status, 0) << path;
   }
+}
+
+TEST_F(LectureSiteTest, CompressesTheWebFilesForThoseWhoAsk) {
+  start();
+  const net::HttpResponse plain = get("/player.js");
+  headers["accept-encoding"] = "gzip, deflate, br";
+  const net::HttpResponse packed = get("/player.js");
+  EXPECT_EQ(packed.headers.at("Content-Encoding"), "gzip");
+  EXPECT_NE(packed.headers.at("ETag"), plain.headers.at("ETag"));
+  EXPECT_LT(packed.content().size(), plain.content().size() / 2);
+  headers["accept-encoding"] = "gzip;q=0";
+  EXPECT_EQ(get("/player.js").content(), plain.content());
+}
+
+TEST_F(LectureSiteTest, ListsEachCourseInItsTeachersOrderAcrossPages) {
+  for (int week = 0; week < 50; ++week) {
+    media::Lecture lecture{.title = "Week", .courses = {"17", "18"}};
+    if (week == 49) lecture.listings["17"].order = 1;
+    if (week == 0) lecture.listings["17"].order = 200'000;
+    publish(1, lecture);
+  }
+  start();
+  sign_in({"ana", std::vector<LectureId>(), {"17"}});
+  const auto first = listed({{"order", "course"}});
+  EXPECT_THAT(std::vector(first.begin(), first.begin() + 2), ElementsAre(100'049, 100'001));
+  EXPECT_THAT(listed({{"order", "course"}, {"before", std::to_string(first.back())}}),
+              ElementsAre(100'048, 100'000));
+  sign_in({"bea", std::vector<LectureId>(), {"18"}});
+  EXPECT_EQ(listed({{"order", "course"}}).front(), 100'000);
+  EXPECT_EQ(get("/v1/lectures", {{"order", "size"}}).status, 400);
+}
+
+TEST_F(LectureSiteTest, FindsMomentsOnlyInWhatTheTokenMayOpen) {
+  for (const auto& [course, release] :
+       {std::pair<const char*, std::int64_t>("17", 0), {"18", 0}, {"17", media::kUnscheduled}}) {
+    const media::Storage::Draft draft(folder);
+    write_file(draft.path() / "a.vtt", "WEBVTT\n\n00:02.000 --> 00:03.000\nEigenvalues\n");
+    folder.publish(draft, {.title = "Algebra",
+                           .courses = {course},
+                           .release = release,
+                           .recording = make_up(draft, 100),
+                           .captions = {{"en", "a.vtt"}}});
+  }
+  start();
+  const auto found = [&](const std::string& course = "") {
+    return json::parse(get("/v1/moments", {{"words", "eigen"}, {"course", course}}).body);
+  };
+  sign_in({.student = "teacher", .preview = true});
+  ASSERT_TRUE(eventually([&] { return found().at("lectures").size() == 3; }));
+  sign_in({"ana", std::vector<LectureId>(), {"17"}});
+  EXPECT_EQ(found(), R"({"more": false, "unread": 0, "lectures": [{"id": 100000, "title": "Algebra",
+    "moments": [{"frame": 50, "text": "Eigenvalues", "language": "en"}]}]})"_json);
+  EXPECT_EQ(found("18").at("lectures"), json::array());
+  EXPECT_EQ(get("/v1/moments", {{"words", std::string(1025, 'a')}}).status, 400);
+  headers.clear();
+  EXPECT_EQ(get("/v1/moments").status, 401);
+}
+
+TEST_F(LectureSiteTest, ServesNoThumbnailOfATrimmedPart) {
+  const media::Storage::Draft draft(folder);
+  media::Lecture lecture{.recording = make_up(draft, 200), .trim = {50, 150}};
+  lecture.recording.thumbnails_file = "a.thumbnails";
+  std::string file;
+  for (const Frame frame : {0, 50, 100, 150})
+    media::append_thumbnail(file, frame, std::to_string(frame));
+  write_file(draft.path() / "a.thumbnails", file);
+  folder.publish(draft, lecture);
+  start();
+  const auto at = [&](const char* frame) {
+    return get("/v1/lectures/100000/thumbnail", {{"frame", frame}});
+  };
+  EXPECT_EQ(at("0").body, "50");
+  EXPECT_EQ(at("99").body, "50");
+  EXPECT_EQ(at("100").body, "100");
+  EXPECT_EQ(at("199").body, "100");
+  EXPECT_EQ(at("-1").status, 400);
+  EXPECT_THROW(media::find_thumbnail(file.substr(0, 18), 60, {0, 200}), std::runtime_error);
+  sign_in({"ana", {{100'001}}});
+  EXPECT_EQ(at("50").status, 403);
 }
 
 TEST_F(LectureSiteTest, ListsNewestFirstInPagesAndByTitle) {

@@ -1,0 +1,2 @@
+add_executable(search_benchmark search_benchmark.cpp)
+target_link_libraries(search_benchmark PRIVATE convoy_search)

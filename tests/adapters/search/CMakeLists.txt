@@ -1,0 +1,1 @@
+convoy_test(search convoy_search)

@@ -1,0 +1,62 @@
+#include "app/site/place_lists.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace convoy {
+namespace {
+
+// Lecture 2's shard has no quorum, and nothing is saved in the others.
+class PlaceListsTest : public ::testing::Test, private PositionStore {
+ protected:
+  net::HttpResponse get(const std::string& lectures) {
+    net::HttpResponse answer{.status = 0};
+    lists_.answer(now, {"ana", {{1, 2}}}, {{"lectures", lectures}},
+                  [&](net::HttpResponse given) { answer = std::move(given); });
+    for (const auto& [lecture, done] : std::exchange(asked_, {}))
+      done(now, {.quorum = lecture != 2});
+    return answer;
+  }
+
+  Time now;
+  std::size_t reads = 0;
+
+ private:
+  void read(Time /*now*/, const PositionKey& key, Time /*deadline*/, Callback done) override {
+    ++reads;
+    asked_.emplace_back(key.lecture, std::move(done));
+  }
+  void write(Time /*now*/, const PositionKey& /*key*/, const store::Written& /*written*/,
+             Callback /*done*/) override {
+    ADD_FAILURE() << "looking changes nothing";
+  }
+
+  std::vector<std::pair<LectureId, Callback>> asked_;
+  const media::DiskLibrary library_{std::filesystem::path()};
+  PlaceLists lists_{library_, *this};
+};
+
+TEST_F(PlaceListsTest, LeavesOutWhatIsNotPermittedOrNotKnown) {
+  EXPECT_EQ(nlohmann::json::parse(get("1,2,3").body), R"({"places": {"1": null}})"_json);
+  EXPECT_EQ(nlohmann::json::parse(get("3").body), R"({"places": {}})"_json);
+  EXPECT_EQ(reads, 2);
+}
+
+TEST_F(PlaceListsTest, RefusesABadList) {
+  std::string many = "0";
+  for (int id = 1; id <= 48; ++id) many += ',' + std::to_string(id);
+  for (const char* list : {"", "1,", "1;2", "x", many.c_str()})
+    EXPECT_EQ(get(list).status, 400) << list;
+}
+
+TEST_F(PlaceListsTest, ACrowdGetsNoMoreOfTheStoreThanItsAllowance) {
+  int refused = 0;
+  for (const Time end = now + 10s; now < end; now += 1ms)
+    refused += get("1,2").status == 429 ? 1 : 0;
+  EXPECT_NEAR(reads, 10 * PlaceLists::kReadsASecond, 300);
+  EXPECT_NEAR(refused, 5000, 150);
+}
+
+}  // namespace
+}  // namespace convoy
