@@ -63,21 +63,36 @@ async function tryMediaSource([first, frames, live]: [number, number, boolean]):
   return shown;
 }
 
-async function tryWebCodecs([first, frames]: [number, number, boolean]): Promise<Shown> {
+/** With `fed`, the canvas feeds a <video>, and the times are that one's. */
+async function tryWebCodecs([first, frames, fed]: [number, number, boolean]): Promise<Shown> {
   const bytes = new Uint8Array(await (await fetch("a.h264")).arrayBuffer());
   const cuts: number[] = [];
   for (let at = 0; at < bytes.length; at++) {
     if (!bytes[at] && !bytes[at + 1] && bytes[at + 2] === 1 && bytes[at + 3] === 9) cuts.push(at);
   }
-  const canvas = document.body.appendChild(document.createElement("canvas")).getContext("2d");
+  const element = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
+  const canvas = document.body.appendChild(element).getContext("2d", { alpha: false });
   const shown: Shown = [];
+  let drawn = -1;
+  if (fed) {
+    const video = document.body.appendChild(document.createElement("video"));
+    element.style.position = "absolute";
+    video.srcObject = element.captureStream();
+    const watch = (): void => {
+      if (drawn >= first) shown.push([performance.now() - start, drawn]);
+      video.requestVideoFrameCallback(watch);
+    };
+    video.requestVideoFrameCallback(watch);
+    void video.play();
+  }
   const start = performance.now();
   const decoder = new VideoDecoder({
     output: (picture) => {
       const frame = picture.timestamp;
       if (frame >= first) {
         canvas?.drawImage(picture, 0, 0);
-        shown.push([performance.now() - start, frame]);
+        drawn = frame;
+        if (!fed) shown.push([performance.now() - start, frame]);
       }
       picture.close();
     },
@@ -119,11 +134,20 @@ const ways = [
   ["MSE", tryMediaSource, false],
   ["MSE, low delay", tryMediaSource, true],
   ["WebCodecs", tryWebCodecs, false],
+  ["WebCodecs into a video", tryWebCodecs, true],
 ] as const;
+const system = await browser.newBrowserCDPSession();
+const used = async (): Promise<Map<number, number>> => {
+  const { processInfo } = await system.send("SystemInfo.getProcessInfo");
+  return new Map(processInfo.map(({ id, cpuTime }) => [id, cpuTime]));
+};
 for (const [name, play, live] of [...ways, ...ways, ...ways]) {
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
-  console.log(`${name}: ${summary(await page.evaluate(play, [FIRST, FRAMES, live]))}`);
+  const before = await used();
+  const shown = await page.evaluate(play, [FIRST, FRAMES, live]);
+  const seconds = [...(await used())].reduce((sum, [id, s]) => sum + s - (before.get(id) ?? 0), 0);
+  console.log(`${name}: ${summary(shown)}, ${seconds.toFixed(1)} s of processor time`);
   await page.close();
 }
 await browser.close();

@@ -1,121 +1,149 @@
-// The page that an edge serves at "/". It uses the player as any course page would.
+// The course's page, which an edge serves at "/".
 
-import { Api, type Lecture } from "../player/api.js";
-import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
+import { Api } from "../player/api.js";
+import { claimsOf } from "../player/claims.js";
+import { ignoreStrayClicks } from "../player/ui/stray-clicks.js";
+import { FRAMED } from "../player/ui/visibility.js";
+import { LANGUAGE, translate, WORDS } from "../player/words/words.js";
 import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
-import { part, Shelf } from "./shelf.js";
+import { openCatalogue } from "./launch-handover.js";
+import { addressOf, parameter, part, setParameter } from "./page.js";
+import { Shelf } from "./shelf.js";
+import { Stage } from "./stage.js";
 import { findSignIn, signOut } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
-const STREAM_LINE_MS = 500;
 const REFRESH_MS = 20_000;
+// Every viewer has an open lecture, and few of them look at the list under it.
+const REFRESH_UNDER_A_LECTURE_MS = 60_000;
 
-const offersLinks = await linksCanWork();
+/** The address says what it shows: a `lecture`, the results for `q`, both or neither. */
+class CoursePage {
+  private readonly shelf: Shelf;
+  private readonly stage: Stage;
+  private readonly search = part<HTMLInputElement>("#search");
+  private readonly lowWindow = matchMedia("(max-height: 500px) and (orientation: landscape)");
+  private shelfInSight = false;
+  private refreshedAt = 0;
 
-function describeStream(diagnostics: Diagnostics | undefined): string {
-  if (diagnostics?.edge === undefined) return "";
-  const { stream, shared, secondsAhead } = diagnostics;
-  const ahead = secondsAhead >= 2 ? ` · ${Math.round(secondsAhead)} s buffered` : "";
-  if (stream === undefined) return `No stream in use${ahead}`;
-  const name = stream.toString(16).slice(-6);
-  return `Stream ${name}, ${shared ? "shared with other viewers" : "yours alone"}${ahead}`;
-}
+  constructor(
+    private readonly api: Api,
+    offersLinks: boolean,
+  ) {
+    this.shelf = new Shelf(api, () => this.shelfInSight);
+    this.stage = new Stage(api, this.shelf, offersLinks);
+    part("#more").onclick = ({ detail }) => void (detail <= 1 && this.shelf.showMore());
+    this.lowWindow.onchange = () => this.arrange();
+    this.followSearch();
+    this.followLinks();
+    this.keepFresh();
+    this.show();
+    void this.shelf.showSamples();
+  }
 
-function showTitle(lecture: Lecture, shelf: Shelf): void {
-  document.title = part("#title").textContent = lecture.title;
-  shelf.update(lecture);
-}
+  private show(): void {
+    this.search.value = parameter("q") ?? "";
+    this.arrange();
+    this.stage.follow();
+    void this.refresh();
+  }
 
-/** Once a link's moment has played, a reload goes on from the student's place. */
-function forgetMoment(): void {
-  const address = new URL(location.href);
-  address.searchParams.delete("t");
-  history.replaceState(history.state, "", address);
-}
+  private arrange(): void {
+    const [watching, searching] = [parameter("lecture") !== null, Boolean(parameter("q"))];
+    const alone = watching && !searching && (FRAMED || this.lowWindow.matches);
+    for (const [name, on] of Object.entries({ watching, searching, alone }))
+      document.body.classList.toggle(name, on);
+    // Results come first, and the lecture plays on under them.
+    const shelf = part("#shelf");
+    if (searching !== (shelf.nextElementSibling !== null))
+      part("#watch")[searching ? "before" : "after"](shelf);
+  }
 
-/** Shows the lecture that the address names, if any. */
-function showLecture(token: string, shelf: Shelf): ConvoyPlayer | undefined {
-  const id = new URLSearchParams(location.search).get("lecture");
-  part("#watch").hidden = id === null;
-  part("#stage").replaceChildren();
-  part("#title").textContent = "";
-  document.title = "Lectures";
-  if (id === null) return undefined;
-  const player = document.createElement("convoy-player");
-  player.setAttribute("lecture", id);
-  player.setAttribute("token", token);
-  player.toggleAttribute("nolink", !offersLinks);
-  player.addEventListener("ready", (event) =>
-    showTitle((event as CustomEvent<Lecture>).detail, shelf),
-  );
-  player.addEventListener("play", forgetMoment);
-  part("#stage").append(player);
-  player.focus({ preventScroll: true });
-  return player;
+  private async refresh(): Promise<void> {
+    this.refreshedAt = performance.now();
+    this.stage.notePlace();
+    await this.shelf.search(parameter("q") ?? "");
+    if (!this.stage.player) await this.shelf.learnEdges();
+  }
+
+  private followSearch(): void {
+    const { search } = this;
+    let timer = 0;
+    const run = (): void => {
+      setParameter("q", search.value.trim());
+      this.arrange();
+      void this.refresh();
+    };
+    search.oninput = () => {
+      clearTimeout(timer);
+      timer = window.setTimeout(run, SEARCH_DELAY_MS);
+    };
+    // The edge reads the course's captions while the student types.
+    const prepare = (): void => void this.api.json("moments").catch(() => undefined);
+    search.addEventListener("focus", prepare, { once: true });
+  }
+
+  private followLinks(): void {
+    const signIn: unknown = history.state;
+    // A page of the history may have been opened with another course's token.
+    window.onpopstate = () => (history.state === signIn ? this.show() : location.reload());
+    ignoreStrayClicks(document.body);
+    // Staying on the page keeps the click, without which a browser would play no sound.
+    document.body.onclick = (event) => {
+      const link = (event.target as Element).closest("a");
+      if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
+      if (link.id === "manage" && !FRAMED) return;
+      event.preventDefault();
+      // A frame may have no storage in which the next page could find the sign-in.
+      if (link.id === "manage") return openCatalogue(new URL(link.href), this.api.token);
+      history.pushState(history.state, "", link.href);
+      this.show();
+      void this.stage.player?.play();
+      scrollTo(0, 0);
+    };
+  }
+
+  private keepFresh(): void {
+    const { shelf, stage } = this;
+    const refreshIfOld = (): void => {
+      const old = performance.now() > this.refreshedAt + REFRESH_UNDER_A_LECTURE_MS;
+      if (old && this.shelfInSight) void this.refresh();
+    };
+    document.onvisibilitychange = () => {
+      if (document.hidden) return;
+      shelf.progress.doubt();
+      void this.refresh();
+      void stage.refreshTitle();
+    };
+    setInterval(() => {
+      if (document.hidden) return;
+      if (!stage.player || shelf.outOfReach) void this.refresh();
+      else refreshIfOld();
+    }, REFRESH_MS);
+    new IntersectionObserver((entries) => {
+      this.shelfInSight = entries.at(-1)!.isIntersecting;
+      stage.notePlace();
+      void shelf.showProgress();
+      refreshIfOld();
+    }).observe(part("#shelf"));
+  }
 }
 
 async function run(token: string, launched: boolean): Promise<void> {
   part("#sign-out").hidden = false;
   part("#sign-out").onclick = signOut;
+  part("#manage").hidden = claimsOf(token).teacher !== true;
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api, launched);
   void keepLinkIfRefused(api);
-  const shelf = new Shelf(api);
-  const search = part<HTMLInputElement>("#search");
-  let searchTimer = 0;
-  search.oninput = () => {
-    clearTimeout(searchTimer);
-    searchTimer = window.setTimeout(() => void shelf.search(search.value), SEARCH_DELAY_MS);
-  };
-  part("#more").onclick = () => void shelf.showMore();
-  void shelf.showSamples();
-
-  let player = showLecture(token, shelf);
-  const refreshShelf = async (): Promise<void> => {
-    await shelf.refresh();
-    if (!player) await shelf.learnEdges();
-  };
-  void refreshShelf();
-  const refresh = (): void => void (document.hidden || refreshShelf());
-  const refreshTitle = async (): Promise<void> => {
-    const shown = player;
-    if (document.hidden || !shown?.session) return;
-    const path = `lectures/${shown.session.lecture.id}`;
-    const lecture = await api.json<Lecture>(path).catch(() => undefined);
-    if (lecture && shown === player) showTitle(lecture, shelf);
-  };
-  document.onvisibilitychange = () => {
-    refresh();
-    void refreshTitle();
-  };
-  setInterval(() => {
-    // Not otherwise under an open lecture, where a whole class may be waiting for its release.
-    if (!player || shelf.outOfReach) refresh();
-  }, REFRESH_MS);
-  const signIn: unknown = history.state;
-  window.onpopstate = () => {
-    // That page of the history was opened with another course's token.
-    if (history.state !== signIn) return location.reload();
-    player = showLecture(token, shelf);
-    refresh();
-  };
-  // Staying on the page keeps the click, without which a browser would play no sound.
-  document.body.onclick = (event) => {
-    const link = (event.target as Element).closest("a");
-    if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
-    event.preventDefault();
-    history.pushState(history.state, "", link.href);
-    player = showLecture(token, shelf);
-    if (player) void player.play();
-    else refresh();
-    scrollTo(0, 0);
-  };
-  setInterval(
-    () => (part("#stream").textContent = describeStream(player?.diagnostics)),
-    STREAM_LINE_MS,
-  );
+  new CoursePage(api, offersLinks);
 }
 
+document.documentElement.lang = LANGUAGE;
+document.title = WORDS.lectures;
+translate(document);
+part<HTMLAnchorElement>("#home").href = addressOf();
+const offersLinks = await linksCanWork();
 // A link with a new token changes only the fragment, which loads nothing by itself.
 window.onhashchange = () => location.reload();
 const say = (text: string): void => void (part("#message").textContent = text);

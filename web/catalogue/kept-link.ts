@@ -2,6 +2,8 @@
 
 import { type Api, HttpError } from "../player/api.js";
 import { formatTime, parseTime } from "../player/ui/time.js";
+import { WORDS } from "../player/words/words.js";
+import { addressOf } from "./page.js";
 
 const COOKIE = "convoy-link";
 const KEPT_SECONDS = 3600;
@@ -19,10 +21,10 @@ export async function linksCanWork(): Promise<boolean> {
 export function keepLink(): string {
   const query = new URLSearchParams(location.search);
   const lecture = query.get("lecture") ?? "";
-  if (!/^\d+$/.test(lecture)) return "Open this page from your course: its link signs you in.";
+  if (!/^\d+$/.test(lecture)) return WORDS.openFromCourse;
   const moment = formatTime(parseTime(query.get("t")) ?? 0);
   setCookie(query.has("t") ? `${lecture}@${moment}` : lecture, KEPT_SECONDS);
-  return `This link leads to ${moment} of a lecture. Open the lectures from your course, which signs you in and takes you there.`;
+  return WORDS.linkKept(moment);
 }
 
 /** For a tab whose sign-in has run out, or is for another course. */
@@ -54,5 +56,5 @@ export async function followKeptLink(api: Api, launched: boolean): Promise<void>
   if (!chosen && !(await isPermitted(api, lecture))) return;
   setCookie("", 0);
   if (chosen && !launched) return;
-  history.replaceState(history.state, "", `?lecture=${lecture}${t ? `&t=${t}` : ""}`);
+  history.replaceState(history.state, "", addressOf({ lecture, t }));
 }

@@ -1,77 +1,76 @@
-import { type Api, type Lecture, type Start } from "../player/api.js";
+import type { Api, Lecture, Start } from "../player/api.js";
+import { claimsOf } from "../player/claims.js";
+import { setText } from "../player/ui/dom.js";
 import { messageForFinalError, messageForOutage } from "../player/ui/messages.js";
-import { formatTime } from "../player/ui/time.js";
+import { WORDS } from "../player/words/words.js";
+import { Cards, type Listed } from "./cards.js";
+import { parameter, part } from "./page.js";
 import { Posters } from "./posters.js";
+import { Progress } from "./progress.js";
+import { NOTHING_SPOKEN, showSpoken, type Spoken } from "./spoken.js";
 
-type Listed = Lecture & { release?: string | null };
 type Page = { lectures: Listed[]; more: boolean };
 
 const SAMPLE_LECTURES = [0, 1, 2, 3];
+const MOST_TO_CONTINUE = 2;
+const UNREAD_CAPTIONS_MS = 1000;
 
-export function part<Part extends HTMLElement>(
-  selector: string,
-  within: ParentNode = document,
-): Part {
-  return within.querySelector<Part>(selector)!;
-}
-
-function factsOf({ synthetic, course, release, picture, sound, captions }: Listed): string {
-  if (synthetic) return "";
-  // Only a teacher's list has such a lecture.
-  const opens = release && Date.parse(release) > Date.now() && new Date(release).toLocaleString();
-  const facts = [course, !picture && "Sound only", !sound && "No sound", captions && "Captions"];
-  return [...facts, opens && `Opens for students on ${opens}`].filter(Boolean).join(" · ");
-}
-
-/** The lectures that the student may watch, a page at a time. */
+/** The lectures that the student may watch, a page at a time, or those that a search finds. */
 export class Shelf {
   /** No edge answered the latest query. */
   outOfReach = false;
+  readonly progress: Progress;
   private latestQuery = 0;
-  private title = "";
+  private words = "";
   private pages = 1;
-  /** Each with the description that it was made from. */
-  private cards = new Map<number, { made: string; element: Element }>();
+  /** Absent until the first answer. */
+  private shown?: Page & { words: string; spoken: Spoken };
+  private readonly lists: Record<"lectures" | "begun" | "synthetic", Cards>;
 
-  private readonly posters: Posters;
-
-  constructor(private readonly api: Api) {
-    this.posters = new Posters(api);
+  /** Each lecture's progress is a read of the store, so it is looked up only while `inSight`. */
+  constructor(
+    private readonly api: Api,
+    private readonly inSight: () => boolean,
+  ) {
+    this.progress = new Progress(api);
+    const posters = new Posters(api);
+    const cards = (list: string): Cards => new Cards(part(list), posters, this.progress);
+    this.lists = {
+      lectures: cards("#lectures"),
+      begun: cards("#begun"),
+      synthetic: cards("#synthetic"),
+    };
   }
 
-  search(title: string): Promise<void> {
-    this.title = title;
-    this.pages = 1;
+  search(words: string): Promise<void> {
+    if (words !== this.words) this.pages = 1;
+    this.words = words;
     return this.refresh();
   }
 
-  showMore(): Promise<void> {
+  /** The keyboard goes on from the first new card. */
+  async showMore(): Promise<void> {
+    const { children } = part("#lectures");
+    const count = children.length;
     ++this.pages;
-    return this.refresh();
+    await this.refresh();
+    if (document.activeElement?.matches("#more, body"))
+      children[count]?.querySelector("a")!.focus({ preventScroll: true });
   }
 
-  /** Cards that have not changed stay in place, with their posters and the keyboard's focus. */
   async refresh(): Promise<void> {
     const query = ++this.latestQuery;
+    const { words } = this;
     try {
-      const { lectures, more } = await this.fetchPages();
+      const [page, spoken] = await Promise.all([this.fetchPages(), this.fetchSpoken()]);
       if (query !== this.latestQuery) return;
       this.outOfReach = false;
-      const list = part("#lectures");
-      const listed = new Set(lectures.map(({ id }) => id));
-      for (const [id, { element }] of this.cards) {
-        if (listed.has(id)) continue;
-        element.remove();
-        this.cards.delete(id);
-      }
-      for (const [at, lecture] of lectures.entries()) {
-        const element = this.renew(lecture);
-        if (list.children[at] !== element) list.insertBefore(element, list.children[at] ?? null);
-      }
-      void this.posters.load();
-      part("#more").hidden = !more;
-      const nothing = this.title ? "No title matches." : "There are no recordings here yet.";
-      part("#message").textContent = lectures.length === 0 ? nothing : "";
+      this.shown = { ...page, words, spoken };
+      this.render();
+      setText(part("#message"), this.summary());
+      void this.showProgress();
+      const again = (): void => void (query === this.latestQuery && this.refresh());
+      if (spoken.unread > 0) setTimeout(again, UNREAD_CAPTIONS_MS);
     } catch (error) {
       if (query !== this.latestQuery) return;
       const final = messageForFinalError(error);
@@ -80,31 +79,79 @@ export class Shelf {
     }
   }
 
+  async showProgress(): Promise<void> {
+    if (!this.shown || !this.inSight()) return;
+    await this.progress.learn(this.shown.lectures);
+    this.render();
+  }
+
   /** So that a card opens even if the edge that served the page has failed by then. */
   async learnEdges(): Promise<void> {
-    const [id] = this.cards.keys();
+    const id = this.shown?.lectures[0]?.id;
     if (id === undefined || this.api.knowsEdges) return;
     const start = await this.api.json<Start>(`lectures/${id}/start`).catch(() => undefined);
     if (start) this.api.learnEdges(start.route.bands.flatMap(({ edges }) => edges));
   }
 
-  /** Takes a description that is newer than the list's. */
+  /**
+   * Takes a description that is newer than the list's. At a release a whole class gets one at once,
+   * so the list is not asked for again.
+   */
   update(lecture: Lecture): void {
-    if (this.cards.has(lecture.id)) this.renew(lecture);
-    void this.posters.load();
+    const { shown } = this;
+    if (!shown || lecture.synthetic) return;
+    const at = shown.lectures.findIndex(({ id }) => id === lecture.id);
+    if (at >= 0) shown.lectures[at] = lecture;
+    else if (!shown.words && !shown.more) shown.lectures.push(lecture);
+    this.render();
+    if (!this.outOfReach) setText(part("#message"), this.summary());
   }
 
   async showSamples(): Promise<void> {
-    const asked = SAMPLE_LECTURES.map((id) => this.api.json<Lecture>(`lectures/${id}`));
-    for (const answer of await Promise.allSettled(asked)) {
-      if (answer.status === "rejected") continue;
-      part("#synthetic").append(this.card(answer.value));
-      part("#samples").hidden = false;
-    }
+    const asked = SAMPLE_LECTURES.map((id) =>
+      this.api.json<Lecture>(`lectures/${id}`).catch(() => []),
+    );
+    const samples = (await Promise.all(asked)).flat();
+    this.lists.synthetic.show(samples);
+    part("#samples").hidden = samples.length === 0;
+  }
+
+  private render(): void {
+    const { lectures, more, words, spoken } = this.shown!;
+    const { courses, course_title } = claimsOf(this.api.token);
+    const ofOneCourse = Array.isArray(courses) && courses.length === 1;
+    const title = ofOneCourse && (course_title || lectures[0]?.course_title);
+    if (title) setText(part("#course"), title);
+    const watching = parameter("lecture") !== null;
+    if (!watching) document.title = part("#course").textContent!;
+    const begun = words || watching ? [] : this.progress.unfinished(lectures);
+    this.lists.begun.show(begun.slice(0, MOST_TO_CONTINUE), !ofOneCourse);
+    part("#continue").hidden = begun.length === 0;
+    const needsHeading = lectures.length > 0 && (words || watching || begun.length > 0);
+    setText(part("#listed"), !needsHeading ? "" : words ? WORDS.inTitles : WORDS.allLectures);
+    this.lists.lectures.show(lectures, !ofOneCourse);
+    part("#more").hidden = !more;
+    showSpoken(spoken, words);
+  }
+
+  private summary(): string {
+    const { lectures, more, words, spoken } = this.shown!;
+    if (!words) return lectures.length === 0 ? WORDS.noneYet : "";
+    if (spoken.more) return WORDS.moreFound;
+    if (spoken.unread > 0) return WORDS.stillSearching;
+    const { size } = new Set([...lectures, ...spoken.lectures].map(({ id }) => id));
+    return size === 0 ? WORDS.nothingFound : WORDS.found(size) + (more ? "+" : "");
+  }
+
+  private async fetchSpoken(): Promise<Spoken> {
+    if (!this.words) return NOTHING_SPOKEN;
+    return this.api.json<Spoken>(`moments?words=${encodeURIComponent(this.words)}`);
   }
 
   private async fetchPages(): Promise<Page> {
-    const parameters = new URLSearchParams({ title: this.title });
+    const parameters = new URLSearchParams({ title: this.words });
+    const { courses } = claimsOf(this.api.token);
+    if (Array.isArray(courses) && courses.length > 0) parameters.set("order", "course");
     const all: Page = { lectures: [], more: true };
     for (let page = 0; page < this.pages && all.more; ++page) {
       const next = await this.api.json<Page>(`lectures?${parameters.toString()}`);
@@ -113,26 +160,5 @@ export class Shelf {
       parameters.set("before", String(next.lectures.at(-1)?.id));
     }
     return all;
-  }
-
-  private renew(lecture: Lecture): Element {
-    const made = JSON.stringify([lecture, factsOf(lecture)]);
-    const old = this.cards.get(lecture.id);
-    if (old?.made === made) return old.element;
-    const element = this.card(lecture);
-    old?.element.replaceWith(element);
-    this.cards.set(lecture.id, { made, element });
-    return element;
-  }
-
-  private card(lecture: Lecture): Element {
-    const card = document.importNode(part<HTMLTemplateElement>("#card").content, true);
-    part<HTMLAnchorElement>("a", card).href = `?lecture=${lecture.id}`;
-    part(".name", card).textContent = lecture.title;
-    part(".facts", card).textContent = factsOf(lecture);
-    part(".length", card).textContent = formatTime(lecture.frames);
-    part(".poster", card).style.setProperty("--hue", String((210 + lecture.id * 47) % 360));
-    if (lecture.picture) this.posters.want(part("img", card), lecture.id);
-    return card.firstElementChild!;
   }
 }

@@ -1,6 +1,8 @@
-import { delay } from "../player/api.js";
+import { delay, HttpError } from "../player/api.js";
 import { expiryOf, permitTheSame } from "../player/claims.js";
 import { openChannel } from "../player/storage.js";
+import { messageForSignIn } from "../player/ui/messages.js";
+import { WORDS } from "../player/words/words.js";
 import { isLatest, makeLatest } from "./latest-student.js";
 import { takeLaunch } from "./launch-handover.js";
 
@@ -81,9 +83,9 @@ async function exchange(link: string, say: (text: string) => void): Promise<stri
       const used = response.headers.get("WWW-Authenticate")?.includes("used_link");
       const ofOpenPage = used && (await askTabs(link));
       if (ofOpenPage) return ofOpenPage;
-      throw new Error(text);
+      throw new Error(messageForSignIn(HttpError.of(response, text)));
     }
-    say("The video service can’t check this link yet. Trying again soon…");
+    say(WORDS.checkingLink);
   }
 }
 
@@ -99,9 +101,7 @@ async function openLink(link: string, say: (text: string) => void): Promise<stri
   const token = await exchange(link, say);
   // The wait may have been long enough for the next student to come.
   if (isLatest(token) === false && isLatest() === false) {
-    throw new Error(
-      "Somebody else has signed in meanwhile. Open the lecture again from your course page.",
-    );
+    throw new Error(WORDS.somebodyElse);
   }
   return token;
 }

@@ -16,6 +16,15 @@ export interface Lecture {
   sound: { codec: string; sample_rate: number; channels: number } | null;
   caption_tracks?: { language: string }[];
   captions: { language: string } | null;
+  sound_rendition?: Pick<Rendition, "id" | "mean_kbit_s" | "peak_kbit_s"> | null;
+  thumbnail_interval?: number | null;
+  chapters?: { frame: number; title: string }[];
+  trim?: { first: number } | null;
+}
+
+/** A trim changes no frame's number, so links, notes and saved places stay right. */
+export function firstFrame(lecture: Lecture): number {
+  return lecture.trim?.first ?? 0;
 }
 
 /** The lecture's captions in the wanted language, or else its first. */
@@ -44,8 +53,16 @@ export class HttpError extends Error {
     readonly body = "",
     /** The time until the lecture's release, if that is the reason. */
     readonly opensIn?: number,
+    /** What is wrong with the token, if that is the reason. */
+    readonly code?: string,
   ) {
     super(`HTTP status ${status}`);
+  }
+
+  static of({ status, headers }: Response, body: string): HttpError {
+    const wait = status === 403 && Number(headers.get("Retry-After"));
+    const code = /error_description="(\w+)"/.exec(headers.get("WWW-Authenticate") ?? "")?.[1];
+    return new HttpError(status, body, wait ? 1000 * wait : undefined, code);
   }
 }
 
@@ -95,8 +112,8 @@ const deadlines = new WeakMap<Response, Deadline>();
 
 /** The HTTP side of the edges, and the token that it and the sockets need. It serves one student. */
 export class Api {
-  /** Why the token was last refused, in words for the student. */
-  refusal = "";
+  /** Why the token was last refused. */
+  refusal?: HttpError;
   /** The server's host, and its path prefix if it is behind a proxy. Edges are named alike. */
   private readonly home: string;
   /** The one that answered last. */
@@ -260,10 +277,8 @@ export class Api {
       response = await this.askAnyEdge(path, cache);
     }
     if (response.ok) return response;
-    const wait = response.status === 403 && Number(response.headers.get("Retry-After"));
-    const opensIn = wait ? 1000 * wait : undefined;
-    const error = new HttpError(response.status, await response.text(), opensIn);
-    if (error.status === 401) this.refusal = error.body.trim();
+    const error = HttpError.of(response, await response.text());
+    if (error.status === 401) this.refusal = error;
     throw error;
   }
 

@@ -7,11 +7,14 @@ interface Claims {
   lectures?: unknown;
   courses?: unknown;
   preview?: unknown;
+  teacher?: unknown;
+  course_title?: string;
 }
 
-function claimsOf(token: string): Claims {
+export function claimsOf(token: string): Claims {
   try {
-    const text = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? "");
+    const bytes = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? "");
+    const text = new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
     // A student's number may have more digits than a JavaScript number keeps.
     return { ...(JSON.parse(text.replace(/("sub"\s*:\s*)(-?\d+)/, '$1"$2"')) as Claims) };
   } catch {

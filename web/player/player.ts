@@ -8,6 +8,7 @@ import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol
 import type { Viewing } from "./core/viewing.js";
 import { canDecode, Presentation } from "./media/presentation.js";
 import { Speakers } from "./media/speakers.js";
+import { SYNTHETIC_SIZE } from "./media/synthetic-source.js";
 import { PageSockets } from "./page-sockets.js";
 import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
@@ -21,12 +22,13 @@ import {
   messageForFinalError,
   messageForOutage,
   messageForRefusal,
-  MESSAGES,
+  messageForSignIn,
 } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { Refreshes } from "./ui/refreshes.js";
 import { parseTime } from "./ui/time.js";
 import { FRAMED, Visibility } from "./ui/visibility.js";
+import { WORDS } from "./words/words.js";
 
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
@@ -64,6 +66,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   /** A page may set this before the element is defined, so it has no initial value here. */
   declare refreshToken?: () => Promise<string>;
   session?: Session;
+  presentation?: Presentation;
   /** Present while the lecture waits for its release. */
   release?: Release;
   private readonly controls = new Controls(
@@ -73,7 +76,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private readonly device = new Device(this.controls);
   private readonly picture = new Visibility(this.controls.part("picture"));
   private readonly startMoment = new StartMoment();
-  private presentation?: Presentation;
   private api?: Api;
   /** The load has ended in a refusal, which another token may not meet. */
   private loadRefused = false;
@@ -86,11 +88,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private announced = "pause";
   private readonly refreshes = new Refreshes(() => this.onRefresh());
   private stalledSince = Infinity;
-  private shownWidth = Infinity;
-  private tokenNotice = (): string => MESSAGES.expired;
-  private readonly resizes = new ResizeObserver(([entry]) => {
-    this.shownWidth = entry!.contentRect.width * devicePixelRatio || Infinity;
-  });
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -175,8 +172,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       if (this.session !== session || !this.playWhenReady) return;
       this.playWhenReady = false;
       if (started) return play();
-      this.playPromise.reject("NotAllowedError", MESSAGES.blocked);
-      this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
+      this.playPromise.reject("NotAllowedError", WORDS.blocked);
+      this.controls.notice.show(WORDS.blocked, { until: "playing" });
     });
   }
 
@@ -190,12 +187,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.playPromise.reject(error, why);
   }
 
-  onPreferences({ muted, volume, language }: Preferences): void {
+  onPreferences({ muted, volume, language, quality }: Preferences): void {
     const { session, presentation } = this;
     const sound = presentation?.sound;
     const wasSilenced = sound?.silenced;
     sound?.setVolume(muted ? 0 : volume);
     if (!session) return;
+    session.setQuality(quality);
     presentation?.setLanguage(session.lecture, language);
     if (session.paused || !sound?.silenced) return;
     sound.wake();
@@ -204,7 +202,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     void sound.starts().then((started) => {
       if (started || this.session !== session || !sound.silenced) return;
       session.pause();
-      this.controls.notice.show(MESSAGES.blocked, { until: "playing" });
+      this.controls.notice.show(WORDS.blocked, { until: "playing" });
     });
   }
 
@@ -236,7 +234,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     for (const leaving of ["beforeunload", "pagehide"])
       window.addEventListener(leaving, () => this.session?.savePlace(), { signal });
     this.addEventListener("pointerup", () => this.presentation?.sound?.wake(), { signal });
-    this.resizes.observe(this.controls.part("picture"));
     // After the page's script has finished setting attributes.
     queueMicrotask(() => void this.load(signal));
   }
@@ -251,7 +248,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (this.isConnected) return;
         this.unload();
         this.lifetime = undefined;
-        this.resizes.disconnect();
       });
     });
   }
@@ -298,6 +294,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.loadRefused = false;
     this.announced = "pause";
     this.device.follow(undefined);
+    this.controls.mirror.close();
     this.controls.notice.hide();
     this.controls.render();
   }
@@ -305,12 +302,11 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private async load(signal: AbortSignal): Promise<void> {
     const lecture = this.getAttribute("lecture");
     if (lecture === null || signal.aborted) return;
-    if (!/^\d{1,9}$/.test(lecture)) return this.refuseLoad(MESSAGES.notFound);
+    if (!/^\d{1,9}$/.test(lecture)) return this.refuseLoad(WORDS.notFound);
     const server = serverAddress(this.getAttribute("server"), import.meta.url);
-    if (!server) return this.refuseLoad(MESSAGES.badServer);
+    if (!server) return this.refuseLoad(WORDS.badServer);
     const api = new Api(server, this);
     this.api = api;
-    this.tokenNotice = () => api.refusal || MESSAGES.expired;
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!signal.aborted) {
       const { token } = api;
@@ -322,7 +318,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (decodable && !signal.aborted) return this.present(api, session);
         session.close();
         if (signal.aborted) return;
-        return this.refuseLoad(isSecureContext ? MESSAGES.picture : MESSAGES.insecure);
+        return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
       } catch (error) {
         if (signal.aborted) return;
         const final = messageForFinalError(error);
@@ -365,6 +361,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       lecture: Number(this.getAttribute("lecture")),
       frame: this.claimStart(),
       speed: this.controls.preferences.speed,
+      quality: this.controls.preferences.quality,
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
       departures,
       sockets,
@@ -383,19 +380,20 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private present(api: Api, session: Session): void {
     this.session = session;
     this.release = undefined;
-    const { notice } = this.controls;
+    const { notice, mirror, preferences } = this.controls;
     notice.hide();
     this.presentation = new Presentation(api, session.lecture, {
       canvas: this.controls.part("picture"),
       captionBox: this.controls.part("captions"),
       speakers,
       playsAtOnce: this.playWhenReady,
+      drawsCaptions: () => mirror.away && preferences.captions,
       onPainted: (frame) => this.dispatchEvent(new CustomEvent("frame", { detail: frame })),
       onTick: () => session.tick(),
       onSilenced: () => session.pause(),
-      onFailure: (part) => this.session === session && notice.show(MESSAGES[part]),
+      onFailure: (part) => this.session === session && notice.show(WORDS[part]),
       onOutdated: () => this.describeAnew(),
-      onMended: (part) => notice.isShowing(MESSAGES[part]) && notice.hide(),
+      onMended: (part) => notice.isShowing(WORDS[part]) && notice.hide(),
     });
     this.onPreferences(this.controls.preferences);
     // The page may have set these while the lecture was loading.
@@ -413,13 +411,18 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private onTick(): void {
-    this.refreshes.request();
+    const { mirror } = this.controls;
+    this.refreshes.request(mirror.away);
     this.device.follow(this.session);
     // Frames cannot count each other's connections, of which an edge allows a student 16.
-    this.session?.setFrugal(FRAMED && this.picture.scrolledAway);
+    this.session?.setFrugal(FRAMED && this.picture.scrolledAway && !mirror.away);
+    if (this.session?.soundOnly) mirror.close();
     const viewing = this.session?.viewing;
     if (!viewing) return;
     viewing.place.setWatched(this.picture.inWindow && !this.refreshes.heldBack);
+    // A first frame does not wait for the video.
+    if (viewing.paused || viewing.playhead.moving)
+      mirror.follow(!viewing.paused && !this.session?.soundOnly);
     this.presentation?.sound?.follow(viewing);
     this.watchForStall(viewing);
     const state = viewing.ended ? "ended" : viewing.paused ? "pause" : "play";
@@ -442,16 +445,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (now <= this.stalledSince + STALL_WORTH_A_WORD_MS) return;
     this.stalledSince = now;
     this.session?.explainStall();
-    if (!notice.isShowing("") && !notice.isShowing(MESSAGES.stalled)) return;
+    if (!notice.isShowing("") && !notice.isShowing(WORDS.stalled)) return;
     if (feed.unreadable) this.offerToSkip();
-    else notice.show(MESSAGES.stalled, { until: "not waiting" });
+    else notice.show(WORDS.stalled, { until: "not waiting" });
   }
 
   private offerToSkip(): void {
     const run = (): void => void (this.currentTime += SKIP_UNREADABLE_SECONDS);
-    this.controls.notice.show(MESSAGES.unreadable, {
+    this.controls.notice.show(WORDS.unreadable, {
       until: "not waiting",
-      action: { label: "Skip ahead", run },
+      action: { label: WORDS.skipAhead, run },
     });
   }
 
@@ -461,15 +464,21 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       this.playAskedAt = performance.now();
       this.reload();
     };
-    this.controls.notice.show(MESSAGES.replaced, { action: { label: "Play it", run } });
+    this.controls.notice.show(WORDS.replaced, { action: { label: WORDS.playIt, run } });
   }
 
   private onRefresh(): void {
     const { session } = this;
     if (session?.paused === false) session.tick();
-    session?.setShownWidth(this.shownWidth);
+    session?.setShownWidth(
+      this.controls.layout.shownWidth(session.lecture.picture ?? SYNTHETIC_SIZE),
+    );
     if (session) this.presentation?.refresh(session);
-    this.controls.render(this.presentation?.outdated);
+    this.controls.render();
+  }
+
+  private tokenNotice(): string {
+    return messageForSignIn(this.api?.refusal);
   }
 
   private onTrouble(trouble: Parameters<SessionOptions["onTrouble"]>[0]): void {
@@ -512,7 +521,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     // Trouble that the buffer hides is not worth a word.
     if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(this.tokenNotice())) return;
     if (viewing?.feed.unreadable) return this.offerToSkip();
-    const fromStart = { label: "Start from the beginning", run: () => this.session?.seek(0) };
+    const fromStart = { label: WORDS.fromTheBeginning, run: () => this.session?.seek(0) };
     const action = reason === "no_quorum" ? fromStart : undefined;
     notice.show(text, { until: "not waiting", action });
   }

@@ -1,8 +1,8 @@
-import { type Api, delay, HttpError, type Lecture, type Start } from "./api.js";
+import { type Api, delay, firstFrame, HttpError, type Lecture, type Start } from "./api.js";
 import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
-import { Ladder } from "./core/ladder.js";
+import { Ladder, type Rendition } from "./core/ladder.js";
 import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
 import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
@@ -12,6 +12,7 @@ import { type Still, Stills } from "./core/stills.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
 import { Dialler } from "./dialler.js";
 import type { PageSockets } from "./page-sockets.js";
+import { chosenRendition, type Quality } from "./quality.js";
 
 const TICK_MS = 25;
 const TOKEN_CHECK_MS = 5000;
@@ -23,6 +24,7 @@ export interface SessionOptions {
   /** Absent means where the student left off. */
   frame?: number;
   speed: number;
+  quality?: Quality;
   limits: BufferLimits;
   departures: Departures;
   sockets: PageSockets;
@@ -49,8 +51,10 @@ export class Session implements Environment {
   private readonly record: string;
   private device?: Device;
   private readonly routes: Routes;
-  private readonly ladder: Ladder;
-  private readonly stills: Stills;
+  /** The student's, if they have not left it to the ladder. */
+  private chosen?: Rendition;
+  private ladder: Ladder;
+  private stills: Stills;
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
   private readonly timers: number[];
@@ -82,23 +86,11 @@ export class Session implements Environment {
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
-    this.ladder = new Ladder(
-      lecture.renditions ?? [],
-      lecture.key_interval,
-      this.routes.path,
-      () => api.downloadRate,
-    );
+    this.chosen = chosenRendition(lecture, options.quality ?? "automatic");
+    this.ladder = this.makeLadder();
     this.dialler = new Dialler(api, options.sockets, lecture.id, () => this.tick());
     this.record = JSON.stringify([api.server, api.student, lecture.id]);
-    // The warm connection is kept for the play.
-    const apart: Environment = {
-      now: () => this.now(),
-      random: () => this.random(),
-      dial: (edge, first, events) => this.dialler.dial(edge, first, events),
-    };
-    this.stills = new Stills(apart, this.routes, this.ladder, lecture, (reason) =>
-      this.refuseUnplayed(reason),
-    );
+    this.stills = this.makeStills();
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
@@ -116,7 +108,9 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    return this.standing?.position ?? this.chosenFrame() ?? this.continuation(this.from ?? 0);
+    const frame =
+      this.standing?.position ?? this.chosenFrame() ?? this.continuation(this.from ?? 0);
+    return Math.max(frame, firstFrame(this.lecture));
   }
 
   /** The frame that belongs on the screen. */
@@ -161,10 +155,30 @@ export class Session implements Environment {
     return this.stills.best;
   }
 
+  /** The lecture has no picture, or the student has chosen to do without it. */
+  get soundOnly(): boolean {
+    return this.chosen?.width === 0 || (this.lecture.picture === null && !this.lecture.synthetic);
+  }
+
+  /** The buffer is of the old quality, so another viewing goes on from here, in the same place. */
+  setQuality(quality: Quality): void {
+    const chosen = chosenRendition(this.lecture, quality);
+    if (chosen?.id === this.chosen?.id) return;
+    this.chosen = chosen;
+    this.stills.clear();
+    this.ladder = this.makeLadder();
+    this.stills = this.makeStills();
+    const { viewing, paused } = this;
+    if (!viewing || viewing.stopped) return;
+    this.retire();
+    if (viewing.id) this.skipTo(viewing.position);
+    if (!paused) this.play();
+  }
+
   /** In the screen's pixels. */
   setShownWidth(width: number): void {
     this.ladder.shownWidth = width;
-    this.displayed = this.lecture.picture !== null || this.lecture.synthetic;
+    this.displayed = !this.soundOnly;
   }
 
   /** For a page that is ready, and waits for the student. */
@@ -218,7 +232,8 @@ export class Session implements Environment {
   /** Before the first play. It leaves the poster, so opening a page costs no stream. */
   startAt(frame: number): void {
     this.chosenFrom = undefined;
-    this.options.frame = Math.min(Math.max(Math.round(frame), 0), this.lecture.frames);
+    const { lecture } = this;
+    this.options.frame = Math.min(Math.max(Math.round(frame), firstFrame(lecture)), lecture.frames);
   }
 
   seek(frame: number): void {
@@ -226,7 +241,7 @@ export class Session implements Environment {
     this.sought = true;
     this.soughtSinceStop = this.viewing?.stopped === true;
     this.options.sockets.onUsed(this);
-    this.act((viewing) => viewing.seek(Math.round(frame)));
+    this.act((viewing) => viewing.seek(this.options.frame!));
   }
 
   /** A step from the place at which the page opened still continues from that place. */
@@ -255,6 +270,24 @@ export class Session implements Environment {
   /** After an erasure. */
   saveAgain(): void {
     this.act((viewing) => viewing.claimPlace());
+  }
+
+  private makeLadder(): Ladder {
+    const { api, chosen, lecture, routes } = this;
+    const rungs = chosen ? [chosen] : (lecture.renditions ?? []);
+    return new Ladder(rungs, lecture.key_interval, routes.path, () => api.downloadRate);
+  }
+
+  private makeStills(): Stills {
+    // The warm connection is kept for the play.
+    const apart: Environment = {
+      now: () => this.now(),
+      random: () => this.random(),
+      dial: (edge, first, events) => this.dialler.dial(edge, first, events),
+    };
+    return new Stills(apart, this.routes, this.ladder, this.lecture, (reason) =>
+      this.refuseUnplayed(reason),
+    );
   }
 
   private beginViewing(actedAt: number): void {

@@ -1,8 +1,11 @@
 import { FRAMES_PER_SECOND } from "../core/protocol.js";
 
+// As many words as fit across the picture.
+const LINE = /\S.{0,45}(?=\s|$)|\S{1,24}/gu;
+
 /** Shows WebVTT cues. The browser parses them, and turns their markup into harmless nodes. */
 export class Captions {
-  private cues: VTTCue[] = [];
+  cues: VTTCue[] = [];
   private shown: VTTCue[] = [];
 
   constructor(private readonly box: HTMLElement) {
@@ -23,6 +26,30 @@ export class Captions {
   use(cues: VTTCue[], language: string): void {
     this.cues = cues;
     this.box.lang = language;
+  }
+
+  get language(): string {
+    return this.box.lang;
+  }
+
+  /** For a picture that is shown outside the page, where no element can lie over it. */
+  drawOn(context: CanvasRenderingContext2D): void {
+    const { width, height } = context.canvas;
+    const size = Math.round(width / 26);
+    context.font = `${size}px system-ui, sans-serif`;
+    context.textAlign = "center";
+    const lines = [...this.box.children].flatMap(
+      ({ textContent }) => textContent?.match(LINE) ?? [],
+    );
+    context.resetTransform();
+    for (const [above, line] of lines.reverse().entries()) {
+      const baseline = height - size * (0.8 + 1.3 * above);
+      const across = context.measureText(line).width + size;
+      context.fillStyle = "black";
+      context.fillRect((width - across) / 2, baseline - size, across, 1.3 * size + 1);
+      context.fillStyle = "white";
+      context.fillText(line, width / 2, baseline, width);
+    }
   }
 
   show(frame: number): void {

@@ -6,6 +6,7 @@ import { Painter, type PictureSource } from "./painter.js";
 import { Sound } from "./sound.js";
 import type { Speakers } from "./speakers.js";
 import { SYNTHETIC_SIZE, SyntheticSource } from "./synthetic-source.js";
+import { Thumbnails } from "./thumbnails.js";
 import { VideoSource } from "./video-source.js";
 
 type Part = "picture" | "sound" | "silent" | "captions";
@@ -15,6 +16,8 @@ export interface Stage {
   captionBox: HTMLElement;
   speakers: Speakers;
   playsAtOnce: boolean;
+  /** The captions belong in the picture itself. */
+  drawsCaptions: () => boolean;
   onPainted: (frame: number) => void;
   onTick: () => void;
   onFailure: (part: Part) => void;
@@ -45,8 +48,10 @@ export async function canDecode({ picture, sound }: Lecture): Promise<boolean> {
 /** What is seen and heard of one lecture. */
 export class Presentation {
   readonly sound?: Sound;
-  private readonly painter: Painter;
-  private readonly captions: Captions;
+  readonly captions: Captions;
+  readonly thumbnails: Thumbnails;
+  private readonly painters: Record<"picture" | "sound", Painter>;
+  private painter: Painter;
   /** The picture and the caption are not of the viewer's position. */
   outdated = false;
   private painted?: number;
@@ -73,11 +78,15 @@ export class Presentation {
       this.showPoster(api, id, context).catch((error) => this.closed || console.error(error));
     }
     this.captions = new Captions(stage.captionBox);
-    this.painter = new Painter(source, (frame) => {
+    this.thumbnails = new Thumbnails(api);
+    const onPainted = (frame: number): void => {
       this.painted = frame;
       this.captions.show(frame);
+      if (stage.drawsCaptions()) this.captions.drawOn(context);
       stage.onPainted(frame);
-    });
+    };
+    this.painter = new Painter(source, onPainted);
+    this.painters = { picture: this.painter, sound: new Painter(NO_PICTURE, onPainted) };
     if (lecture.sound) {
       this.sound = new Sound(stage.speakers, {
         onTick: stage.onTick,
@@ -91,6 +100,9 @@ export class Presentation {
   /** Call at each refresh of the display. */
   refresh(session: Session): void {
     const { viewing, still, lecture, sought } = session;
+    const painter = this.painters[session.soundOnly ? "sound" : "picture"];
+    if (painter !== this.painter) this.clear();
+    this.painter = painter;
     if (still) this.painter.showStill(still, viewing?.place);
     else if (viewing) this.painter.refresh(viewing);
     const now = performance.now();
@@ -117,8 +129,12 @@ export class Presentation {
 
   close(): void {
     this.closed = true;
-    this.painter.close();
     this.sound?.close();
+    this.clear();
+  }
+
+  private clear(): void {
+    this.painter.close();
     const { canvas, captionBox } = this.stage;
     canvas.getContext("2d")!.clearRect(0, 0, canvas.width, canvas.height);
     captionBox.replaceChildren();

@@ -1,52 +1,54 @@
-import { captionLanguage, type Lecture } from "../api.js";
+import { firstFrame } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
+import { Mirror } from "../media/mirror.js";
+import type { Presentation } from "../media/presentation.js";
 import type { Release } from "../release.js";
 import type { Session } from "../session.js";
+import { LANGUAGE, translate, WORDS } from "../words/words.js";
+import { copyText } from "./clipboard.js";
+import { Contents, tabsOf } from "./contents.js";
 import { setAttribute, setText } from "./dom.js";
 import { type Commands, handleKey } from "./keys.js";
-import { MESSAGES } from "./messages.js";
+import { Layout } from "./layout.js";
 import { Notice } from "./notice.js";
 import { Offers } from "./offers.js";
+import panelStyles from "./panels.css";
 import { PlaceNotice } from "./place-notice.js";
 import styles from "./player.css";
 import markup from "./player.html";
 import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
+import { Scrubber } from "./scrubber.js";
+import { Settings } from "./settings.js";
+import { ignoreStrayClicks } from "./stray-clicks.js";
 import { formatTime, linkToFrame } from "./time.js";
 
 const IDLE_AFTER_MS = 3000;
 
 export interface ControlsOwner {
   readonly session?: Session;
+  readonly presentation?: Presentation;
   readonly release?: Release;
   play(): unknown;
   onPreferences(preferences: Preferences): void;
 }
 
-/** In the browser's own language. */
-function nameOf(language: string): string {
-  try {
-    return new Intl.DisplayNames(undefined, { type: "language" }).of(language) ?? language;
-  } catch {
-    return language;
-  }
-}
-
 /** The player's markup, and what its buttons and keys do. */
 export class Controls implements Commands {
   readonly notice: Notice;
+  readonly mirror: Mirror;
+  readonly layout: Layout;
   readonly preferences = loadPreferences();
   private readonly placeNotice: PlaceNotice;
   private readonly offers: Offers;
   private readonly frame: HTMLElement;
-  private readonly scrub: HTMLInputElement;
+  private readonly scrubber: Scrubber;
+  private readonly settings: Settings;
+  private readonly contents: Contents;
   private readonly volume: HTMLInputElement;
   private readonly speed: HTMLSelectElement;
-  private readonly language: HTMLSelectElement;
-  private lecture?: Lecture;
   /** The student has looked through it, perhaps before the first play. */
   private browsed?: Session;
   private usingPointer = false;
-  private scrubbing = false;
   private activeAt = 0;
 
   constructor(
@@ -55,14 +57,22 @@ export class Controls implements Commands {
   ) {
     // Unlike a style element, an adopted sheet needs no exception in a page's security policy.
     const sheet = new CSSStyleSheet();
-    sheet.replaceSync(styles);
+    sheet.replaceSync(styles + panelStyles);
     root.adoptedStyleSheets = [sheet];
     root.append(document.createRange().createContextualFragment(markup));
     this.frame = this.part("frame");
-    this.scrub = this.part("scrub");
+    this.frame.lang = LANGUAGE;
+    translate(root);
+    const seek = (frame: number): void => this.seek(() => frame);
+    this.mirror = new Mirror(this.part("picture"), this.part("mirror"), () => this.togglePlay());
+    this.layout = new Layout(this.frame, this.part("screen"), this.mirror);
+    this.scrubber = new Scrubber(this.part("track"), seek);
+    this.settings = new Settings(this.part("menu"), this.part("settings"), (changes) =>
+      this.prefer(changes),
+    );
+    this.contents = new Contents((id) => this.part(id), seek);
     this.volume = this.part("volume");
     this.speed = this.part("speed");
-    this.language = this.part("language");
     const line = root.querySelector<HTMLElement>(".notice")!;
     const placeLine = line.cloneNode(true) as HTMLElement;
     line.after(placeLine);
@@ -74,7 +84,6 @@ export class Controls implements Commands {
     });
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
     this.speed.value = String(this.preferences.speed);
-    this.part("fullscreen").hidden = !document.fullscreenEnabled;
     this.listen();
   }
 
@@ -82,42 +91,53 @@ export class Controls implements Commands {
     return this.root.getElementById(id) as Part;
   }
 
-  /** `outdated` means that the picture is not of the time that is shown. */
-  render(outdated = false): void {
-    const { session } = this.owner;
+  render(): void {
+    const { session, presentation } = this.owner;
+    const hasContents = tabsOf(session?.lecture).length > 0;
+    const inUse = this.scrubber.inUse || this.settings.open;
     const { muted, volume, captions } = this.preferences;
     const paused = session?.paused ?? true;
     const flags = {
       ready: session !== undefined,
       released: this.owner.release?.due === true,
       paused,
-      outdated,
+      outdated: presentation?.outdated === true,
+      overlaid: this.layout.overlaid,
+      "can-float": this.canFloat,
+      away: this.mirror.away,
+      "has-contents": hasContents,
+      reading: hasContents && this.contents.wanted,
       // Not at every pause: students pause to read the slide.
       inviting: session?.viewing?.ended ?? (!session || session !== this.browsed),
       waiting: !paused && !session?.viewing?.playhead.moving,
-      idle: !this.scrubbing && performance.now() > this.activeAt + IDLE_AFTER_MS,
+      idle: !inUse && performance.now() > this.activeAt + IDLE_AFTER_MS,
       muted: muted || volume === 0,
       captioned: captions,
       "has-captions": Boolean(session?.lecture.captions),
       multilingual: (session?.lecture.caption_tracks?.length ?? 0) > 1,
       "has-offers": Boolean(session?.offers.length),
       "has-sound": Boolean(session?.lecture.sound),
-      "sound-only": session?.lecture.picture === null && !session.lecture.synthetic,
+      "sound-only": session?.soundOnly === true,
     };
     // The keys would stop working if the button vanished with the focus.
     if (!flags.inviting && this.root.activeElement === this.part("start"))
       this.frame.focus({ preventScroll: true });
     for (const [name, on] of Object.entries(flags)) this.frame.classList.toggle(name, on);
-    setAttribute(this.part("play"), "aria-label", paused ? "Play" : "Pause");
+    setAttribute(this.part("play"), "aria-label", paused ? WORDS.play : WORDS.pause);
+    // A narrow player grows by the panel, and only an attribute lets its own style see that.
+    this.root.host.toggleAttribute("data-panel-below", flags.reading && this.layout.narrow);
+    setAttribute(this.part("contents"), "aria-expanded", String(flags.reading));
+    setAttribute(this.part("fullscreen"), "aria-pressed", String(this.layout.full));
     setAttribute(this.part("mute"), "aria-pressed", String(flags.muted));
     setAttribute(this.part("cc"), "aria-pressed", String(captions));
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(session);
     this.offers.render(session);
+    if (flags.reading && presentation) this.contents.render(session!, presentation.captions);
     if (session) return this.renderLecture(session);
-    setAttribute(this.frame, "aria-label", "Player");
-    setText(this.part("invitation"), "Play");
+    setAttribute(this.frame, "aria-label", WORDS.player);
+    setText(this.part("invitation"), WORDS.play);
   }
 
   togglePlay(): void {
@@ -166,8 +186,25 @@ export class Controls implements Commands {
   }
 
   toggleFullscreen(): void {
-    if (this.root.fullscreenElement) void document.exitFullscreen();
-    else if (document.fullscreenEnabled) void this.frame.requestFullscreen();
+    this.layout.toggleFull();
+  }
+
+  toggleFloating(): void {
+    if (!this.canFloat) return;
+    this.mirror
+      .toggleFloating()
+      .catch(() => this.notice.show(WORDS.cannotFloat, { until: "read" }));
+  }
+
+  toggleContents(): void {
+    if (this.part("panel").matches(":focus-within"))
+      this.part("contents").focus({ preventScroll: true });
+    this.contents.wanted = !this.contents.wanted;
+    this.render();
+  }
+
+  private get canFloat(): boolean {
+    return document.pictureInPictureEnabled === true && this.owner.session?.soundOnly === false;
   }
 
   private seek(frameIn: (session: Session) => number, how: "seek" | "skipTo" = "seek"): void {
@@ -187,40 +224,45 @@ export class Controls implements Commands {
       mute: () => this.toggleMute(),
       cc: () => this.toggleCaptions(),
       link: () => void this.copyLink(),
+      "menu-link": () => void this.copyLink(),
+      float: () => this.toggleFloating(),
+      "menu-float": () => this.toggleFloating(),
+      contents: () => this.toggleContents(),
+      "menu-contents": () => this.toggleContents(),
+      close: () => this.toggleContents(),
       fullscreen: () => this.toggleFullscreen(),
     };
     for (const [id, run] of Object.entries(clicks)) this.part(id).onclick = run;
     // On a touch screen, a tap on the picture only brings the controls back.
-    this.part("picture").onpointerup = ({ pointerType, button }) => {
-      if (pointerType === "mouse" && button === 0) this.togglePlay();
-    };
+    let byMouse = false;
+    this.part("picture").onpointerup = ({ pointerType }) =>
+      void (byMouse = pointerType === "mouse");
+    this.part("picture").onclick = () => void (byMouse && !this.settings.open && this.togglePlay());
+    ignoreStrayClicks(this.frame);
     this.part("picture").ondblclick = () => this.toggleFullscreen();
     for (const type of ["pointermove", "pointerdown", "keydown", "focusin"]) {
       this.frame.addEventListener(type, () => (this.activeAt = performance.now()));
     }
-    this.frame.onkeydown = (event) => handleKey(event, this.root.activeElement, this);
+    this.frame.onkeydown = (event) =>
+      event.key === "Escape" ? this.escape() : handleKey(event, this.root.activeElement, this);
     this.ignoreTapsOnHiddenControls();
     this.keepKeysAfterClicks();
-    this.language.onchange = () => this.prefer({ language: this.language.value });
     this.volume.oninput = () => this.prefer({ volume: this.volume.valueAsNumber, muted: false });
     this.speed.onchange = () => this.setSpeed(Number(this.speed.value));
-    // A drag seeks once, at its end: every seek outside the buffer costs a stream.
-    this.scrub.oninput = () => (this.scrubbing = true);
-    // A drag that ends where it began raises no `change`.
-    for (const type of ["change", "pointerup", "blur"]) {
-      this.scrub.addEventListener(type, () => {
-        if (this.scrubbing) this.seek(() => this.scrub.valueAsNumber);
-        this.scrubbing = false;
-      });
-    }
-    // The system has taken the touch, to scroll or for a call.
-    for (const type of ["pointercancel", "touchcancel"])
-      this.scrub.addEventListener(type, () => (this.scrubbing = false));
+  }
+
+  /** Closes what was opened last. */
+  private escape(): void {
+    if (this.settings.open) this.settings.show(false);
+    else if (this.part("panel").matches(":focus-within")) this.toggleContents();
+    else this.layout.fillWindow(false);
   }
 
   private ignoreTapsOnHiddenControls(): void {
     const guard = (event: TouchEvent): void => {
-      const part = (event.target as Element).closest("#bar, .notice");
+      const part = (event.composedPath() as Element[]).find((each) =>
+        each.matches?.("#bar, #top, .notice"),
+      );
       if (part && Number(getComputedStyle(part).opacity) < 0.5) event.preventDefault();
     };
     this.frame.addEventListener("touchstart", guard, { capture: true, passive: false });
@@ -238,9 +280,10 @@ export class Controls implements Commands {
     };
     frame.addEventListener("keydown", onKey, { capture: true });
     for (const type of ["click", "change"]) {
-      this.part("bar").addEventListener(type, ({ target }) => {
+      frame.addEventListener(type, ({ target }) => {
+        if (!(target as Element).matches("#bar *, #panel :not(input)")) return;
         // A click opens a menu, which would close with its focus.
-        const opensMenu = type === "click" && target instanceof HTMLSelectElement;
+        const opensMenu = type === "click" && (target as Element).closest("select, label");
         if (this.usingPointer && !opensMenu) frame.focus({ preventScroll: true });
       });
     }
@@ -256,40 +299,20 @@ export class Controls implements Commands {
     const { position = 0, lecture } = this.owner.session ?? {};
     const several = document.querySelectorAll("convoy-player").length > 1;
     const link = linkToFrame(location.href, position, several ? lecture?.id : undefined);
-    try {
-      await navigator.clipboard.writeText(link);
-      this.notice.show(MESSAGES.copied, { until: "read" });
-    } catch {
-      this.notice.show(link);
-    }
-  }
-
-  private listLanguages(lecture: Lecture): void {
-    this.lecture = lecture;
-    const tracks = lecture.caption_tracks ?? [];
-    this.language.replaceChildren(
-      ...tracks.map(({ language }) => new Option(nameOf(language), language)),
-    );
-    this.language.value = captionLanguage(lecture, this.preferences.language) ?? "";
+    if (await copyText(link)) this.notice.show(WORDS.copied, { until: "read" });
+    else this.notice.show(link);
   }
 
   private renderLecture(session: Session): void {
-    const { lecture, position, viewing } = session;
-    if (lecture !== this.lecture) this.listLanguages(lecture);
-    setAttribute(this.frame, "aria-label", `Player: ${lecture.title}`);
+    const { lecture, position } = session;
+    this.settings.render(lecture, this.preferences);
+    this.scrubber.render(session, this.owner.presentation?.thumbnails);
+    setAttribute(this.frame, "aria-label", `${WORDS.player}: ${lecture.title}`);
     setText(this.part("title"), lecture.title);
-    setAttribute(this.scrub, "max", String(lecture.frames));
-    if (!this.scrubbing) this.scrub.valueAsNumber = position;
-    const shown = this.scrub.valueAsNumber;
-    const [now, length] = [formatTime(shown), formatTime(lecture.frames)];
+    const now = formatTime(this.scrubber.frame);
     setText(this.part("now"), now);
-    setText(this.part("length"), length);
-    setAttribute(this.scrub, "aria-valuetext", `${now} of ${length}`);
-    const marks = { played: shown, buffered: Math.max(shown, viewing?.buffer.end ?? 0) };
-    for (const [name, frame] of Object.entries(marks)) {
-      this.scrub.style.setProperty(`--${name}`, `${((100 * frame) / lecture.frames).toFixed(1)}%`);
-    }
-    const invitation = position >= lecture.frames ? "Watch again" : `Play from ${now}`;
-    setText(this.part("invitation"), position === 0 ? "Play" : invitation);
+    setText(this.part("length"), formatTime(lecture.frames));
+    const invitation = position >= lecture.frames ? WORDS.watchAgain : WORDS.playFrom(now);
+    setText(this.part("invitation"), position === firstFrame(lecture) ? WORDS.play : invitation);
   }
 }

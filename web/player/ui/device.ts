@@ -16,9 +16,8 @@ export class Device {
   /** Call whenever the session may have changed. */
   follow(session: Session | undefined): void {
     const playing = session?.paused === false;
-    const { picture, synthetic } = session?.lecture ?? {};
     // A browser takes the lock from a hidden page, so it is asked for again on return.
-    this.keepAwake(playing && Boolean(picture ?? synthetic) && !document.hidden);
+    this.keepAwake(playing && !session.soundOnly && !document.hidden);
     if (!("mediaSession" in navigator)) return;
     if (playing && Device.inControl !== this) this.takeControl(session);
     if (Device.inControl === this) this.announce(session);

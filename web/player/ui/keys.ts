@@ -9,6 +9,8 @@ export interface Commands {
   toggleMute(): void;
   toggleCaptions(): void;
   toggleFullscreen(): void;
+  toggleFloating(): void;
+  toggleContents(): void;
 }
 
 const BINDINGS: Record<string, (commands: Commands) => void> = {
@@ -31,11 +33,14 @@ const BINDINGS: Record<string, (commands: Commands) => void> = {
   m: (commands) => commands.toggleMute(),
   c: (commands) => commands.toggleCaptions(),
   f: (commands) => commands.toggleFullscreen(),
+  p: (commands) => commands.toggleFloating(),
+  t: (commands) => commands.toggleContents(),
 };
 
 /** A focused control keeps the keys that operate it. */
 function belongsToControl(target: Element | null, key: string): boolean {
   if (!target) return false;
+  if (target.matches("[type=search]")) return true;
   if (target.matches("button")) return key === " ";
   return target.matches("select, #volume") && (key === " " || key.length > 1);
 }

@@ -2,8 +2,8 @@ import type { Offer } from "../core/other-places.js";
 import { SAVE_INTERVAL_MS } from "../core/timing.js";
 import type { Session } from "../session.js";
 import { putOffersAway } from "../storage.js";
+import { WORDS } from "../words/words.js";
 import { setAttribute, setText } from "./dom.js";
-import { MESSAGES } from "./messages.js";
 import { formatTime } from "./time.js";
 
 /** The line with a button for each other place, and the bar's button that closes and opens it. */
@@ -36,7 +36,7 @@ export class Offers {
     setText(this.line.querySelector("p")!, open ? this.words() : "");
     for (const [index, button] of this.buttons.entries()) {
       const time = open && offers[index] ? formatTime(offers[index].frame) : "";
-      const label = time && `Continue from ${time}`;
+      const label = time && WORDS.continueFrom(time);
       setText(button, index === 0 ? label : time);
       setAttribute(button, "aria-label", label);
     }
@@ -60,7 +60,7 @@ export class Offers {
 
   private words(): string {
     const [first, second] = this.offers;
-    if (first?.later) return MESSAGES.elsewhere(formatTime(first.frame));
-    return second ? MESSAGES.otherPlaces : MESSAGES.otherPlace;
+    if (first?.later) return WORDS.elsewhere(formatTime(first.frame));
+    return second ? WORDS.otherPlaces : WORDS.otherPlace;
   }
 }

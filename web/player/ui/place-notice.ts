@@ -1,6 +1,6 @@
 import type { PlaceTrouble } from "../core/place.js";
 import type { Session } from "../session.js";
-import { MESSAGES } from "./messages.js";
+import { WORDS } from "../words/words.js";
 import { Notice, type NoticeOptions } from "./notice.js";
 import { formatTime } from "./time.js";
 
@@ -21,17 +21,18 @@ export class PlaceNotice {
     this.said = saying;
     if (!trouble) return this.notice.hide();
     this.box.classList.toggle("quiet", trouble.kind !== "rewound");
-    this.notice.show(MESSAGES[trouble.kind], { action: this.remedy(trouble, session) });
+    this.notice.show(WORDS[trouble.kind], { action: this.remedy(trouble, session) });
   }
 
   private remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
-    if (trouble.kind === "erased") return { label: "Save again", run: () => session.saveAgain() };
+    if (trouble.kind === "erased")
+      return { label: WORDS.saveAgain, run: () => session.saveAgain() };
     if (trouble.kind !== "rewound") return undefined;
     const run = (): void => {
       // If the seek is refused, it must be on offer again.
       this.said = "";
       session.seek(trouble.from);
     };
-    return { label: `Return to ${formatTime(trouble.from)}`, run };
+    return { label: WORDS.returnTo(formatTime(trouble.from)), run };
   }
 }

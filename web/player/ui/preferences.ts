@@ -1,4 +1,5 @@
 import { NORMAL_SPEED, SPEEDS } from "../core/protocol.js";
+import { asQuality, type Quality } from "../quality.js";
 import { recall, remember } from "../storage.js";
 
 export interface Preferences {
@@ -8,19 +9,21 @@ export interface Preferences {
   captions: boolean;
   /** Of the captions. A lecture that lacks it shows its first. */
   language?: string;
+  quality: Quality;
 }
 
 const KEY = "convoy.player.v1";
 
 export function loadPreferences(): Preferences {
   const stored: Partial<Record<keyof Preferences, unknown>> = { ...(recall(KEY) as object) };
-  const { speed, volume, muted, captions, language } = stored;
+  const { speed, volume, muted, captions, language, quality } = stored;
   return {
     speed: SPEEDS.find((offered) => offered === speed) ?? NORMAL_SPEED,
     volume: typeof volume === "number" && volume >= 0 && volume <= 1 ? volume : 1,
     muted: muted === true,
     captions: captions !== false,
     language: typeof language === "string" ? language : undefined,
+    quality: asQuality(quality),
   };
 }
 

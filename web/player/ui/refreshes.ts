@@ -2,6 +2,7 @@
 const LONGEST_REFRESH_MS = 500;
 // Of a longer time between two requests, the page was busy or asleep, and could not have drawn.
 const LONGEST_TURN_MS = 100;
+const MISSED_REFRESH_MS = 40;
 
 /** Asks for refreshes of the display, and notices when the browser holds them back. */
 export class Refreshes {
@@ -9,6 +10,7 @@ export class Refreshes {
   private waited?: number;
   private waitedLast = 0;
   private askedAt = 0;
+  private standingIn = false;
 
   constructor(private readonly onRefresh: () => void) {}
 
@@ -17,17 +19,34 @@ export class Refreshes {
     return Math.max(this.waited ?? 0, this.waitedLast) > LONGEST_REFRESH_MS;
   }
 
-  /** Call whenever the page runs. */
-  request(): void {
+  /**
+   * Call whenever the page runs. A picture that is `seenElsewhere`, in a window of its own, must
+   * move even while the page gets no refreshes.
+   */
+  request(seenElsewhere: boolean): void {
     const now = performance.now();
     const turn = Math.min(now - this.askedAt, LONGEST_TURN_MS);
     this.askedAt = now;
-    if (this.waited !== undefined) return void (this.waited += turn);
+    if (this.waited !== undefined) {
+      this.waited += turn;
+      if (seenElsewhere && this.waited > MISSED_REFRESH_MS) this.standIn();
+      return;
+    }
     this.waited = 0;
     requestAnimationFrame(() => {
       this.waitedLast = this.waited!;
       this.waited = undefined;
       this.onRefresh();
+    });
+  }
+
+  /** A refresh runs the page, which must not ask for another at once. */
+  private standIn(): void {
+    if (this.standingIn) return;
+    this.standingIn = true;
+    queueMicrotask(() => {
+      this.onRefresh();
+      this.standingIn = false;
     });
   }
 }

@@ -132,6 +132,39 @@ test("a paused rewind into small pictures, and each step from there, sharpens", 
   await shows(viewer, 12, SHARPEST);
 });
 
+test("a chosen quality holds in any size of player, through seeks and pauses", async (t) => {
+  for (const [width, option, pixels] of [
+    [1100, -1, SMALLEST],
+    [400, 0, SHARPEST],
+  ] as const) {
+    const viewer = await open(t, { width });
+    const { page } = viewer;
+    await page.getByLabel("Settings").click();
+    const sizes = await page.locator("#quality option").allTextContents();
+    const label = sizes.filter((text) => /^\d+p · \d+ MB an hour$/.test(text)).at(option)!;
+    await page.getByLabel("Quality").selectOption({ label });
+    await page.getByLabel("Settings").click();
+    await viewer.play();
+    await viewer.watch(60);
+    await page.evaluate(() => (player.currentTime = 12));
+    await viewer.watch(5);
+    await pause(viewer);
+    await page.waitForTimeout(500);
+    assert.deepEqual(await page.evaluate(() => [...new Set(painted.map((it) => it.width))]), [
+      pixels,
+    ]);
+  }
+});
+
+test("a low player fetches no more than its picture shows, however wide it is", async (t) => {
+  const viewer = await open(t);
+  await viewer.page.evaluate(() => (player.style.height = "220px"));
+  await viewer.play();
+  const frame = await pause(viewer);
+  await viewer.page.waitForTimeout(1000);
+  await shows(viewer, frame, SMALLEST);
+});
+
 test("a paused picture sharpens when it goes full screen", async (t) => {
   const viewer = await open(t);
   await viewer.page.evaluate(() => (player.style.width = "400px"));
@@ -233,6 +266,7 @@ test("a phone has room for going back, and for two languages by name", async (t)
     const { page } = await open(t, { width, touch: true });
     await page.keyboard.press("Tab");
     await page.keyboard.press("m");
+    await page.locator("#settings").click();
     assert.deepEqual(await page.locator("#language option").allTextContents(), [
       "English",
       "Spanish",

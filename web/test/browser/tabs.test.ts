@@ -220,6 +220,7 @@ test(
 test("a student who is signed out while watching is told so", async (t) => {
   const page = await openTab(await newDevice(t), await linkFor("zoe"));
   await page.locator("#start").click();
+  await page.getByText("Details").click();
   await page.getByText("yours alone").waitFor();
   await cluster.convoy("sign-out", "zoe");
   await page.locator("convoy-player").getByText("You have been signed out").first().waitFor();

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { type Browser, chromium, firefox, type Page } from "playwright-core";
+import { type Browser, chromium, firefox, type Frame, type Page } from "playwright-core";
 import type { ConvoyPlayer, Diagnostics } from "../../player/player.js";
 import { BARS } from "./cluster.js";
 
@@ -99,6 +99,19 @@ export function watchAndListen(bars: number): void {
       }
     }
   };
+}
+
+/** Playwright's own waitForFunction needs eval, which the pages' security policies forbid. */
+export async function until<Argument>(
+  view: Page | Frame,
+  holds: string | ((argument: Argument) => unknown),
+  argument?: Argument,
+): Promise<void> {
+  const deadline = Date.now() + PATIENCE_MS;
+  while (!(await view.evaluate(holds as (argument: unknown) => unknown, argument))) {
+    assert(Date.now() < deadline, `never true: ${holds.toString()}`);
+    await view.waitForTimeout(50);
+  }
 }
 
 export interface PageOptions {
@@ -198,16 +211,8 @@ export class Viewer {
     await this.outlastBuffer();
   }
 
-  async until<Argument>(
-    holds: (argument: Argument) => unknown,
-    argument?: Argument,
-  ): Promise<void> {
-    const deadline = Date.now() + PATIENCE_MS;
-    // Playwright's own waitForFunction needs eval, which the pages' security policies forbid.
-    while (!(await this.page.evaluate(holds as (argument: unknown) => unknown, argument))) {
-      assert(Date.now() < deadline, `never true: ${holds.toString()}`);
-      await this.page.waitForTimeout(50);
-    }
+  until<Argument>(holds: (argument: Argument) => unknown, argument?: Argument): Promise<void> {
+    return until(this.page, holds, argument);
   }
 
   async diagnostics(): Promise<Diagnostics> {

@@ -1,0 +1,68 @@
+import { type Api, firstFrame, type Lecture } from "../player/api.js";
+
+const MOST_IN_A_REQUEST = 48;
+// Few students sit through the last goodbyes.
+const WATCHED_SHARE = 0.98;
+
+/** The latest in a lecture. `time` is when it was saved, in seconds since 1970. */
+interface Place {
+  frame: number;
+  time: number;
+}
+
+/** How far the student is in each lecture. It asks the store once for each, until `doubt`. */
+export class Progress {
+  private readonly places = new Map<number, Place | null>();
+  private readonly known = new Set<number>();
+  private asking = Promise.resolve();
+
+  constructor(private readonly api: Api) {}
+
+  /** From 0 to 1. */
+  shareOf(lecture: Lecture): number {
+    const first = firstFrame(lecture);
+    const share = (this.frameIn(lecture) - first) / (lecture.frames - first);
+    return share >= WATCHED_SHARE ? 1 : Math.max(share, 0);
+  }
+
+  frameIn({ id }: Lecture): number {
+    return this.places.get(id)?.frame ?? 0;
+  }
+
+  /** The latest first. */
+  unfinished<Listed extends Lecture>(lectures: Listed[]): Listed[] {
+    const timeOf = ({ id }: Lecture): number => this.places.get(id)!.time;
+    return lectures
+      .filter((lecture) => this.shareOf(lecture) % 1 > 0)
+      .sort((a, b) => timeOf(b) - timeOf(a));
+  }
+
+  /** For this page's player, whose last save may still be on its way. */
+  note(lecture: number, frame: number): void {
+    const times = [...this.places.values()].map((place) => place?.time ?? 0);
+    this.places.set(lecture, { frame, time: Math.max(Date.now() / 1000, ...times) + 1 });
+    this.known.add(lecture);
+  }
+
+  /** The student may have watched somewhere else. */
+  doubt(): void {
+    this.known.clear();
+  }
+
+  /** What cannot be had now is asked for at the next call. */
+  learn(lectures: Lecture[]): Promise<void> {
+    return (this.asking = this.asking.then(() => this.ask(lectures)).catch(() => undefined));
+  }
+
+  private async ask(lectures: Lecture[]): Promise<void> {
+    const unknown = lectures.map(({ id }) => id).filter((id) => !this.known.has(id));
+    while (unknown.length > 0) {
+      const path = `places?lectures=${unknown.splice(0, MOST_IN_A_REQUEST).join()}`;
+      const { places } = await this.api.json<{ places: Record<string, Place | null> }>(path);
+      for (const [id, place] of Object.entries(places)) {
+        if (!this.known.has(Number(id))) this.places.set(Number(id), place);
+        this.known.add(Number(id));
+      }
+    }
+  }
+}

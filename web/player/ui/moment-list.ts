@@ -1,0 +1,83 @@
+import { Matches } from "./matches.js";
+import { formatTime } from "./time.js";
+
+// A student who scrolls the list is reading it, so it stays put for this long.
+const READING_MS = 5000;
+
+export interface Moment {
+  frame: number;
+  text: string;
+}
+
+/** Chapters or captions in order, each a button that goes there. It follows the position. */
+export class MomentList {
+  private moments: Moment[] = [];
+  private buttons: HTMLButtonElement[] = [];
+  private current?: HTMLButtonElement;
+  private scrolledTo?: HTMLButtonElement;
+  /** The one that Tab reaches. The arrows reach the others. */
+  private entry?: HTMLButtonElement;
+  private readAt = -Infinity;
+
+  constructor(
+    readonly list: HTMLElement,
+    private readonly seek: (frame: number) => void,
+  ) {
+    for (const type of ["wheel", "touchmove", "pointerdown", "keydown"])
+      list.addEventListener(type, () => (this.readAt = performance.now()), { passive: true });
+    list.onkeydown = (event) => this.onKey(event);
+  }
+
+  show(moments: Moment[], matches = new Matches("")): void {
+    this.moments = moments.filter(({ text }) => matches.allIn(text));
+    const items = document.createDocumentFragment();
+    this.buttons = this.moments.map(({ frame, text }) => {
+      const item = items.appendChild(document.createElement("li"));
+      const button = item.appendChild(document.createElement("button"));
+      button.appendChild(document.createElement("time")).append(formatTime(frame));
+      const words = button.appendChild(document.createElement("span"));
+      words.dir = "auto";
+      words.append(" ", ...matches.markedIn(text));
+      button.tabIndex = -1;
+      button.onclick = () => this.seek(frame);
+      return button;
+    });
+    this.list.replaceChildren(items);
+    this.enterAt(this.buttons[0]);
+  }
+
+  /** Call while it is in sight. */
+  follow(position: number): void {
+    const next = this.moments.findIndex(({ frame }) => frame > position);
+    const current = this.buttons[(next < 0 ? this.buttons.length : next) - 1];
+    const { list } = this;
+    if (current !== this.current) {
+      this.current?.removeAttribute("aria-current");
+      current?.setAttribute("aria-current", "true");
+      this.current = current;
+    }
+    if (!current || current === this.scrolledTo) return;
+    if (performance.now() < this.readAt + READING_MS || list.matches(":focus-within")) return;
+    this.scrolledTo = current;
+    this.enterAt(current);
+    // Not `scrollIntoView`, which would move the page too.
+    list.scrollTop = current.offsetTop - list.clientHeight / 3;
+  }
+
+  private enterAt(button: HTMLButtonElement | undefined): void {
+    if (this.entry) this.entry.tabIndex = -1;
+    if (button) button.tabIndex = 0;
+    this.entry = button;
+  }
+
+  private onKey(event: KeyboardEvent): void {
+    const at = this.buttons.indexOf(event.target as HTMLButtonElement);
+    const steps = { ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10 };
+    const step = { ...steps, Home: -Infinity, End: Infinity }[event.key];
+    if (step === undefined) return;
+    event.preventDefault();
+    event.stopPropagation();
+    this.enterAt(this.buttons[Math.min(Math.max(at + step, 0), this.buttons.length - 1)]);
+    this.entry?.focus();
+  }
+}

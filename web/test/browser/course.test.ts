@@ -1,0 +1,180 @@
+// The catalogue as a course's page.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cp, mkdtemp } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Locator } from "playwright-core";
+import { Cluster, CONVOY } from "./cluster.js";
+import { assertAccessible, ingestAlgebra } from "./study.js";
+import { launchBrowser, type PageOptions, Viewer } from "./viewer.js";
+
+const HEBREW = "מבוא ל-C++!";
+
+let cluster: Cluster;
+let browser: Browser;
+let algebra: number;
+let students = 0;
+
+/** The course "long" has 60 copies of one second of sound. */
+async function startWithLongCourse(): Promise<Cluster> {
+  const folder = await mkdtemp(join(tmpdir(), "convoy-browser-"));
+  const [file, library] = [join(folder, "tone.wav"), join(folder, "library")];
+  execFileSync("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", "sine=d=1", file]);
+  execFileSync(CONVOY, ["ingest", file, "--course", "long", "--media", library], {
+    stdio: "ignore",
+  });
+  const lecture = (number: number): string => join(library, "lectures", String(100_000 + number));
+  for (let copy = 1; copy < 60; copy++) await cp(lecture(0), lecture(copy), { recursive: true });
+  return Cluster.startIn(folder, []);
+}
+
+async function addTo(course: string, lecture: number): Promise<void> {
+  await cluster.convoy("lectures", "edit", String(lecture), "--course", course);
+  const headers = {
+    Authorization: `Bearer ${await cluster.convoy("token", "x", "--course", course)}`,
+  };
+  while (!(await fetch(`${cluster.origin}/v1/lectures/${lecture}`, { headers })).ok)
+    await sleep(50);
+}
+
+before(async () => {
+  cluster = await startWithLongCourse();
+  browser = await launchBrowser();
+  algebra = await ingestAlgebra(cluster);
+  await addTo("17", algebra);
+  await addTo("17", await cluster.ingest(HEBREW, 20, "-an"));
+  const captions = "WEBVTT\n\n00:00.000 --> 00:01.000\nEigenvalues\n";
+  await addTo("18", await cluster.ingest("Of another course", 2, "-an", captions));
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+async function open(
+  context: TestContext,
+  {
+    course = "17",
+    student = `student-${++students}`,
+    ...options
+  }: PageOptions & { course?: string; student?: string } = {},
+): Promise<Viewer> {
+  const token = await cluster.convoy("token", student, "--course", course);
+  const viewer = await Viewer.open(
+    browser,
+    `${cluster.origin}/${options.query ?? ""}#token=${token}`,
+    options,
+  );
+  context.after(() => viewer.close());
+  return viewer;
+}
+
+/** As a hand does it: the page has changed by the second click. */
+async function doubleClick(target: Locator, changed: () => Promise<unknown>): Promise<void> {
+  await target.click();
+  await changed();
+  await target.page().mouse.down({ clickCount: 2 });
+  await target.page().mouse.up({ clickCount: 2 });
+}
+
+test("it shows how far the student is, on another device too, and offers to continue", async (t) => {
+  const viewer = await open(t, { student: "ana" });
+  const { page } = viewer;
+  await page.locator("#lectures").getByText(HEBREW).click();
+  await viewer.watch(1);
+  await page.keyboard.press("End");
+  await viewer.pauseAndSave();
+  await page.locator("#lectures").getByText("Algebra").click();
+  await viewer.watch(1);
+  await page.evaluate(() => (player.pause(), (player.currentTime = 45)));
+  await viewer.pauseAndSave();
+  await page.locator("#home").click();
+  const phone = await open(t, { student: "ana", width: 390 });
+  for (const device of [page, phone.page]) {
+    await device.locator("#begun").getByText("0:15 left").waitFor();
+    assert.deepEqual(await device.locator("#lectures .progress").allTextContents(), [
+      "0:15 left",
+      "Watched",
+    ]);
+    assert.deepEqual(await device.locator("#lectures .facts").allTextContents(), [
+      "Captions",
+      "No sound",
+    ]);
+    await assertAccessible(device);
+  }
+  await phone.page.locator("#begun a").click();
+  await phone.watch(1);
+  assert.deepEqual(await phone.runStarts(), [45 * 25]);
+});
+
+test("a search finds what is spoken in the course, opens it there, and is there after Back", async (t) => {
+  const viewer = await open(t, { query: `?lecture=${algebra}` });
+  const { page } = viewer;
+  await viewer.play();
+  await page.locator("#search").fill("Eigenvalue");
+  const found = page.locator("#moments a");
+  await page.getByText("Lectures found: 1").waitFor();
+  assert.deepEqual(await found.allTextContents(), ["0:40 Now for eigenvalues <b>"]);
+  assert((await found.boundingBox())!.y < 400, "it is under the open lecture");
+  await viewer.watch(5);
+  await assertAccessible(page);
+  await found.press("Enter");
+  await viewer.until(() => painted.at(-1)!.frame > 1000);
+  assert.deepEqual(await viewer.runStarts(), [0, 1000]);
+  await page.goto(`${cluster.origin}/icon.svg`);
+  await page.goBack();
+  await page.goBack();
+  await found.waitFor();
+  assert.equal(await page.locator("#search").inputValue(), "Eigenvalue");
+  assert.equal(await page.locator("#lectures li").count(), 0);
+  await page.locator("#search").fill("tensors");
+  await page.getByText("Nothing matches.").waitFor();
+});
+
+test("a double click on a card or on Play just plays, and one on the picture fills the screen", async (t) => {
+  const [card, play] = [await open(t), await open(t, { query: `?lecture=${algebra}` })];
+  for (const [viewer, target] of [
+    [card, "#lectures .poster"],
+    [play, "#start"],
+  ] as const) {
+    await doubleClick(viewer.page.locator(target).first(), () => viewer.watch(1));
+    await sleep(300);
+    assert(await viewer.page.evaluate(() => !player.paused && !document.fullscreenElement), target);
+  }
+  await play.page.locator("#picture").dblclick();
+  await play.until(() => document.fullscreenElement && !player.paused);
+});
+
+test("Show more leads the keyboard to the new cards, and a double click on it opens none", async (t) => {
+  const { page } = await open(t, { course: "long" });
+  await page.locator("#more").press("Enter");
+  await page.locator("#lectures li:nth-child(49) a[href$='100048']:focus").waitFor();
+  await page.reload();
+  await doubleClick(page.locator("#more"), () => page.locator("#lectures li").nth(59).waitFor());
+  assert.equal(await page.evaluate(() => location.search), "");
+});
+
+test("a title runs in its own direction", async (t) => {
+  const { page } = await open(t);
+  await page.getByText(HEBREW).click();
+  for (const title of [
+    page.locator("h1").getByText(HEBREW),
+    page.locator("#lectures").getByText(HEBREW),
+  ])
+    assert.equal(await title.evaluate((it) => getComputedStyle(it).direction), "rtl");
+});
+
+test("the list under a lecture that was waited for has it once it opens", async (t) => {
+  const id = String(await cluster.ingest("Premiere", 2, "-an"));
+  await cluster.convoy("lectures", "edit", id, "--course", "new", "--release", "2099-01-01T00:00Z");
+  const { page } = await open(t, { course: "new", query: `?lecture=${id}` });
+  await page.getByText("There are no recordings here yet.").waitFor();
+  await cluster.convoy("lectures", "edit", id, "--release", "now");
+  await page.locator("#lectures").getByText("Premiere").waitFor();
+  assert.equal(await page.locator("#message").textContent(), "");
+});
