@@ -21,6 +21,8 @@ constexpr std::size_t kCuesOfAPassage = 4;
 // A row's number is its lecture, then its track, then its passage.
 constexpr int kPassageBits = 18;
 constexpr int kTrackBits = 10;
+// A search waits while SQLite reorganises one, which for a whole library takes seconds.
+constexpr LectureId kLecturesOfADatabase = 128;
 constexpr std::chrono::seconds kRetryAfter{30};
 constexpr int kNiceness = 19;
 
@@ -86,16 +88,21 @@ std::vector<std::string> passages_of(const std::string& webvtt, Frame frames) {
 
 }  // namespace
 
-CaptionIndex::CaptionIndex(Read read) : read_(std::move(read)) {
+CaptionIndex::CaptionIndex(Read read)
+    : read_(std::move(read)), reader_(std::bind_front(&CaptionIndex::read_wanted, this)) {}
+
+ScratchDatabase& CaptionIndex::database_of(LectureId lecture) {
+  const LectureId part = lecture / kLecturesOfADatabase;
+  if (const auto found = databases_.find(part); found != databases_.end()) return found->second;
+  ScratchDatabase database;
+  database.run("PRAGMA journal_mode = MEMORY");
+  database.run("CREATE TABLE passages (row INTEGER PRIMARY KEY, lines)");
+  // Without an index of its own, all of a prefix's words are gathered anew at every step.
   static_assert(kShortestPrefix == 4 && kLongestTerm == 12);
-  database_.run("PRAGMA journal_mode = MEMORY");
-  database_.run("PRAGMA cache_size = -32768");  // In KiB.
-  database_.run("CREATE TABLE passages (row INTEGER PRIMARY KEY, lines)");
-  // Without an index of its own, a prefix is looked up in the whole library at every step.
-  database_.run(
+  database.run(
       "CREATE VIRTUAL TABLE spoken USING fts5(terms, content='', columnsize=0, detail=none, "
       "tokenize=ascii, prefix='4 5 6 7 8 9 10 11')");
-  reader_ = std::jthread(std::bind_front(&CaptionIndex::read_wanted, this));
+  return databases_.emplace(part, std::move(database)).first->second;
 }
 
 Found CaptionIndex::search(std::string_view words, const Lectures& lectures) {
@@ -109,12 +116,12 @@ Found CaptionIndex::search(std::string_view words, const Lectures& lectures) {
   for (auto next = known.begin(); next != known.end() && !sought.empty();) {
     const auto& lecture = *next;
     std::vector<std::int64_t> rows;
-    database_.run(
-        "SELECT rowid FROM spoken(?) WHERE rowid >= ? AND rowid < ? ORDER BY rowid LIMIT ?",
-        {pattern, first_row(lecture->id), first_row(known.back()->id + 1LL),
-         std::int64_t{kMostMomentsOfALecture}},
-        [&](std::int64_t row, std::string_view) { rows.push_back(row); });
-    if (rows.empty()) break;
+    database_of(lecture->id)
+        .run("SELECT rowid FROM spoken(?) WHERE rowid >= ? ORDER BY rowid LIMIT ?",
+             {pattern, first_row(lecture->id), std::int64_t{kMostMomentsOfALecture}},
+             [&](std::int64_t row, std::string_view) { rows.push_back(row); });
+    // The next database may have more.
+    rows.push_back(first_row((lecture->id / kLecturesOfADatabase + 1LL) * kLecturesOfADatabase));
     const auto end_of = [](const auto& one) { return first_row(one->id + 1LL); };
     next = std::ranges::upper_bound(next + 1, known.end(), rows.front(), {}, end_of);
     std::map<Frame, Moment> moments;
@@ -169,13 +176,14 @@ Moment CaptionIndex::best_moment(const Lecture& lecture, std::int64_t row,
     best.frame = std::clamp(frame, lecture.bounds().first, lecture.bounds().end - 1);
     best.text = media::as_title(text);
   };
-  database_.run("SELECT * FROM passages WHERE row = ?", {row}, [&](auto, std::string_view passage) {
-    const std::vector<Line> lines = lines_of(passage);
-    for (const Line& line : lines) consider(line.frame, line.text);
-    for (std::size_t at = 1; at < lines.size(); ++at) {
-      consider(lines[at - 1].frame, fmt::format("{} {}", lines[at - 1].text, lines[at].text));
-    }
-  });
+  database_of(lecture.id)
+      .run("SELECT * FROM passages WHERE row = ?", {row}, [&](auto, std::string_view passage) {
+        const std::vector<Line> lines = lines_of(passage);
+        for (const Line& line : lines) consider(line.frame, line.text);
+        for (std::size_t at = 1; at < lines.size(); ++at) {
+          consider(lines[at - 1].frame, fmt::format("{} {}", lines[at - 1].text, lines[at].text));
+        }
+      });
   return best;
 }
 
@@ -211,17 +219,17 @@ void CaptionIndex::add(const Lecture& lecture, Terms& terms) {
       rows.emplace_back(row++, passage, terms_of(passage, terms));
   }
   const std::scoped_lock lock(mutex_);
-  database_.transact([&] {
-    database_.run("DELETE FROM passages WHERE row >= ? AND row < ? RETURNING *",
-                  {first_row(lecture.id), first_row(lecture.id + 1LL)},
-                  [&](std::int64_t row, std::string_view passage) {
-                    database_.run(
-                        "INSERT INTO spoken(spoken, rowid, terms) VALUES ('delete', ?, ?)",
-                        {row, terms_of(passage, terms)});
-                  });
+  ScratchDatabase& database = database_of(lecture.id);
+  database.transact([&] {
+    database.run("DELETE FROM passages WHERE row >= ? AND row < ? RETURNING *",
+                 {first_row(lecture.id), first_row(lecture.id + 1LL)},
+                 [&](std::int64_t row, std::string_view passage) {
+                   database.run("INSERT INTO spoken(spoken, rowid, terms) VALUES ('delete', ?, ?)",
+                                {row, terms_of(passage, terms)});
+                 });
     for (const auto& [row, passage, its_terms] : rows) {
-      database_.run("INSERT INTO passages VALUES (?, CAST(? AS BLOB))", {row, passage});
-      database_.run("INSERT INTO spoken(rowid, terms) VALUES (?, ?)", {row, its_terms});
+      database.run("INSERT INTO passages VALUES (?, CAST(? AS BLOB))", {row, passage});
+      database.run("INSERT INTO spoken(rowid, terms) VALUES (?, ?)", {row, its_terms});
     }
   });
   entries_[lecture.id] = {.files = caption_files(lecture)};

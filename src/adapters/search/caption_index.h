@@ -54,6 +54,7 @@ class CaptionIndex {
     std::chrono::steady_clock::time_point retry_at;
   };
 
+  ScratchDatabase& database_of(LectureId lecture);
   // Those that the database has as they are now. It asks for the others, and counts them.
   Lectures indexed(const Lectures& lectures, std::size_t& unread);
   Moment best_moment(const media::Lecture& lecture, std::int64_t row,
@@ -65,7 +66,7 @@ class CaptionIndex {
   Terms query_terms_;
   std::mutex mutex_;  // For all below.
   std::condition_variable_any has_work_;
-  ScratchDatabase database_;
+  std::map<LectureId, ScratchDatabase> databases_;
   std::unordered_map<LectureId, Entry> entries_;
   // By the size of the search, so that a course does not wait for a whole library.
   std::map<std::pair<int, LectureId>, std::shared_ptr<const media::Lecture>> wanted_;

@@ -4,8 +4,9 @@ import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
-import { Cluster } from "./cluster.js";
-import { launchFirefox, PATIENCE_MS, Viewer } from "./viewer.js";
+import { BARS, Cluster } from "./cluster.js";
+import { ingestAlgebra, previewedFrame, videoPlays } from "./study.js";
+import { launchFirefox, PATIENCE_MS, until, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -38,6 +39,21 @@ test("Firefox shows exactly the frames that are asked for, and saves the place",
   await viewer.until(() => painted.at(-1)!.frame > 630);
   assert((await viewer.pauseAndSave()) > 25);
   assert.deepEqual(await viewer.runStarts(), [0, 613]);
+});
+
+test("Firefox has the transcript, the pictures over the bar, and a video that plays", async (t) => {
+  const attributes = `lecture="${await ingestAlgebra(cluster, "-an")}" token="${await cluster.convoy("token", "dan")}"`;
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes);
+  t.after(() => viewer.close());
+  const { page } = viewer;
+  await page.locator("#contents").click();
+  await page.locator("#transcript").getByText("eigenvalues").click();
+  await viewer.until(() => painted.at(-1)?.pixels === 1000);
+  const { x, y, width } = (await page.getByLabel("Position").boundingBox())!;
+  await page.mouse.move(x + width / 4, y + 12);
+  await until(page, `(${previewedFrame.toString()})(${BARS}) === 350`);
+  await page.locator("#play").click();
+  await viewer.until(videoPlays);
 });
 
 test("a student who follows a link to another site has their place saved", async (t) => {

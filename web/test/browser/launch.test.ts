@@ -214,7 +214,9 @@ test("a frame with no cookies is signed in as the student who was launched last"
 
 test("a launch opens its own course alone, whatever the link names", async () => {
   const [viewer, frame] = await launch("bob", { course: "17", lecture: history });
-  await frame.getByText("Algebra").waitFor();
+  await frame.getByRole("link", { name: "All lectures" }).dispatchEvent("click");
+  await frame.getByRole("heading", { name: "A course" }).waitFor();
+  await frame.locator("#lectures").getByText("Algebra").waitFor();
   await frame.getByText("You don’t have access to this lecture.").waitFor();
   assert(await frame.getByText("History").isHidden());
   await viewer.close();
@@ -269,13 +271,13 @@ test("a launch whose cookie is dropped uses the platform's storage, if that is o
   }
   await viewer.page.setExtraHTTPHeaders({});
   const [, frame] = await launch("ada", { course: "17", storage: "missing" }, viewer);
-  await frame.getByText("Algebra").waitFor();
+  await frame.locator("#lectures").getByText("Algebra").waitFor();
   await viewer.close();
 });
 
 test("a platform's clock may be minutes behind, and beyond that the operator is told", async () => {
   const [viewer, frame] = await launch("ada", { course: "17", clockBehind: 61 });
-  await frame.getByText("Algebra").waitFor();
+  await frame.locator("#lectures").getByText("Algebra").waitFor();
   const [, refused] = await launch("ada", { course: "17", clockBehind: 3600 }, viewer);
   await refused
     .getByText("The clocks of the course platform and the video service differ")
@@ -319,7 +321,7 @@ async function followCopiedLink(
   await (await relaunch(friend)).getByText("Play from 0:12").waitFor();
   // It is followed once.
   const later = await relaunch(friend);
-  await later.getByText("Algebra").waitFor();
+  await later.locator("#lectures").getByText("Algebra").waitFor();
   assert.equal(later.url(), `${site}/`);
   await friend.close();
 }

@@ -227,7 +227,7 @@ test("a teacher plays a lecture before its release, and its card follows an edit
   const token = await cluster.convoy("token", "tom", "--course", "22", "--preview");
   const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${token}`);
   t.after(() => viewer.close());
-  await viewer.page.getByText("22 · No sound · Opens for students on").waitFor();
+  await viewer.page.getByText("No sound · Opens for students on").waitFor();
   await cluster.convoy("lectures", "edit", id, "--title", "Final");
   await viewer.page.locator("#lectures").getByText("Final").click();
   await viewer.watch(10);

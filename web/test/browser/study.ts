@@ -7,7 +7,7 @@ import type { Frame, Page } from "playwright-core";
 import type { Cluster } from "./cluster.js";
 
 /** A minute with a cue every 2 s, of which that at 0:40 names eigenvalues, and chapters at 0:00 and 0:30. */
-export async function ingestAlgebra(cluster: Cluster, title = "Algebra"): Promise<number> {
+export async function ingestAlgebra(cluster: Cluster, sound = "-c:a aac"): Promise<number> {
   const chapter = (start: number, name: string): string =>
     `[CHAPTER]\nTIMEBASE=1/1\nSTART=${start}\nEND=${start + 30}\ntitle=${name}\n`;
   const chapters = cluster.path("chapters.txt");
@@ -19,7 +19,7 @@ export async function ingestAlgebra(cluster: Cluster, title = "Algebra"): Promis
       second === 40 ? "Now for <i>eigenvalues</i> &lt;b&gt;" : `Line at second ${second}`;
     captions += `\n${time(second)}.000 --> ${time(second + 1)}.999\n${text}\n`;
   }
-  return cluster.ingest(title, 60, `-i ${chapters} -map_chapters 2 -t 60 -c:a aac`, captions);
+  return cluster.ingest("Algebra", 60, `-i ${chapters} -map_chapters 2 -t 60 ${sound}`, captions);
 }
 
 export async function assertAccessible(view: Page | Frame, selector = "html"): Promise<void> {
@@ -39,4 +39,10 @@ export function previewedFrame(bars: number): number {
   for (let bit = 0; bit < bars; bit++)
     frame += Number(data[4 * Math.floor(((bit + 0.5) * canvas.width) / bars)]! > 128) << bit;
   return frame;
+}
+
+/** Runs in the page. */
+export function videoPlays(): boolean {
+  const video = player.shadowRoot!.querySelector("video")!;
+  return !video.paused && video.videoWidth > 0;
 }

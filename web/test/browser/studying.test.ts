@@ -6,7 +6,7 @@ import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame, Page } from "playwright-core";
 import { BARS, Cluster, freePort, TONE_HERTZ } from "./cluster.js";
-import { assertAccessible, ingestAlgebra, previewedFrame } from "./study.js";
+import { assertAccessible, ingestAlgebra, previewedFrame, videoPlays } from "./study.js";
 import { chromiumOnly, launchBrowser, type PageOptions, until, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
@@ -53,11 +53,6 @@ async function openInFrame(context: TestContext): Promise<[Page, Frame]> {
 function pictureIs(wide: number): boolean {
   const { width, height } = player.shadowRoot!.querySelector("#picture")!.getBoundingClientRect();
   return Math.round(Math.min(width, (height * 16) / 9)) === wide;
-}
-
-function videoPlays(): boolean {
-  const video = player.shadowRoot!.querySelector("video")!;
-  return !video.paused && video.videoWidth > 0;
 }
 
 test("in a course page's frame the player is alone, keeps the screen awake, and copies a link", async (t) => {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Cluster, TONE_HERTZ } from "./cluster.js";
+import { ingestAlgebra, videoPlays } from "./study.js";
 import { RECORDING_HERTZ, WebKit } from "./webkit.js";
 
 /** The share of its tenths of a second that hold the lecture's tone. */
@@ -45,4 +46,30 @@ test("WebKit is heard, and shows exactly the frames that are asked for", async (
     await webkit.evaluate(() => player.shadowRoot!.querySelector(".shown")?.textContent),
     null,
   );
+
+  await t.test("it has the transcript, a video that plays, and the sound alone", async () => {
+    const query = `?lecture=${await ingestAlgebra(cluster)}`;
+    await webkit.open(`${cluster.origin}/${query}#token=${await cluster.convoy("token", "ana")}`);
+    await webkit.pressPlay();
+    await webkit.until(videoPlays);
+    await webkit.evaluate(() => {
+      const root = player.shadowRoot!;
+      root.getElementById("contents")!.click();
+      const quality = root.querySelector<HTMLSelectElement>("#quality")!;
+      quality.selectedIndex = quality.length - 1;
+      quality.dispatchEvent(new Event("change"));
+    });
+    await webkit.until(
+      () => player.shadowRoot!.querySelector("#transcript [aria-current]") !== null,
+    );
+    await webkit.evaluate(() =>
+      player.shadowRoot!.querySelectorAll<HTMLElement>("#transcript button")[20]!.click(),
+    );
+    await webkit.until(
+      () =>
+        player.currentTime > 41 &&
+        player.diagnostics!.rendition === player.session!.lecture.sound_rendition!.id,
+    );
+    assert(shareWithTone(await webkit.record(2)) > 0.75);
+  });
 });
