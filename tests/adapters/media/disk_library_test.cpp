@@ -196,6 +196,8 @@ nlohmann::json undecided(nlohmann::json description) {
                       {"order", description.at("id")},
                       {"course_title", nullptr},
                       {"trim", nullptr},
+                      {"sound_rendition", nullptr},
+                      {"thumbnail_interval", nullptr},
                       {"downloads", false}});
   return description;
 }

@@ -12,7 +12,8 @@ export function ignoreStrayClicks(root: HTMLElement): void {
     const control = target.closest("a, button, input, select, summary, canvas");
     const { detail, x, y } = event;
     if (detail <= 1 || !first) return void (first = { control, x, y });
-    if (control === first.control || Math.hypot(x - first.x, y - first.y) > SAME_SPOT_PIXELS) return;
+    if (control === first.control || Math.hypot(x - first.x, y - first.y) > SAME_SPOT_PIXELS)
+      return;
     event.preventDefault();
     event.stopPropagation();
   };
