@@ -107,7 +107,11 @@ class OneStudent : public ::testing::Test {
   Tap dial_counter{[this](std::string&) { dials.push_back(simulation.cluster().elapsed()); }};
   std::vector<Duration> dials;
   std::function<Network&(Network&)> adapt = dial_counter.adapter();
-  Simulation simulation{kSeed, {.lecture_frames = kFrames, .frame_bytes = 1024}};
+  // With short messages a lone stream runs at nominal, so positions follow from the times.
+  Simulation simulation{kSeed,
+                        {.edge = {.planner = {.max_lead = kShortLead}},
+                         .lecture_frames = kFrames,
+                         .frame_bytes = 1024}};
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder{kSeed};
   std::uint32_t student = builder.add_student();

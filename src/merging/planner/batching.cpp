@@ -6,55 +6,56 @@
 namespace convoy::planner {
 namespace {
 
-// Every speed has a batch of two or three frames that costs a fast stream nothing.
-constexpr Batching kAtFullSpeed{3, 0.001};
-// A chase over this many seconds is mostly cut short by a pause or a seek, so its speed matters
-// less than its writes.
-constexpr double kLongGap = 8;
-// A fast stream pays for its lead when it next turns slow. A turn at a merge can be foreseen: one
-// that stops batching this many seconds short of its target has repaid a pair when they meet.
-constexpr double kLastStretch = 0.04;
-// Keeps the reviews of a gap that closes slowly at least half a second apart.
-constexpr double kSlack = 0.035;
-// The merged stream may turn slow if the gap behind it is under this multiple of the gap ahead.
-constexpr double kTurnRatio = 1.3;
+// A lone viewer's lead, as a share of the distance between their stream's neighbours. A slow stream
+// pays for its lead all the time, and a fast one only when it turns slow.
+constexpr double kSlowShare = 0.006;
+constexpr double kFastShare = 0.016;
+// Each further frame would cost as much speed, and save few messages.
+constexpr Duration kLongestSlowLead = 130ms;
+// A chaser from further back, in seconds, is not worth any messages.
+constexpr double kFarChaser = 30;
+// Pairs cost a fast stream no speed, and one that is this many seconds from its target has use of
+// them for longer than it would take to repay them.
+constexpr Duration kLeadOfAPair = 40ms;
+constexpr double kGapWorthPairs = 0.4;
 
-// A slow stream pays all the time, k - 1 steps of speed to save viewers × (1 - 1/k) writes, so the
-// best k grows as the root of the viewers. These many make it 1.
-constexpr double kViewersPerStep = 30;
-// A longer chase is more often cut short, so its speed matters less. This gap doubles k.
-constexpr double kGapPerStep = 2;
-
-bool may_turn_after_merge(const Lineup& lineup, const Stream& chaser) {
-  if (chaser.behind == nullptr) return false;
-  return chaser.ahead->ahead == nullptr ||
-         lineup.gap_ahead(*chaser.behind) < kTurnRatio * lineup.gap_ahead(*chaser.ahead);
-}
-
-Batching when_chasing(const Lineup& lineup, const Stream& stream) {
-  const double gap = lineup.gap_ahead(stream);
-  const auto soonest = [&](double left) {
-    return lineup.now() + from_seconds((gap - left) / (2 * lineup.limit() * (1 + lineup.limit())));
-  };
-  if (gap > kLongGap + kSlack) return {kAsManyAsAllowed, 1, soonest(kLongGap)};
-  if (gap < kLastStretch + kSlack) {
-    return may_turn_after_merge(lineup, stream) ? Batching{} : kAtFullSpeed;
-  }
-  return {kAtFullSpeed.frames_per_write, kAtFullSpeed.spare_speed, soonest(kLastStretch)};
-}
-
-Batching when_chased(const Lineup& lineup, const Stream& stream) {
-  const double gap = stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0;
-  const double best = std::sqrt(stream.viewers / kViewersPerStep) * (1 + gap / kGapPerStep);
-  return {static_cast<int>(std::clamp<double>(std::round(best), 1, kAsManyAsAllowed))};
-}
+// The promise bounds streams / √viewers. An edge that holds only bands of a lecture cannot count
+// those, but the median gap times the viewers a stream goes as the inverse square of that ratio. It
+// is about 15 s near the bound of `brief`, and from this many seconds there is room to spare.
+constexpr double kEasySpacing = 30;
 
 }  // namespace
 
-Batching choose_batching(const Lineup& lineup, const Stream& stream, Heading heading) {
-  if (heading == Heading::kSlow) return when_chased(lineup, stream);
-  if (heading == Heading::kFast && stream.ahead != nullptr) return when_chasing(lineup, stream);
-  return {kAsManyAsAllowed, 1};
+void Batching::observe(Lineup& lineup) {
+  // Measuring visits every stream, so it waits for a quarter as many changes.
+  if (++changes_since_measuring_ * 4 < lineup.size() || lineup.size() < 2) return;
+  changes_since_measuring_ = 0;
+  std::vector<double> gaps;
+  double viewers = lineup.front()->viewers;
+  for (const Stream* rear = lineup.front()->behind; rear != nullptr; rear = rear->behind) {
+    gaps.push_back(lineup.gap_ahead(*rear));
+    viewers += rear->viewers;
+  }
+  const auto median = gaps.begin() + std::ssize(gaps) / 2;
+  std::ranges::nth_element(gaps, median);
+  ease_ = std::min(*median * viewers / lineup.size() / kEasySpacing, 1.0);
+}
+
+// k frames a message cost k - 1 steps of speed and save viewers × (1 - 1/k) messages, so the best k
+// grows as the root of the viewers. Speed matters less where neighbours are far apart, as most
+// chases there are cut short by a pause or a seek.
+Duration Batching::lead(const Lineup& lineup, const Stream& stream, Heading heading) const {
+  const double ahead = stream.ahead != nullptr ? lineup.gap_ahead(stream) : 0;
+  const double behind = stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0;
+  if (heading == Heading::kNominal || stream.heading == Heading::kNominal ||
+      (heading == Heading::kSlow && behind > kFarChaser)) {
+    return kLongestLead;
+  }
+  if (stream.needs.frugal) return heading == Heading::kSlow ? kShortLead : kLongestLead;
+  const double weight = std::max(ease_ * (ahead + behind) * std::sqrt(stream.viewers), 0.0);
+  if (heading == Heading::kSlow)
+    return std::min(from_seconds(kSlowShare * weight), kLongestSlowLead);
+  return std::max(from_seconds(kFastShare * weight), ahead > kGapWorthPairs ? kLeadOfAPair : 0us);
 }
 
 }  // namespace convoy::planner

@@ -4,16 +4,17 @@
 
 namespace convoy::planner {
 
-inline constexpr int kAsManyAsAllowed = 16;
+// How far it pays to send a group's frames ahead, if the budget allows. Messages are an edge's main
+// cost, and sending ahead takes a little from the steering (see Budget and LeadDebt).
+class Batching {
+ public:
+  // Call it after each change to the group.
+  void observe(Lineup& lineup);
+  Duration lead(const Lineup& lineup, const Stream& stream, Heading heading) const;
 
-struct Batching {
-  int frames_per_write = 1;  // At most.
-  double spare_speed = 0;    // The drift that a fast stream may give up for them.
-  Time until = kNever;       // When to ask again, if nothing else has changed by then.
+ private:
+  double ease_ = 1;  // Less for a group that is near the promised fraction of streams.
+  std::size_t changes_since_measuring_ = 0;
 };
-
-// How many frames the stream's viewers should get in one write, if the budget allows. Writes are an
-// edge's main cost, and sending ahead takes a little from the steering (see Budget and LeadDebt).
-Batching choose_batching(const Lineup& lineup, const Stream& stream, Heading heading);
 
 }  // namespace convoy::planner

@@ -10,6 +10,8 @@ using promise::kRateWindow;
 
 // Keeps a count that is exactly on the limit from being rounded over it.
 constexpr double kRoundingRoom = 1e-9;
+// The drift that a fast stream may give up for larger messages.
+constexpr double kSpareSpeed = 0.008;
 
 }  // namespace
 
@@ -46,12 +48,23 @@ double Budget::slow_allowance(const Needs& needs) const {
   return 1 - fewest_frames_ / (frame_rate_ * to_seconds(kRateWindow - delay(needs)));
 }
 
-int Budget::steady_batch(const Needs& needs) const {
-  const Duration most =
-      std::min(max_lead_, from_seconds(slow_allowance(needs) * to_seconds(kRateWindow)));
-  int batch = 1 + static_cast<int>(to_seconds(most) * frame_rate_ + kRoundingRoom);
-  while (fastest(needs, batch) < 0) --batch;
-  return batch;
+double Budget::least_drift(const Needs& needs, Duration lead) const {
+  return to_seconds(lead) / to_seconds(kRateWindow) - slow_allowance(needs);
+}
+
+Course Budget::course(const Needs& needs, Heading heading, Duration lead) const {
+  const bool clean = !needs.unbraked && !needs.lagging && !needs.rough;
+  lead = std::min({lead, max_lead_, clean ? max_lead_ : kShortLead});
+  const double wanted = heading == Heading::kSlow ? -slowest(needs) : 0;
+  for (int batch = 1 + static_cast<int>(to_seconds(lead) * frame_rate_ + kRoundingRoom);; --batch) {
+    const double least = least_drift(needs, this->lead(batch, wanted));
+    const double most = fastest(needs, batch);
+    const bool fits = most >= std::max(least, 0.0) && (least <= 0 || clean) &&
+                      (heading != Heading::kFast || most >= fastest(needs, 1) - kSpareSpeed);
+    if (fits || batch == 1) {
+      return {heading == Heading::kFast ? most : std::max(wanted, least), batch};
+    }
+  }
 }
 
 Duration Budget::lead(int batch, double drift) const {

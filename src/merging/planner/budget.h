@@ -18,6 +18,13 @@ struct Needs {
   bool operator==(const Needs&) const = default;
 };
 
+enum class Heading : std::int8_t { kSlow = -1, kNominal = 0, kFast = 1 };
+
+struct Course {
+  double drift = 0;
+  int batch = 1;  // Frames a message.
+};
+
 // How the rate promise's allowance is spent at one speed. Drifts are fractions of nominal.
 //
 // A delay leaves too few frames in the window that ends with it, and nothing can mend that, so the
@@ -39,8 +46,11 @@ class Budget {
   // What the slow side has to share between slowing and sending ahead. The steering limit may keep
   // `slowest` below it.
   double slow_allowance(const Needs& needs) const;
-  // The most frames a message that a stream at nominal can keep up.
-  int steady_batch(const Needs& needs) const;
+  // The largest messages whose last frame leaves at most `lead` early, and the drift nearest to the
+  // heading that keeps the slow side's margin with them. For the longest, that is above nominal.
+  Course course(const Needs& needs, Heading heading, Duration lead = Duration::max()) const;
+  // The lowest drift that keeps that margin after a frame has left so early.
+  double least_drift(const Needs& needs, Duration lead) const;
   // How early the last frame of a message leaves.
   Duration lead(int batch, double drift) const;
 

@@ -14,13 +14,21 @@ struct PolicyTuning {
   std::optional<double> horizon;  // The longest chase that is planned.
 };
 
+// With this lead, messages are still under the 400 ms apart after which a player expects a beat.
+inline constexpr Duration kLongestLead = 330ms;
+// A longer message may be a burst that a viewer's link takes too long for.
+inline constexpr Duration kShortLead = 170ms;
+
 struct PlannerSettings {
   std::string policy = "convoy";
   double steering_limit = promise::kRateTolerance;  // Caps the drifts that Budget allows.
-  Duration max_lead = 170ms;                // How early the last frame of a message may leave.
+  Duration max_lead = kLongestLead;         // How early the last frame of a message may leave.
   Duration delay = promise::kCoveredDelay;  // What every window has room for.
   PolicyTuning tuning;
 };
+
+// For video of this rate. Beyond kShortLead, it keeps a message to what TCP sends in one go.
+PlannerSettings for_video(PlannerSettings settings, double bytes_per_second);
 
 std::vector<std::string> policy_names();
 

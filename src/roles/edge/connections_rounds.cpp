@@ -9,9 +9,8 @@ namespace {
 
 constexpr Duration kRound = 100ms;
 constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
-// Longer than the gap between two batches of frames, so a flowing stream needs no beats. One that
-// goes by multicast does, as only their acknowledgements show that the viewer is in reach.
-constexpr Duration kBeatWhenOwing = 300ms;
+// The protocol's, for an edge that owes an answer or frames.
+constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kBeatWhenIdle = 4500ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
 // to a tick after that.
@@ -19,6 +18,17 @@ constexpr Duration kDeafAfter = stream_link::kServerSilence - 2 * stream_link::k
 constexpr Duration kSilentViewer = 20s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;
+
+bool needs_beat(Time now, const Viewer& viewer) {
+  if (!viewer.fed() && !viewer.request) return now - viewer.last_sent >= kBeatWhenIdle;
+  const Time limit = viewer.last_sent + kLongestSilence;
+  if (now + kRound < limit) return false;
+  // A stream that goes by multicast needs beats, as only their acknowledgements show that the
+  // viewer is in reach.
+  if (viewer.state() != Viewer::State::kMember || viewer.listening.hears()) return true;
+  const SharedStream& stream = *viewer.seat.stream();
+  return stream.next_for(viewer) != stream.next() || stream.next_due() > limit;
+}
 
 }  // namespace
 
@@ -87,10 +97,8 @@ void Connections::make_rounds(Time now) {
   for (auto& [link, viewer] : viewers_) {
     if (cut_off && viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
     if (viewer.fed()) ++stats_.fed_viewers;
-    const bool owing = viewer.fed() || viewer.request;
     // Beats to thousands who wait for room would themselves take a share of it.
-    if ((viewer.writer || !viewer.conduct.waiting_) &&
-        now - viewer.last_sent >= (owing ? kBeatWhenOwing : kBeatWhenIdle)) {
+    if ((viewer.writer || !viewer.conduct.waiting_) && needs_beat(now, viewer)) {
       sender_.send(now, viewer, Encoding::kText, beat);
     }
     // A tenth of the viewers each round, so that the slower checks come as no burst.

@@ -21,16 +21,16 @@ constexpr Duration kRepeatInFlight = wire::kRepairRetry - 20ms;
 // the word is delayed on the way.
 constexpr Duration kBrakeNotice = 600ms;
 // The stream may change to larger messages by then, whose last frames leave this much early.
-constexpr Duration kLongestLead = 200ms;
+constexpr Duration kEarliestFrame = kLongestLead + promise::kFastMargin;
 
 // When the viewer's brake lets go, if it may hold back any frame within kBrakeNotice.
 std::optional<Time> braked_until(Time now, const Viewer& viewer,
                                  const wire::OutgoingFrames& frames) {
   const Brake& brake = viewer.path.brake();
   if (brake.first_held(now) == Brake::kNoFrame) return std::nullopt;
-  for (Frame ahead = 0; ahead * frames.period < kBrakeNotice + kLongestLead; ++ahead) {
+  for (Frame ahead = 0; ahead * frames.period < kBrakeNotice + kEarliestFrame; ++ahead) {
     const Time until = brake.until(frames.first + ahead);
-    if (until > now + std::max<Duration>(ahead * frames.period - kLongestLead, 0s)) return until;
+    if (until > now + std::max<Duration>(ahead * frames.period - kEarliestFrame, 0s)) return until;
   }
   return std::nullopt;
 }

@@ -111,13 +111,21 @@ void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
   stream.upkeep_.kept_apart = false;
   // It goes on batching. Streams are held when the edge is busiest, and five times the writes would
   // then make more of them slip.
-  stream.steer(now, stream.schedule().position(now), 0, steady_batch(now, stream));
+  run_steady(now, stream, now);
   pace(now, stream);
   schedule_release(stream);
 }
 
-int StreamTable::steady_batch(Time now, const SharedStream& stream) const {
-  return Budget(planner_settings_, stream.group().speed).steady_batch(stream.needs(now));
+PlannerSettings StreamTable::settings_for(const SharedStream& stream) const {
+  return for_video(planner_settings_,
+                   video_bytes_per_second(stream.lecture(), stream.group().speed));
+}
+
+void StreamTable::run_steady(Time now, SharedStream& stream, Time from) {
+  const Budget budget(settings_for(stream), stream.group().speed);
+  // Its drift pays for the longest messages that it may have sent, whatever it needs by now.
+  stream.steer(from, stream.schedule().position(from), budget.course({}, Heading::kNominal).drift,
+               budget.course(needs_of(now, stream), Heading::kNominal).batch);
 }
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
@@ -144,8 +152,8 @@ void StreamTable::on_frames(Time now, StreamId id, Frame first, std::span<Slice>
 void StreamTable::on_frames_done(Time now, StreamId id) {
   SharedStream& stream = *find(id);
   if (!stream.running()) {
-    stream.start(std::max(now, stream.start_time),
-                 now < stream.upkeep_.plan_from ? steady_batch(now, stream) : 1);
+    stream.start(std::max(now, stream.start_time), 1);
+    if (now < stream.upkeep_.plan_from) run_steady(now, stream, stream.schedule().anchor);
     pace(now, stream);
     listener_.on_running(now, stream);
   }
@@ -338,7 +346,7 @@ bool StreamTable::keep_apart(Time now, SharedStream& stream) {
 void StreamTable::plan(Time now, SharedStream& stream) {
   if (keep_apart(now, stream)) return;
   Group& group = groups_
-                     .try_emplace(stream.group(), planner_settings_, stream.lecture().frames,
+                     .try_emplace(stream.group(), settings_for(stream), stream.lecture().frames,
                                   stream.group().speed)
                      .first->second;
   const double position = stream.schedule().position(now);

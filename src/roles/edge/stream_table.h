@@ -52,7 +52,7 @@ class StreamTable : SourcePool::Listener {
   void skip_to(Time now, SharedStream& stream, Frame first);
   // Has the next poll look at the stream's audience again.
   void review(const SharedStream& stream) { to_review_.push_back(stream.id()); }
-  // Runs the stream at nominal rate, outside its merge group, until `until`.
+  // Runs the stream unsteered, outside its merge group, until `until`.
   void hold_steady(Time now, SharedStream& stream, Time until);
   // The same for a stream that has not started.
   static void start_steady(SharedStream& stream, Time until) { stream.upkeep_.plan_from = until; }
@@ -99,7 +99,9 @@ class StreamTable : SourcePool::Listener {
   void unplan(Time now, SharedStream& stream);
   Needs needs_of(Time now, const SharedStream& stream) const;
   void care_for(Time now, SharedStream& stream);
-  int steady_batch(Time now, const SharedStream& stream) const;
+  PlannerSettings settings_for(const SharedStream& stream) const;
+  // Sets the course of a stream that nobody steers.
+  void run_steady(Time now, SharedStream& stream, Time from);
   void pace(Time now, SharedStream& stream);
   void name_server(Time now, Viewer& viewer);
   void schedule_release(SharedStream& stream);

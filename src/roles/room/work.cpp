@@ -16,13 +16,17 @@ double bytes_on_link(std::size_t message_bytes) {
   return kWrite.bytes + kByte.bytes * static_cast<double>(message_bytes);
 }
 
-Work work_of_sending(const LectureInfo& lecture, SpeedPercent speed) {
+double video_bytes_per_second(const LectureInfo& lecture, SpeedPercent speed) {
   const double frame_bytes = lecture.frame_bytes > 0
                                  ? lecture.frame_bytes
                                  : lecture.millislots * kBytesPerMillislot / kFramesPerSecond;
-  const double frames = nominal_frames_per_second(speed);
+  return frame_bytes * nominal_frames_per_second(speed);
+}
+
+Work work_of_sending(const LectureInfo& lecture, SpeedPercent speed) {
   // Saves and other upkeep cost about one more write.
-  return kWrite * (kBatchesPerSecond + 1) + kByte * (frames * frame_bytes) + Work{.frames = frames};
+  return kWrite * (kBatchesPerSecond + 1) + kByte * video_bytes_per_second(lecture, speed) +
+         Work{.frames = nominal_frames_per_second(speed)};
 }
 
 Work work_of_steering(SpeedPercent speed, int batch) {

@@ -24,6 +24,7 @@ inline constexpr int kBatchesPerSecond = 5;  // Full ones.
 
 // What a message takes of a link.
 double bytes_on_link(std::size_t message_bytes);
+double video_bytes_per_second(const LectureInfo& lecture, SpeedPercent speed);
 // Sending one copy of a stream in full batches, to a viewer or to an edge.
 Work work_of_sending(const LectureInfo& lecture, SpeedPercent speed);
 // What a copy costs beyond that, with so few frames in a message.

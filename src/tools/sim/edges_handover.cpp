@@ -117,7 +117,8 @@ Edges::Stream& Edges::split(Time now, Stream& stream, std::size_t viewers) {
 
 void Edges::move(Time now, Stream& stream, Group& to) {
   leave_plan(now, stream);
-  obey(now, Steer{stream.id, now, stream.position_at(now)});
+  const Course steady = to.budget.course({}, Heading::kNominal);
+  obey(now, Steer{stream.id, now, stream.position_at(now), steady.drift, steady.batch});
   waste_server_lead(now, stream);
   stream.opened = now;
   for (const ViewerId viewer : stream.receivers) {
@@ -130,7 +131,9 @@ void Edges::move(Time now, Stream& stream, Group& to) {
 
 void Edges::rejoin_plan(Time now, Stream& stream) {
   stream.rejoins_plan = kNever;
-  stream.group->plan.add(now, stream.id, stream.position_at(now), stream.receivers.size());
+  stream.group->plan.add(now, stream.id, stream.position_at(now), stream.receivers.size(),
+                         stream.batch);
+  obey(now, Steer{stream.id, now, stream.position_at(now)});
   group_alarms_.ring_by(stream.group->index, now);
 }
 

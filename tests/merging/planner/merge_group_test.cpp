@@ -110,24 +110,40 @@ TEST_F(MergeGroupTest, AmongSparseStreamsACrowdIsPreferredToANearerLoneViewer) {
   }
 }
 
-TEST_F(MergeGroupTest, AChaserStopsBatchingInTimeToTurnAtFullSpeed) {
-  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
-  group_->add(kStart, 1, 1075, 2);
-  group_->add(kStart, 2, 1000, 3);
-  group_->add(kStart, 3, 875, 2);
-  advance(42500ms);
-  EXPECT_EQ(steers_[2].batch, 2);
+TEST_F(MergeGroupTest, MessagesGrowWithTheAudienceAndTheGap) {
+  const auto batches = [&](std::size_t viewers, double gap_seconds) {
+    group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 1000 + 25 * gap_seconds, viewers);
+    group_->add(kStart, 2, 1000, viewers);
+    advance(0s);
+    return std::pair(steers_[1].batch, steers_[2].batch);
+  };
+  EXPECT_THAT(batches(1, 2), Pair(1, 2));
+  EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
   EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
-  advance(44400ms);
-  EXPECT_EQ(steers_[2].batch, 1);
-  EXPECT_TRUE(merges_.empty());
-  advance(44900ms);
-  EXPECT_THAT(merges_, ElementsAre(Pair(2, 1)));
-  EXPECT_NEAR(steers_[2].drift, -0.022, 1e-4);
+  EXPECT_THAT(batches(1, 60), Pair(9, 9));
+  EXPECT_THAT(batches(4, 12), Pair(4, 9));
+  EXPECT_THAT(batches(100, 2), Pair(4, 9));
+  EXPECT_NEAR(steers_[1].drift, -0.010, 1e-3);
+  EXPECT_NEAR(steers_[2].drift, 0.041, 1e-3);
+}
+
+TEST_F(MergeGroupTest, ALoneStreamPaysForLongMessagesByRunningALittleFast) {
+  const auto course = [&](double bytes_per_second, const Needs& needs) {
+    group_ = std::make_unique<MergeGroup>(for_video({}, bytes_per_second), kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 0, 1, 1, needs);
+    advance(0s);
+    return std::pair<int, int>(steers_[1].batch, std::lround(1000 * steers_[1].drift));
+  };
+  EXPECT_THAT(course(3200, {}), Pair(9, 10));
+  EXPECT_THAT(course(187'500, {}), Pair(5, 0));
+  EXPECT_THAT(course(3200, {.unbraked = true}), Pair(5, 0));
+  EXPECT_THAT(course(3200, {.rough = true}), Pair(4, 0));
 }
 
 TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
-  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+  group_ =
+      std::make_unique<MergeGroup>(PlannerSettings{.max_lead = kShortLead}, kFrames, kNormalSpeed);
   group_->add(kStart, 1, 1150, 1);
   group_->add(kStart, 2, 1000, 1);
   Duration now{};
@@ -146,7 +162,8 @@ TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
 }
 
 TEST_F(MergeGroupTest, FrugalStreamsSendFiveFramesAMessageAndStillSteer) {
-  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+  group_ =
+      std::make_unique<MergeGroup>(PlannerSettings{.max_lead = kShortLead}, kFrames, kNormalSpeed);
   group_->add(kStart, 1, 1150, 1);
   group_->add(kStart, 2, 1000, 1);
   advance(0s);
@@ -201,7 +218,7 @@ TEST(PlannerSettings, RefusesWhatIsOutOfRange) {
                                                                  {.steering_limit = 0},
                                                                  {.steering_limit = 0.051},
                                                                  {.steering_limit = NAN},
-                                                                 {.max_lead = 251ms},
+                                                                 {.max_lead = 331ms},
                                                                  {.delay = 401ms},
                                                                  {.tuning = {.period = 0}},
                                                                  {.tuning = {.horizon = -1}}}) {

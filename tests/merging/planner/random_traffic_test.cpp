@@ -180,7 +180,7 @@ TEST_P(RandomTraffic, OrdersAreContinuousAndSendingAheadCostsNoMargin) {
   for (std::uint64_t seed = 0; seed < 18; ++seed) {
     const PlannerSettings settings{.policy = GetParam(),
                                    .steering_limit = std::array{0.04, 0.01, 0.048}[seed / 6],
-                                   .max_lead = seed % 2 == 0 ? 170ms : 250ms};
+                                   .max_lead = seed % 5 < 2 ? kShortLead : kLongestLead};
     const SpeedPercent speed = kSpeeds[seed % kSpeeds.size()];
     Edge edge(settings, speed, seed);
     edge.run(300);

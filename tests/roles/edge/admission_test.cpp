@@ -267,7 +267,10 @@ TEST_F(AdmittingToASlide, AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit) {
     if (++asked % 10 == 0) world.run_for(2s);
   }
   world.run_for(15s);
-  EXPECT_EQ(clients.front().frames.back().rendition, 0);
+  // The first ten asked at once, and jitter decided their order.
+  EXPECT_TRUE(
+      std::any_of(clients.begin(), std::next(clients.begin(), 10),
+                  [](const Client& client) { return client.frames.back().rendition == 0; }));
   EXPECT_EQ(edge->stats().fed_viewers, 90U);
   EXPECT_LT(worst_drift(), 0.05);
 }
