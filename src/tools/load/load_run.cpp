@@ -153,12 +153,15 @@ class LoadRun final : Actor {
     if (options_.threads > 0) return options_.threads;
     const std::uint32_t needed =
         1 + audience_.peak_viewers / options_.part.count / kViewersPerThread;
-    return std::min(needed, std::max(std::thread::hardware_concurrency(), 1U));
+    return std::min(needed, options_.cores);
   }
 
   void start_workers(const HeardMap& map) {
     const Share part = options_.part;
     const std::uint32_t threads = thread_count();
+    // Real viewers bring their own processors. These must leave most of a machine to the cluster.
+    const std::uint32_t handshake_threads =
+        std::min({options_.cores / 8, options_.cores / 2 / threads, 4U});
     for (std::uint32_t thread = 0; thread < threads; ++thread) {
       SwarmSettings settings{.start = start_,
                              .end = end_,
@@ -170,7 +173,7 @@ class LoadRun final : Actor {
                                        .tracked_lectures = audience_.busy_lectures},
                              .record = record_.is_open() ? &record_ : nullptr};
       workers_.push_back(std::make_unique<Worker>(trace_, std::move(settings), mint_,
-                                                  workers_tls_[thread], map,
+                                                  workers_tls_[thread], handshake_threads, map,
                                                   !config_.multicast.networks.empty()));
     }
   }

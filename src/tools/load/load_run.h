@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "base/config/config.h"
+#include "base/core/cores.h"
 #include "tools/load/measurement.h"
 #include "tools/trace/trace.h"
 
@@ -32,7 +33,8 @@ struct LoadOptions {
   // The run lasts until the trace's last row, or until this if it is later.
   Duration at_least{};
   Share part;
-  unsigned threads = 0;  // 0 chooses from the trace's size and the machine's cores.
+  unsigned cores = usable_cores();  // This part's share of its machine.
+  unsigned threads = 0;             // 0 chooses from the trace's size and `cores`.
   // When the trace's time is 0. Parts must be given the same. Default: as soon as ready.
   std::optional<std::chrono::system_clock::time_point> start;
   // Put before each student's name in their token, to keep real students' positions safe.

@@ -16,9 +16,6 @@ Duration thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
-// Real viewers bring their own processors. These must leave most of a small machine to the cluster.
-std::size_t handshake_threads() { return std::min<std::size_t>(usable_cores() / 8, 4); }
-
 Duration clock_offset_of(const HeardMap& map) {
   return map.published.clock - map.heard.time_since_epoch();
 }
@@ -42,14 +39,15 @@ std::string TokenMint::issue(const StudentId& student) const {
 }
 
 Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint,
-               const net::Tls& tls, const HeardMap& map, bool multicast)
+               const net::Tls& tls, std::size_t handshake_threads, const HeardMap& map,
+               bool multicast)
     : trace_(trace),
       mint_(mint),
       start_(settings.start),
       loop_({.cluster_secret = auth::random_secret(),
              .edge_tls = tls,
              .handshake_timeout = 30s,  // A player times its own attempts.
-             .handshake_threads = handshake_threads(),
+             .handshake_threads = handshake_threads,
              .gather_time = 1ms}),
       router_(map.published.map),
       clock_offset_(clock_offset_of(map)),

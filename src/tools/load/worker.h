@@ -28,7 +28,7 @@ struct TokenMint {
 class Worker final : Page, Actor {
  public:
   Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint, const net::Tls& tls,
-         const HeardMap& map, bool multicast);
+         std::size_t handshake_threads, const HeardMap& map, bool multicast);
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() override;

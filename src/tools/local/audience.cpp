@@ -32,6 +32,7 @@ Audience::Audience(const Config& config, const Trace& trace, std::size_t viewers
   const auto count = static_cast<std::uint32_t>(parts_for(viewers));
   // A lone part starts when it is ready. Several need one instant, with time to prepare before it.
   if (count > 1) options.start = std::chrono::system_clock::now() + 5s + trace.rows.size() * 1us;
+  options.cores = std::max(options.cores / count, 1U);
   const std::filesystem::path record = options.record;
   for (std::uint32_t part = 0; part < count; ++part) {
     options.part = {part, count};
