@@ -1,1 +1,1 @@
-convoy_library(check convoy_core)
+convoy_library(check convoy_core xxhash)

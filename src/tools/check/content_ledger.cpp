@@ -1,13 +1,13 @@
 #include "tools/check/content_ledger.h"
 
-#include <functional>
+#include <xxhash.h>
 
 #include "tools/check/order_checker.h"
 
 namespace convoy::check {
 
 ContentLedger::Entry ContentLedger::entry_for(std::string_view payload) {
-  return {static_cast<std::uint32_t>(std::hash<std::string_view>()(payload)) | 1,
+  return {static_cast<std::uint32_t>(XXH3_64bits(payload.data(), payload.size())) | 1,
           payload_digest(payload)};
 }
 

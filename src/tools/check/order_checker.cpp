@@ -32,8 +32,8 @@ bool is_payload_of(LectureId lecture, Frame frame, std::string_view payload, std
       difference |= word_at(payload, first + index) ^ expected;
     }
   };
-  // The compiler uses vector instructions for a fixed count.
-  constexpr std::size_t kBlock = 64;
+  // The compiler uses vector instructions for a fixed count. This one fits the usual frame.
+  constexpr std::size_t kBlock = 28;
   std::size_t word = 2;
   for (; word + kBlock <= words; word += kBlock) compare(word, kBlock);
   compare(word, words - word);
