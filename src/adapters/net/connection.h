@@ -29,6 +29,8 @@ class Protocol {
   virtual void on_end(Time /*now*/, std::string_view /*failure*/) {}
   // While it does, a peer that has only shut its sending half stays connected.
   virtual bool owes_answer() const { return false; }
+  // As in Poller::Watcher.
+  virtual bool prefetch(int /*depth*/) const { return false; }
 
   // Network's methods, for protocols that are links.
   virtual void send(Encoding /*encoding*/, Bytes&& /*message*/) {}

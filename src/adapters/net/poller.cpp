@@ -6,6 +6,22 @@
 #include "base/core/prefetch.h"
 
 namespace convoy::net {
+namespace {
+
+constexpr std::size_t kFetchedTogether = 16;
+
+void prefetch_all(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) fetch_early(event.data.ptr, sizeof(Poller::Watcher));
+  bool deeper = true;
+  for (int depth = 0; std::exchange(deeper, false); ++depth) {
+    for (const epoll_event& event : events) {
+      const auto* watcher = static_cast<const Poller::Watcher*>(event.data.ptr);
+      if (watcher != nullptr && watcher->prefetch(depth)) deeper = true;
+    }
+  }
+}
+
+}  // namespace
 
 Poller::Poller(const boost::asio::io_context::executor_type& executor)
     : epoll_(executor, ::epoll_create1(EPOLL_CLOEXEC)) {
@@ -29,12 +45,11 @@ void Poller::watch(Watcher& watcher, int socket, bool reads, bool writes) {
 
 bool Poller::serve_one() {
   if (unserved_.empty()) return false;
+  if ((unserved_.data() - found_.data()) % kFetchedTogether == 0) {
+    prefetch_all(unserved_.first(std::min(unserved_.size(), kFetchedTogether)));
+  }
   const epoll_event event = unserved_.front();
   unserved_ = unserved_.subspan(1);
-  if (unserved_.size() > 1) fetch_early(unserved_[1].data.ptr, sizeof(Watcher));
-  if (!unserved_.empty() && unserved_[0].data.ptr != nullptr) {
-    static_cast<const Watcher*>(unserved_[0].data.ptr)->prefetch();
-  }
   if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
     const bool failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     watcher->on_ready(failed || (event.events & EPOLLIN) != 0,

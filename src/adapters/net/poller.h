@@ -19,8 +19,8 @@ class Poller {
    public:
     // A socket that has failed is both.
     virtual void on_ready(bool readable, bool writable) = 0;
-    // It is the next to be told.
-    virtual void prefetch() const = 0;
+    // It is soon to be told. As in PrefetchingHandler, and false if there is no greater depth.
+    virtual bool prefetch(int depth) const = 0;
 
    protected:
     ~Watcher() = default;

@@ -101,11 +101,16 @@ TcpConnection::~TcpConnection() {
   if (socket_ >= 0) ::close(socket_);
 }
 
-void TcpConnection::prefetch() const {
-  fetch_early(*this);
-  // The largest of each kind that a viewer's link has.
-  fetch_early(channel_.get(), sizeof(TlsRecords));
-  fetch_early(protocol_.get(), sizeof(Link) + sizeof(FrameReader));
+bool TcpConnection::prefetch(int depth) const {
+  if (depth >= 2) return protocol_->prefetch(depth - 2);
+  if (depth == 0) {
+    fetch_early(*this);
+  } else {
+    // The largest of each kind that a viewer's link has.
+    fetch_early(channel_.get(), sizeof(TlsRecords));
+    fetch_early(protocol_.get(), sizeof(Link) + sizeof(FrameReader));
+  }
+  return true;
 }
 
 void TcpConnection::on_ready(bool readable, bool writable) {

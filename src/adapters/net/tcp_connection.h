@@ -118,7 +118,7 @@ class TcpConnection final : public Connection,
   };
 
   void on_ready(bool readable, bool writable) override;
-  void prefetch() const override;
+  bool prefetch(int depth) const override;
   void on_connected(int socket, const std::string& host);
   void on_first_byte();
   std::optional<boost::asio::ip::address> remote_address() const;

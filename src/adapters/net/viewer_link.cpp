@@ -8,6 +8,8 @@
 #include "adapters/net/http_codec.h"
 #include "adapters/net/link.h"
 #include "adapters/net/websocket_frames.h"
+#include "base/core/prefetch.h"
+#include "base/core/prefetching_handler.h"
 
 namespace convoy::net {
 namespace {
@@ -161,7 +163,8 @@ class DialledWebSocket final : public WebSocket {
  public:
   DialledWebSocket(const Address& edge, const std::string& token, const std::string& first_message,
                    LinkHandler& handler)
-      : WebSocket(WebSocketSide::kClient, kMaxViewerBacklogBytes, handler) {
+      : WebSocket(WebSocketSide::kClient, kMaxViewerBacklogBytes, handler),
+        prefetching_(dynamic_cast<const PrefetchingHandler*>(&handler)) {
     const std::string key = crypto::base64(crypto::random_bytes(16));
     expected_accept_key_ = accept_key(key);
     const std::string query =
@@ -195,12 +198,21 @@ class DialledWebSocket final : public WebSocket {
     return used;
   }
 
+  bool prefetch(int depth) const override {
+    if (handler() == nullptr || prefetching_ == nullptr) return false;
+    depth == 0 ? fetch_early(prefetching_, kHandlersFirstBytes) : prefetching_->prefetch(depth - 1);
+    return depth < PrefetchingHandler::kDepths;
+  }
+
  private:
+  static constexpr std::size_t kHandlersFirstBytes = 48;
+
   bool accepts(HttpResponse response) const {
     return response.status == kSwitchingProtocols &&
            response.headers["sec-websocket-accept"] == expected_accept_key_;
   }
 
+  const PrefetchingHandler* prefetching_;  // The handler, if it is one.
   std::string request_;
   std::string expected_accept_key_;
   std::unique_ptr<ResponseParser> parser_ = std::make_unique<ResponseParser>();

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/core/prefetch.h"
-
 namespace convoy::check {
 namespace {
 
@@ -13,7 +11,6 @@ constexpr Duration kFreeze = 150ms;
 }  // namespace
 
 void ViewerChecker::prefetch() const {
-  fetch_early(*this);
   socket_rate_.prefetch();
   screen_rate_.prefetch();
 }

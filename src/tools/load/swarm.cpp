@@ -2,6 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "base/core/prefetch.h"
 #include "tools/load/recorder.h"
 #include "tools/player/player.h"
 
@@ -59,6 +60,7 @@ class Swarm::Viewer final : public PlayerHost {
   void ring(Time now, Time alarm) {
     if (alarm != alarm_) return;  // An earlier one took its place.
     alarm_ = kNever;
+    for (int depth = 0; depth < PrefetchingHandler::kDepths; ++depth) player_->prefetch(depth);
     const Time next = player_->poll(now);
     // A player does not announce that it has finished, so it is looked at now and then.
     if (!player_->idle()) return wake_at(std::min(next, now + 1s));
@@ -86,6 +88,8 @@ class Swarm::Viewer final : public PlayerHost {
     alarm_ = when;
     swarm_.alarms_.push({when, index_});
   }
+
+  void prefetch() const override { fetch_early(*this); }
 
  private:
   const StudentId& student() const { return swarm_.trace_.students[index_]; }

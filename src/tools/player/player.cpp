@@ -134,16 +134,27 @@ std::size_t Player::buffered_frames() const {
   return watching() ? viewings_.back()->buffered_frames() : 0;
 }
 
+void Player::prefetch(int depth) const {
+  if (depth == 0) {
+    fetch_early(*context_);
+    fetch_early(viewings_.data(), 1);
+  } else if (depth == 1) {
+    for (const auto& viewing : viewings_) fetch_early(*viewing);
+    fetch_early(context_->host);
+    fetch_early(context_->frames.payloads.data(), sizeof(std::string_view));
+  } else if (depth == 2) {
+    for (const auto& viewing : viewings_) viewing->prefetch_parts();
+    context_->host.prefetch();
+  } else {
+    context_->events.prefetch();
+  }
+}
+
 void Player::on_open(Time now, LinkId link) {
   on_link(now, link, [&](player::Feed& feed) { feed.on_open(now, link); });
 }
 
 void Player::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
-  fetch_early(*context_);
-  for (const auto& viewing : viewings_) fetch_early(*viewing);
-  context_->events.prefetch();
-  fetch_early(context_->frames.payloads.data(), sizeof(std::string_view));
-  for (const auto& viewing : viewings_) viewing->prefetch_parts();
   on_link(now, link, [&](player::Feed& feed) { feed.on_message(now, link, encoding, message); });
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/core/network.h"
+#include "base/core/prefetching_handler.h"
 #include "base/core/viewer_events.h"
 #include "tools/player/device.h"
 #include "tools/player/player_host.h"
@@ -24,7 +24,7 @@ class Viewing;
 //   refused play or resume is retried after a back-off, and each retry is reported as a new on_play
 //   or on_resume.
 // - Sequences of saves rise across viewings, as a stop's on_saved may follow the next on_play.
-class Player : public Actor, private LinkHandler {
+class Player : public Actor, private PrefetchingHandler {
  public:
   Player(Network& network, PlayerHost& host, ViewerEvents& events, const PlayerSettings& settings,
          std::uint32_t seed, const player::Device& device = {});
@@ -56,6 +56,8 @@ class Player : public Actor, private LinkHandler {
   std::size_t buffered_frames() const;
   // For this device's next player.
   const player::Device& device() const;
+
+  void prefetch(int depth) const override;
 
  private:
   void on_open(Time now, LinkId link) override;

@@ -26,6 +26,8 @@ class PlayerHost {
   // An action or a link event needs Player::poll sooner than the player last said. For an owner of
   // many players, who cannot afford to poll them all after each event.
   virtual void wake_at(Time /*when*/) {}
+  // The player is about to use it.
+  virtual void prefetch() const {}
 };
 
 struct PlayerSettings {
