@@ -1,8 +1,8 @@
 include_guard(GLOBAL)
 find_program(ESBUILD esbuild REQUIRED)
 
-# The one library that the player ships, as web/package-lock.json pins it. It is an Opus decoder for
-# browsers that have none, so a machine that cannot reach npm's registry can do without it.
+# The libraries that the pages ship, as web/package-lock.json pins them: an Opus decoder for browsers
+# that have none, and a tus client. A machine that cannot reach npm's registry can do without them.
 set(CONVOY_WEB_LIBRARIES ${PROJECT_BINARY_DIR}/web_libraries)
 set(lock ${PROJECT_SOURCE_DIR}/web/package-lock.json)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${lock})
@@ -13,10 +13,10 @@ if(${lock} IS_NEWER_THAN ${CONVOY_WEB_LIBRARIES}/node_modules/.package-lock.json
     WORKING_DIRECTORY ${CONVOY_WEB_LIBRARIES} OUTPUT_QUIET TIMEOUT 120)
 endif()
 if(EXISTS ${CONVOY_WEB_LIBRARIES}/node_modules/.package-lock.json)
-  set(CONVOY_OPUS_ENTRY player/opus.ts)
+  set(CONVOY_LIBRARY_ENTRIES player/opus.ts studio/tus.ts)
 else()
-  message(WARNING "npm could not fetch the Opus decoder. This build will play no sound on iOS "
-                  "before 26 or in Firefox for Android.")
+  message(WARNING "npm could not fetch the pages' libraries. This build will play no sound on iOS "
+                  "before 26 or in Firefox for Android, and the teacher's page cannot upload.")
 endif()
 
 # convoy_embed_web(TARGET FUNCTION ENTRIES...) bundles the entries (.ts, .css, .html or .svg, by

@@ -134,6 +134,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} stream servers cannot read the media folder or the bucket. Their logs say why."
+      - alert: ConvoyConversionsFail
+        expr: increase(convoy_failed_conversions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} could not convert a teacher's upload. Its log says why."
       - alert: ConvoyStoreDiskFails
         expr: increase(convoy_disk_errors_total[1h]) > 0 or increase(convoy_salvages_total[1h]) > 0
         labels: {severity: ticket}

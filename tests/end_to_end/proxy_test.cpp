@@ -160,6 +160,33 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
   std::list<local::Process> keyless_;
 };
 
+TEST_P(Proxy, PassesALargeUploadToAStudio) {
+  Config& config = cluster_.config();
+  config.studio.conversions = 0;
+  cluster_.start(cluster_.add_node("studio"));
+  stop_proxy();
+  start_proxy();
+  const std::string teacher = token_for({.student = "ada", .courses = {"17"}, .teacher = true});
+  const std::string recording(20 << 20, 'x');
+  const auto tus = [&](const char* method, const std::string& path, const std::string& body) {
+    return net::fetch_blocking({.method = method,
+                                .url = "https://" + listen_address() + path,
+                                .headers = {{"Authorization", "Bearer " + teacher},
+                                            {"Tus-Resumable", "1.0.0"},
+                                            {"Content-Type", "application/offset+octet-stream"},
+                                            {"Upload-Metadata", "course MTc="},
+                                            {"Upload-Length", std::to_string(recording.size())},
+                                            {"Upload-Offset", "0"}},
+                                .body = body,
+                                .timeout = 60s,
+                                .tls = net::make_client_tls(config.tls.authority)})
+        .response.value()
+        .headers;
+  };
+  const std::string upload = tus("POST", "/video/v1/uploads", "").at("location");
+  EXPECT_EQ(tus("PATCH", upload, recording).at("upload-offset"), std::to_string(recording.size()));
+}
+
 TEST_P(Proxy, ShowsOneAddressAndCarriesTheLongestToken) {
   std::vector<LectureId> lectures(800);
   std::iota(lectures.begin(), lectures.end(), 100'000);

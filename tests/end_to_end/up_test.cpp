@@ -34,7 +34,7 @@ class Up : public ProcessTest {
 
 TEST_F(Up, ShowsItsViewersAndStopsEverythingAtCtrlC) {
   const auto cluster = up("20", "streams");
-  EXPECT_EQ(alive(), 12);
+  EXPECT_EQ(alive(), 13);
   EXPECT_THAT(convoy({"up", "--folder", home_}).errors, HasSubstr("already running"));
   cluster->signal(SIGINT);
   EXPECT_EQ(cluster->wait(), 0);
@@ -49,7 +49,7 @@ TEST_F(Up, LeavesNoChildWhenItIsKilledAndStartsAgainAsItWas) {
   const std::string edited = read_file(config) + "# An operator's note.\n";
   write_file(config, edited);
   const auto cluster = up("0", "Dashboard");
-  EXPECT_EQ(alive(), 12);
+  EXPECT_EQ(alive(), 13);
   EXPECT_EQ(read_file(config), edited);
 }
 

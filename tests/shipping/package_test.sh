@@ -10,7 +10,7 @@ dpkg-deb --extract "${packages[-1]}" .
 export PATH=$root/usr/bin:$PATH
 
 dpkg-deb --field "${packages[-1]}" Depends | grep -q librocksdb
-for role in stream edge store director; do
+for role in stream edge store director studio; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
 promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null

@@ -14,7 +14,8 @@ eventually() {
 property() { systemctl show --value --property "$2" "$1"; }
 restarted_often() { (($(property convoy-store@store-3 NRestarts) > 6)); }
 has_a_viewer() { convoy stats edge-1 | jq --exit-status '.viewers > 0'; }
-units=(convoy-edge@edge-1 convoy-stream@stream-1 convoy-director@director-1 convoy-store@store-{1..5})
+units=(convoy-edge@edge-1 convoy-stream@stream-1 convoy-director@director-1 convoy-store@store-{1..5}
+  convoy-studio@studio-1)
 
 echo "The package starts nothing, and brings no etcd."
 dpkg --install convoy.deb >/dev/null
@@ -56,6 +57,17 @@ eventually restarted_often
 install -d -o convoy -g convoy /srv/positions
 eventually convoy stats
 convoy status
+
+echo "The studio can confine a conversion under its unit's own restrictions."
+teacher=$(convoy token ada --course 17 --teacher)
+tus() { curl --silent --fail -H "Authorization: Bearer $teacher" -H 'Tus-Resumable: 1.0.0' "$@"; }
+uploads=http://127.0.0.1:7800/v1/uploads
+upload=$uploads/$(tus -X POST $uploads -H "Upload-Length: $(stat -c %s /srv/public.mp4)" \
+  -H "Upload-Metadata: course $(printf 17 | base64)" | jq --raw-output .id)
+tus -X PATCH "$upload" -T /srv/public.mp4 -H 'Upload-Offset: 0' \
+  -H 'Content-Type: application/offset+octet-stream'
+is_converted() { tus "$upload" | jq --exit-status '.state == "done"'; }
+eventually is_converted
 
 echo "A drain may take longer than the unit's own stop timeout."
 printf 'time,student,action,lecture,value\n0,ada,play,1,0\n' >trace.csv

@@ -7,6 +7,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
+#include "adapters/auth/deep_linking.h"
 #include "adapters/auth/key_file.h"
 #include "adapters/crypto/crypto.h"
 #include "base/core/file.h"
@@ -42,6 +43,11 @@ void KeyFolder::create_missing(const std::vector<std::string>& hosts) const {
     write_private_file(private_key(), made.private_key);
     write_private_file(certificate(), made.certificate);
   }
+}
+
+void KeyFolder::create_missing_lti_key() const {
+  const Turn turn(path);
+  if (!exists(lti_key())) write_private_file(lti_key(), DeepLinking::generate_key());
 }
 
 std::string KeyFolder::add_token_key(Audience audience) const {

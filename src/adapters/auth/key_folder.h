@@ -19,11 +19,14 @@ struct KeyFolder {
   std::filesystem::path token_keys() const { return path / "token.keys"; }
   std::filesystem::path certificate() const { return path / "tls.crt"; }
   std::filesystem::path private_key() const { return path / "tls.key"; }
+  std::filesystem::path lti_key() const { return path / "lti.key"; }
   ClusterAuthority authority() const;
 
   // Makes the files that are missing, readable by their owner alone. The certificate is self-signed
   // for `hosts` (names or IP addresses), so clients trust it by being given that same file.
   void create_missing(const std::vector<std::string>& hosts = kLoopbackHosts) const;
+  // Likewise. It takes a moment, and only Deep Linking needs it.
+  void create_missing_lti_key() const;
 
   // Adds a key, which signs from now on, and returns its id.
   std::string add_token_key(Audience audience = Audience::kViewer) const;

@@ -39,6 +39,20 @@ void require_clocks_agree(const json& claims, WallTime now) {
           fault::kWrongClock);
 }
 
+std::optional<PickRequest> pick_request(const json& claims) {
+  if (lti(claims, "message_type") != "LtiDeepLinkingRequest") return std::nullopt;
+  const json settings = claims.value(
+      "https://purl.imsglobal.org/spec/lti-dl/claim/deep_linking_settings", json::object());
+  const std::string url = settings.value("deep_link_return_url", "");
+  const json types = settings.value("accept_types", json::array());
+  require((url.starts_with("https://") || url.starts_with("http://")) &&
+              std::find(types.begin(), types.end(), "ltiResourceLink") != types.end(),
+          fault::kNotALaunch);
+  require(teaches(claims), fault::kNoPermission);
+  return PickRequest{url, lti(claims, "deployment_id"),
+                     settings.contains("data") ? settings["data"].dump() : ""};
+}
+
 }  // namespace
 
 std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
@@ -53,9 +67,10 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
     require(crypto::equal_secrets(claims.value("nonce", ""), expected.nonce), fault::kOtherBrowser);
     require_clocks_agree(claims, now);
     const std::string deployment = lti(claims, "deployment_id");
-    require(lti(claims, "message_type") == "LtiResourceLinkRequest" &&
-                lti(claims, "version") == "1.3.0" && !deployment.empty() &&
-                !lti(claims, "resource_link", "id").empty(),
+    const auto pick = pick_request(claims);
+    const bool is_link = lti(claims, "message_type") == "LtiResourceLinkRequest" &&
+                         !lti(claims, "resource_link", "id").empty();
+    require((is_link || pick) && lti(claims, "version") == "1.3.0" && !deployment.empty(),
             fault::kNotALaunch);
     require(
         expected.deployments.empty() || std::ranges::count(expected.deployments, deployment) > 0,
@@ -67,7 +82,9 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
                   lti(claims, "custom", "t"),
                   lti(claims, "target_link_uri"),
                   teaches(claims),
-                  lti(claims, "context", "title")};
+                  lti(claims, "context", "title"),
+                  lti(claims, "launch_presentation", "locale"),
+                  pick};
   });
 }
 

@@ -8,7 +8,14 @@ namespace convoy::auth {
 // be off by as much, although Moodle's launches expire after a minute.
 inline constexpr std::chrono::seconds kTimeToReturn = std::chrono::minutes(10);
 
-// What an LTI 1.3 resource link says: who clicked, in which course, and perhaps for which lecture.
+// Deep Linking: the platform asks what to put into a course page.
+struct PickRequest {
+  std::string return_url;
+  std::string deployment;
+  std::string data;  // As JSON, to be given back. Empty if there is none.
+};
+
+// What an LTI 1.3 launch says: who clicked, in which course, and perhaps for which lecture.
 struct Launch {
   StudentId student;
   std::string course_id;
@@ -18,6 +25,8 @@ struct Launch {
   std::string target;    // The link's address.
   bool teaches = false;  // In this course.
   std::string course_title;
+  std::string locale;
+  std::optional<PickRequest> pick;
 };
 
 struct ExpectedLaunch {

@@ -11,6 +11,7 @@
 #include "adapters/ingest/captions.h"
 #include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/trimmed_captions.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
 
@@ -83,7 +84,7 @@ bool has_captions(const Storage& storage, const Lecture& lecture, const CaptionF
       std::ranges::find(lecture.captions, captions.language, &CaptionTrack::language);
   Warnings told_at_ingest;
   return track != lecture.captions.end() &&
-         storage.read(lecture.id, track->file) ==
+         storage.read(lecture.id, whole_file(*track)) ==
              to_webvtt(
                  read_captions(captions.file, Storage::Draft(storage).path(), told_at_ingest));
 }
@@ -95,7 +96,9 @@ Warnings differences(const Storage& storage, const IngestRequest& request, const
         fmt::format("{} not the list's; `convoy lectures edit {}` changes that", what, lecture.id));
   };
   if (request.title && request.title != lecture.title) differs("its title is");
-  if (request.release && request.release != lecture.release) differs("its release is");
+  if (request.release && request.release != release_for(lecture, other_courses(request, {}))) {
+    differs("its release is");
+  }
   for (const CaptionFile& captions : request.captions) {
     const std::string what = "its captions in language " + captions.language;
     try {
@@ -140,15 +143,11 @@ Lecture share(const Storage& storage, const IngestRequest& request, const Finger
   const auto courses = new_courses(request, traces.lectures);
   return storage.change(holders.front(), Storage::Draft(storage), [&](Lecture& latest) {
     if (!surely_holds(latest, file)) throw unsure(latest.id);
-    const std::int64_t release = request.release.value_or(0);
-    if (release > std::max<std::int64_t>(latest.release, std::time(nullptr))) {
-      throw std::runtime_error(fmt::format(
-          "it is lecture {}, which has one release for all its courses and would open before {}; "
-          "run the list again then, or add the file by itself as a lecture of its own",
-          latest.id, time_text(release)));
-    }
     for (const std::string& course : new_courses(request, {latest})) {
-      if (std::ranges::count(courses, course) != 0) latest.courses.push_back(course);
+      if (std::ranges::count(courses, course) == 0) continue;
+      const std::int64_t release = request.release.value_or(latest.first_release());
+      latest.courses.push_back(course);
+      if (release != latest.release) latest.own_listing(course).release = release;
     }
   });
 }

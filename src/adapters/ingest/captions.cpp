@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
+#include <random>
 #include <span>
 
 #include "adapters/ingest/character_reference.h"
@@ -356,6 +357,12 @@ std::string to_webvtt(const Cues& cues) {
         fmt::format("\n{} --> {}\n{}\n", time_text(cue.begin_ms), time_text(cue.end_ms), cue.text);
   }
   return text;
+}
+
+std::string write_captions(const fs::path& folder, const std::string& webvtt) {
+  std::string name = fmt::format("{:08x}.captions.vtt", std::random_device()());
+  write_file(folder / name, webvtt);
+  return name;
 }
 
 }  // namespace convoy::media

@@ -34,5 +34,7 @@ void check_captions(const Cues& cues, Frame frames, const std::string& language,
 
 // Strict WebVTT, of which a browser shows every cue in full.
 std::string to_webvtt(const Cues& cues);
+// Into a new file of the folder, whose name it returns.
+std::string write_captions(const std::filesystem::path& folder, const std::string& webvtt);
 
 }  // namespace convoy::media

@@ -11,7 +11,6 @@ namespace convoy::media {
 namespace {
 
 // Every node holds every description, and a page of the catalogue has 48.
-constexpr std::size_t kMaxChapters = 500;
 
 }  // namespace
 

@@ -5,6 +5,8 @@
 
 namespace convoy::media {
 
+inline constexpr std::size_t kMaxChapters = 500;
+
 // The source's chapters on the lecture's clock. It warns of those that it leaves out or shortens.
 std::vector<Chapter> chapters_of(const Source& source, Warnings& warnings);
 

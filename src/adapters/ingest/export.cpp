@@ -11,6 +11,7 @@
 #include "adapters/ingest/sound.h"
 #include "adapters/ingest/stored_frames.h"
 #include "adapters/ingest/subtitle_script.h"
+#include "adapters/ingest/trimmed_captions.h"
 #include "base/core/little_endian.h"
 
 namespace convoy::media {
@@ -78,7 +79,7 @@ void unpack(const Storage& storage, const Lecture& lecture, const fs::path& pict
 // One that outlasts the recording would make the file as long as itself.
 Cues cues_of(const Storage& storage, const Lecture& lecture, const CaptionTrack& track) {
   const std::int64_t end_ms = std::int64_t{lecture.recording.frames} * 1000 / kFramesPerSecond;
-  Cues cues = parse_captions(storage.read(lecture.id, track.file));
+  Cues cues = parse_captions(storage.read(lecture.id, whole_file(track)));
   for (Cue& cue : cues) {
     if (cue.begin_ms < end_ms) cue.end_ms = std::min(cue.end_ms, end_ms);
   }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <random>
 #include <utility>
 
 #include "adapters/ingest/captions.h"
@@ -11,6 +10,7 @@
 #include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/trimmed_captions.h"
 
 namespace convoy::media {
 namespace {
@@ -28,11 +28,16 @@ void add_once(std::vector<std::string>& all, const std::string& one) {
   if (std::ranges::count(all, one) == 0) all.push_back(one);
 }
 
+std::string own_course(const Lecture& lecture, const std::string& course) {
+  if (lecture.in_course(course)) return course;
+  throw std::runtime_error(fmt::format("it is not in the course {:?}", course));
+}
+
 // A request, checked and converted, with its files in a draft. The quick checks come first.
 class Changes {
  public:
   Changes(const Storage& storage, const IngestRequest& request)
-      : request_(request), draft_(storage) {
+      : storage_(storage), request_(request), draft_(storage) {
     if (request.title) request_.title = checked_title(*request.title);
     if (request.courses) request_.courses = checked_courses(*request.courses);
     request_.added_courses = checked_courses(request.added_courses);
@@ -73,13 +78,12 @@ class Changes {
   void apply(Lecture& lecture) {
     if (request_.title) lecture.title = *request_.title;
     apply_courses(lecture);
-    if (request_.release) {
-      lecture.release = *request_.release;
-      for (auto& [course, listing] : lecture.listings) listing.release = lecture.release;
-    }
+    if (request_.release) apply_release(lecture);
+    if (request_.owner) lecture.owner = own_course(lecture, *request_.owner);
     if (recording_) {
       lecture.recording = *recording_;
       lecture.chapters = chapters_;
+      lecture.trim = {};
       std::erase(lecture.sources, digest_);
       lecture.sources.push_back(digest_);
     }
@@ -96,15 +100,14 @@ class Changes {
         outranked_.insert(language);
         continue;
       }
-      const CaptionTrack track{language,
-                               fmt::format("{:08x}.captions.vtt", std::random_device()())};
-      write_file(draft_.path() / track.file, to_webvtt(cues));
+      const CaptionTrack track{language, write_captions(draft_.path(), to_webvtt(cues))};
       if (old == lecture.captions.end()) {
         lecture.captions.push_back(track);
       } else {
         *old = track;
       }
     }
+    if (recording_ || !cues_.empty()) fit_captions_to_trim(lecture, storage_, draft_);
   }
 
   bool has_language(const std::string& language) const {
@@ -116,14 +119,21 @@ class Changes {
   Warnings& warnings() { return warnings_; }
 
  private:
+  void apply_release(Lecture& lecture) const {
+    if (request_.release_in) {
+      lecture.own_listing(own_course(lecture, *request_.release_in)).release = *request_.release;
+      return;
+    }
+    lecture.release = *request_.release;
+    for (auto& [course, listing] : lecture.listings) listing.release = lecture.release;
+  }
+
   void apply_courses(Lecture& lecture) const {
     const std::vector<std::string> before = std::exchange(lecture.courses, {});
     for (const auto& course : request_.courses.value_or(before)) add_once(lecture.courses, course);
     for (const std::string& course : request_.added_courses) add_once(lecture.courses, course);
     for (const std::string& course : request_.removed_courses) {
-      if (std::erase(lecture.courses, course) == 0) {
-        throw std::runtime_error(fmt::format("it is not in the course {:?}", course));
-      }
+      std::erase(lecture.courses, own_course(lecture, course));
     }
     for (const std::string& course : before) add_once(lecture.former_courses, course);
     std::erase_if(lecture.former_courses, [&](auto& course) { return lecture.in_course(course); });
@@ -163,6 +173,7 @@ class Changes {
     }
   }
 
+  const Storage& storage_;
   IngestRequest request_;
   Storage::Draft draft_;
   std::vector<std::pair<std::string, Cues>> cues_;  // By language, in the order given.
@@ -208,6 +219,10 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   Lecture lecture =
       storage.change(id, changes.draft(), [&](Lecture& latest) { changes.apply(latest); });
   if (progress && !request.file.empty()) progress(1);
+  if (old.trimmed() && !request.file.empty()) {
+    changes.warnings().push_back(
+        "its trim went with the old recording, so students get all of the new one");
+  }
   if (!old.chapters.empty() && lecture.chapters.empty()) {
     changes.warnings().push_back("its chapters went with the old recording, and the file has none");
   }

@@ -21,6 +21,8 @@ struct IngestRequest {
   std::vector<std::string> added_courses;
   std::vector<std::string> removed_courses;
   std::optional<std::int64_t> release;
+  std::optional<std::string> release_in;  // The one course that `release` is for.
+  std::optional<std::string> owner;
   std::vector<CaptionFile> captions;  // Each takes the place of any in its language.
   std::vector<std::string> removed_languages;
   std::optional<Frame> key_interval;

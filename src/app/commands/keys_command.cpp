@@ -108,7 +108,10 @@ Command::Action define_keys(CLI::App& app) {
       return 0;
     }
     act_as_owner_of(folder.path);
-    if (create->parsed()) folder.create_missing(*hosts);
+    if (create->parsed()) {
+      folder.create_missing(*hosts);
+      folder.create_missing_lti_key();
+    }
     if (rotate->parsed()) folder.add_token_key(*admin ? Audience::kAdmin : Audience::kViewer);
     if (retire->parsed()) folder.retire_token_key(*id);
     const std::vector<TokenKey> keys = read_token_keys(folder.token_keys());

@@ -5,12 +5,16 @@
 
 #include "adapters/ingest/export.h"
 #include "adapters/ingest/extras.h"
+#include "adapters/ingest/fingerprint.h"
+#include "adapters/ingest/text.h"
 #include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
 #include "adapters/media/largest_frames.h"
 #include "adapters/media/search.h"
 #include "adapters/media/summary.h"
+#include "adapters/media/take_over.h"
+#include "adapters/uploads/uploads.h"
 #include "app/cli/command.h"
 #include "app/commands/lecture_options.h"
 #include "app/commands/tell_edges.h"
@@ -90,12 +94,50 @@ int enforce(const std::optional<Config>& cluster, LectureId id, const Edition& c
   return !cluster || tell_edges_of_closing(*cluster, id, closing) ? 0 : kUnconfirmed;
 }
 
+std::unique_ptr<const uploads::Objects> objects_of(const Storage& storage,
+                                                   const std::optional<Config>& cluster) {
+  return uploads::open_objects(cluster ? cluster->library : Config::Library(), storage);
+}
+
+// A damaged lecture must be removable all the same.
+std::string original_of(const Storage& storage, LectureId id) try {
+  return storage.describe(id).original;
+} catch (const std::exception&) {
+  return "";
+}
+
+void write_original(const Storage& storage, const std::optional<Config>& cluster,
+                    const Options& options) {
+  const Lecture lecture = storage.describe(options.id);
+  if (lecture.original.empty())
+    throw std::runtime_error("only a lecture that was uploaded has its original here");
+  uploads::Uploads(*objects_of(storage, cluster)).copy_original(lecture.original, options.to);
+  if (std::ranges::count(lecture.sources, Fingerprint::of(options.to).digest) == 0) {
+    throw std::runtime_error("the original is damaged; " + options.to + " has what is left of it");
+  }
+  std::cerr << fmt::format("Wrote the original of lecture {} to {}.\n", options.id, options.to);
+}
+
+int take_course_over(const Storage& storage, const Options& options) {
+  const auto catalogue = CatalogueScanner(storage).scan();
+  if (catalogue->trouble) return 2;
+  const std::string course = checked_course(options.to);
+  if (course.empty()) throw std::runtime_error("name the course that takes them over");
+  const std::vector<Lecture> taken = take_over(storage, *catalogue, course, options.from);
+  for (const Lecture& lecture : taken) print_changed(lecture, options);
+  std::cerr << fmt::format("Lectures taken over: {}.\n", taken.size());
+  return catalogue->unreadable.empty() ? 0 : 2;
+}
+
 int remove_lecture(const Storage& storage, const std::optional<Config>& cluster,
                    const Options& options) {
+  const std::string original = original_of(storage, options.id);
   const Edition removal = storage.remove(options.id);
   std::cerr << fmt::format("Removed lecture {}.\n", options.id);
   if (options.json) std::cout << nlohmann::json{{"removed", options.id}} << '\n';
-  return enforce(cluster, options.id, removal);
+  const int code = enforce(cluster, options.id, removal);
+  if (!original.empty()) uploads::Uploads(*objects_of(storage, cluster)).delete_original(original);
+  return code;
 }
 
 int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
@@ -141,6 +183,12 @@ Command::Action define_lectures(CLI::App& app) {
   CLI::App* remove = add("remove", "Delete a lecture. Its id is never used again");
   CLI::App* save = add("export", "Write a lecture as an MP4 file, with its captions");
   save->add_option("file", options->to, "A new file")->required();
+  CLI::App* original = add("original", "Write the file that a teacher uploaded");
+  original->add_option("file", options->to, "A new file")->required();
+  CLI::App* take =
+      app.add_subcommand("take-over", "Give a course's lectures to its copy for a new term");
+  take->add_option("from", options->from, "The old course, which can still watch them")->required();
+  take->add_option("to", options->to, "The new course, which comes to own them")->required();
   CLI::App* copy = app.add_subcommand("copy", "Copy a media folder's lectures to the bucket");
   copy->add_option("folder", options->from)->required()->check(CLI::ExistingDirectory);
   CLI::App* measure =
@@ -156,6 +204,9 @@ Command::Action define_lectures(CLI::App& app) {
         ->allow_extra_args(false);
     command->add_option("--remove-course", request->removed_courses, "It stays in the others")
         ->allow_extra_args(false);
+    command->add_option("--owner", request->owner, "The course whose teachers may change it");
+    command->add_option("--in-course", request->release_in, "The one course that --release is for")
+        ->needs("--release");
     command->add_option("--remove-captions", request->removed_languages, "Those in this language")
         ->allow_extra_args(false);
   }
@@ -167,12 +218,15 @@ Command::Action define_lectures(CLI::App& app) {
     }
     for (const CLI::App* command : app.get_subcommands()) {
       for (const CLI::Option* option : {search, course, json}) {
-        if (!*option || (option == json && command != save && command != restored)) continue;
+        if (!*option ||
+            (option == json && command != save && command != original && command != restored))
+          continue;
         throw std::runtime_error(fmt::format("{} is an option of the listing, not of `{}`",
                                              option->get_name(), command->get_name()));
       }
     }
-    const auto storage = open_storage(save->parsed() ? Access::kRead : Access::kWrite);
+    const auto storage =
+        open_storage(save->parsed() || original->parsed() ? Access::kRead : Access::kWrite);
     if (remove->parsed()) return remove_lecture(*storage, open_storage.cluster(), *options);
     if (restored->parsed()) return begin_generation(*storage, open_storage.cluster());
     if (edit->parsed() || replace->parsed()) {
@@ -182,6 +236,10 @@ Command::Action define_lectures(CLI::App& app) {
     if (save->parsed()) {
       export_mp4(*storage, options->id, options->to);
       std::cerr << fmt::format("Wrote lecture {} to {}.\n", options->id, options->to);
+    } else if (original->parsed()) {
+      write_original(*storage, open_storage.cluster(), *options);
+    } else if (take->parsed()) {
+      return take_course_over(*storage, *options);
     } else if (copy->parsed()) {
       copy_lectures(*storage, *options);
     } else if (measure->parsed()) {

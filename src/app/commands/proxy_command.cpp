@@ -12,7 +12,7 @@ namespace {
 using namespace fmt::literals;
 
 struct Plan {
-  struct Edge {
+  struct Node {
     std::string name;
     Address address;
     Address admin;
@@ -24,7 +24,8 @@ struct Plan {
   std::string certificate = "/etc/convoy/site.pem";
   std::string authority = "/etc/convoy/authority.crt";
   std::string edges_name;  // In their certificates. Empty if they speak plain HTTP.
-  std::vector<Edge> edges;
+  std::vector<Node> edges;
+  std::vector<Node> studios;
 };
 
 constexpr const char* kNginx = R"(# Written by `convoy proxy nginx`, as a whole nginx.conf.
@@ -43,7 +44,7 @@ http {{
     # An edge that fails a request is passed over for 5 s. Each is its own backup, or a few requests
     # that every edge fails, as in an outage of the bucket, would leave none for the others.
 {servers}  }}
-
+{studios}
   server {{
     listen {listen} ssl backlog=65535;
     server_name {host};
@@ -79,6 +80,26 @@ http {{
   }}
 }}
 )";
+
+constexpr const char* kNginxStudios =
+    R"(    # Any studio serves teachers. It limits the size of an upload, which passes as it comes.
+    location {prefix}{path} {{
+      proxy_pass {scheme}://convoy_any_studio{path};
+      client_max_body_size 0;
+      proxy_request_buffering off;
+    }}
+)";
+
+constexpr const char* kHaproxyStudios = R"(
+# Any studio serves teachers. An upload passes as it comes.
+backend convoy_any_studio
+  timeout server 2m
+  option httpchk GET /readyz
+  option redispatch 1
+  http-request replace-path ^\Q{prefix}\E(/.*) \1
+)";
+
+constexpr std::array kStudioPaths{"/v1/uploads", "/v1/studio/"};
 
 constexpr const char* kHaproxy = R"(# Written by `convoy proxy haproxy`, as a whole haproxy.cfg.
 global
@@ -127,19 +148,29 @@ std::string for_nginx(const Plan& plan) {
   const char* scheme = plan.edges_name.empty() ? "http" : "https";
   std::string servers;
   std::string locations;
-  for (const Plan::Edge& edge : plan.edges) {
+  for (const Plan::Node& edge : plan.edges) {
     servers += fmt::format("    server {0} fail_timeout=5s;\n    server {0} backup max_fails=0;\n",
                            edge.address);
     locations += fmt::format("    location {}/edges/{}/ {{ proxy_pass {}://{}/; }}\n", plan.prefix,
                              edge.name, scheme, edge.address);
+  }
+  std::string studios;
+  if (!plan.studios.empty()) {
+    for (const Plan::Node& studio : plan.studios)
+      studios += fmt::format("    server {};\n", studio.address);
+    studios = "  upstream convoy_any_studio {\n" + studios + "  }\n";
+    for (const char* path : kStudioPaths) {
+      locations += fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path,
+                               "scheme"_a = scheme);
+    }
   }
   const std::string tls = fmt::format(
       "    proxy_ssl_verify on;\n    proxy_ssl_verify_depth 4;\n    proxy_ssl_name {};\n"
       "    proxy_ssl_trusted_certificate {};\n    proxy_ssl_protocols TLSv1.3;\n",
       plan.edges_name, plan.authority);
   return fmt::format(kNginx, "files"_a = 2 * kConnections, "connections"_a = kConnections,
-                     "servers"_a = servers, "listen"_a = plan.listen, "host"_a = plan.host,
-                     "certificate"_a = plan.certificate,
+                     "servers"_a = servers, "studios"_a = studios, "listen"_a = plan.listen,
+                     "host"_a = plan.host, "certificate"_a = plan.certificate,
                      "tls"_a = plan.edges_name.empty() ? "" : tls, "locations"_a = locations,
                      "tries"_a = std::max<std::size_t>(plan.edges.size(), 6),
                      "prefix"_a = plan.prefix, "scheme"_a = scheme);
@@ -164,6 +195,17 @@ std::string for_haproxy(const Plan& plan) {
         "backend convoy.{0}\n  retries 0\n  http-request replace-path ^\\Q{1}\\E(/.*) \\1\n"
         "  server {0} {2}{3}\n",
         name, path, address, tls);
+  }
+  if (!plan.studios.empty()) {
+    for (const char* path : kStudioPaths) {
+      rules += fmt::format("  use_backend convoy_any_studio if {{ path_beg {}{} }}\n", plan.prefix,
+                           path);
+    }
+    backends += fmt::format(kHaproxyStudios, "prefix"_a = plan.prefix);
+    for (const auto& [name, address, admin] : plan.studios) {
+      backends += fmt::format("  server {} {}{} check addr {} port {}\n", name, address, tls,
+                              host_of(admin), port_of(admin));
+    }
   }
   const std::string redirect = fmt::format(
       "  http-request redirect location {0}/?%[query] code 301 if {{ path {0} }}\n", plan.prefix);
@@ -196,9 +238,11 @@ void complete(Plan& plan, const Config& config, bool authority_given) {
     throw std::runtime_error(
         "leave out --authority: with cluster.encrypt off, the proxy speaks plain HTTP to edges");
   }
-  for (const std::string& name : nodes_with_role(config, "edge")) {
-    const Address admin = admin_address(config.nodes.at(name));
-    plan.edges.push_back({name, with_defaults(config.nodes.at(name)).advertise, admin});
+  for (const auto& [name, node] : config.nodes) {
+    if (node.role != "edge" && node.role != "studio") continue;
+    const Address admin = admin_address(node);
+    (node.role == "edge" ? plan.edges : plan.studios)
+        .push_back({name, with_defaults(node).advertise, admin});
   }
   if (plan.edges.empty()) throw std::runtime_error("the config lists no edge under [nodes]");
 }

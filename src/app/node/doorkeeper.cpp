@@ -1,12 +1,6 @@
 #include "app/node/doorkeeper.h"
 
-#include <spdlog/spdlog.h>
-
-#include <nlohmann/json.hpp>
-
-#include "adapters/auth/key_folder.h"
 #include "adapters/auth/sign_in.h"
-#include "adapters/crypto/crypto.h"
 #include "app/node/numbers.h"
 #include "app/site/token_refusal.h"
 
@@ -29,17 +23,7 @@ Doorkeeper::Doorkeeper(const Context& context, PositionStore& store, Edge& edge)
     : tokens_(context.tokens),
       records_(store),
       edge_(edge),
-      file_(context.addresses.data, "sign-outs", "who was signed out") {
-  const auth::KeyFolder keys{context.config.keys.folder};
-  tokens_.seal_with(
-      crypto::hmac_sha256(auth::read_cluster_secret(keys.cluster_secret()), "sign-ins"));
-  try {
-    if (const auto kept = file_.read()) sign_outs_ = nlohmann::json::parse(*kept);
-  } catch (const std::exception& error) {
-    spdlog::warn("only the store can say who was signed out: {}", error.what());
-  }
-  tokens_.note_sign_outs(sign_outs_);
-}
+      sign_outs_(context, records_, [this] { reviewed_.reset(); }) {}
 
 void Doorkeeper::serve(const net::HttpRequest& request, const net::HttpReply& reply,
                        const net::HttpHandler& next) {
@@ -114,14 +98,6 @@ void Doorkeeper::on_viewer(Time now, LinkId link, const Grant& grant) {
   edge_.on_viewer(now, link, grant);
 }
 
-void Doorkeeper::learn(auth::SignOuts sign_outs) {
-  if (sign_outs == sign_outs_) return;
-  sign_outs_ = std::move(sign_outs);
-  tokens_.note_sign_outs(sign_outs_);
-  file_.write(nlohmann::json(sign_outs_).dump());
-  reviewed_.reset();
-}
-
 void Doorkeeper::close_withdrawn(Time now) {
   reviewed_ = tokens_.revision();
   edge_.close_withdrawn(now,
@@ -133,16 +109,10 @@ Time Doorkeeper::poll(Time now) {
     next_look_ = now + kLookEvery;
     tokens_.keys(now);
     if (reviewed_ != tokens_.revision()) reviewed_.reset();
-    if (!std::exchange(asking_, true)) {
-      records_.share_sign_outs(now, sign_outs_,
-                               [this](Time /*now*/, std::optional<auth::SignOuts> all) {
-                                 asking_ = false;
-                                 if (all) learn(*std::move(all));
-                               });
-    }
   }
+  const Time next = std::min(next_look_, sign_outs_.poll(now));
   if (!reviewed_) close_withdrawn(now);
-  return next_look_;
+  return next;
 }
 
 }  // namespace convoy::node

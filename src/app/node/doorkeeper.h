@@ -3,8 +3,7 @@
 #include <map>
 #include <set>
 
-#include "app/node/memory_file.h"
-#include "app/node/service.h"
+#include "app/node/sign_out_follower.h"
 #include "roles/edge/edge.h"
 #include "roles/store/sign_in_records.h"
 
@@ -35,19 +34,16 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
  private:
   void exchange(const net::HttpRequest& request, const net::HttpReply& reply);
   void look_up(Time now, const Proof& proof);
-  void learn(auth::SignOuts sign_outs);
   void close_withdrawn(Time now);
 
   auth::TokenKeyFile tokens_;
   store::SignInRecords records_;
   Edge& edge_;
-  KeptFile file_;
-  auth::SignOuts sign_outs_;
+  SignOutFollower sign_outs_;
   // By link: what waits for the store's answer.
   std::map<std::uint64_t, std::vector<std::function<void()>>> looking_up_;
   std::set<std::uint64_t> exchanging_;
   std::optional<std::uint64_t> reviewed_;  // The tokens' revision that all connections satisfy.
-  bool asking_ = false;
   Time next_look_{};
 };
 

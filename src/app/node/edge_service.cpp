@@ -13,6 +13,7 @@
 #include "app/node/room_readings.h"
 #include "app/node/viewer_api.h"
 #include "app/site/lecture_site.h"
+#include "app/site/studio_pages.h"
 #include "roles/edge/edge.h"
 #include "roles/store/issuer_store.h"
 #include "roles/store/relay.h"
@@ -20,14 +21,6 @@
 
 namespace convoy::node {
 namespace {
-
-std::vector<Address> store_seeds(const Config& config) {
-  if (config.store.shards.empty()) throw std::runtime_error("the config needs store.shards");
-  std::vector<Address> seeds;
-  for (const auto& shard : config.store.shards)
-    seeds.insert(seeds.end(), shard.begin(), shard.end());
-  return seeds;
-}
 
 // Every edge has the cluster's secret, so each can check what another has signed.
 Passes::Sign pass_signer(const Config& config) {
@@ -72,7 +65,7 @@ class EdgeService final : public Service {
   explicit EdgeService(const Context& context)
       : loop_(context.loop),
         library_(context.config.library),
-        store_(loop_, store_seeds(context.config)),
+        store_(loop_, context.store_seeds()),
         positions_(store_, context.config.platform.stored_issuer()),
         member_(loop_, context.membership(NodeRole::kEdge),
                 {.load = [this](Time now) { return edge_.report(store_.shards_reached(now)); },
@@ -91,6 +84,7 @@ class EdgeService final : public Service {
         api_(std::bind_front(&Doorkeeper::judge, &door_), member_, library_, positions_),
         site_(library_, std::bind_front(&Doorkeeper::judge, &door_),
               [this](auto work) { loop_.post_errand(std::move(work)); }),
+        studio_pages_(context.config),
         platform_keys_(loop_, context.config.platform, context.tokens),
         lti_(context.config, context.tokens, platform_keys_),
         proxy_(loop_, context.config, context.name),
@@ -211,6 +205,7 @@ class EdgeService final : public Service {
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
     proxy_.note_visitor();
     if (api_.handle(net::EventLoop::now(), request, reply)) return;
+    if (studio_pages_.handle(request, reply)) return;
     if (lti_.handle(request, reply) || site_.handle(request, reply)) return;
     reply(net::text_response(404, "no such path"));
   }
@@ -227,6 +222,7 @@ class EdgeService final : public Service {
   Doorkeeper door_;
   ViewerApi api_;
   LectureSite site_;
+  StudioPages studio_pages_;
   PlatformKeyFollower platform_keys_;
   LtiTool lti_;
   ProxyWatch proxy_;

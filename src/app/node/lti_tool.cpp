@@ -7,6 +7,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
 
+#include "adapters/auth/deep_linking.h"
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/token_faults.h"
 #include "adapters/crypto/crypto.h"
@@ -21,6 +22,8 @@ using net::percent_encode;
 
 constexpr std::string_view kLoginPath = "/lti/login";
 constexpr std::string_view kLaunchPath = "/lti/launch";
+constexpr std::string_view kKeysPath = "/lti/keys";
+constexpr std::string_view kPickPath = "/lti/pick";
 constexpr std::size_t kLongestFrameName = 100;
 constexpr std::size_t kLongestTitle = 300;
 constexpr std::size_t kLoggedBytes = 200;
@@ -128,21 +131,46 @@ net::HttpResponse redirect(std::string location, std::string set_cookie) {
   return response;
 }
 
+net::HttpResponse no_key() {
+  return net::text_response(501,
+                            "Picking a lecture is not set up. Please tell support: the video "
+                            "service lacks lti.key, which `convoy keys create` makes.");
+}
+
+std::vector<auth::PickedLink> links_in(const nlohmann::json& list) {
+  std::vector<auth::PickedLink> links;
+  for (const nlohmann::json& link : list) {
+    links.push_back({.title = link.at("title")});
+    if (link.contains("lecture")) links.back().lecture = link["lecture"].get<LectureId>();
+  }
+  return links;
+}
+
 }  // namespace
 
 LtiTool::LtiTool(const Config& config, auth::TokenKeyFile tokens, PlatformKeyFollower& follower)
     : platform_(config.platform),
       proxy_origin_(origin_of_proxy(config)),
+      key_file_(auth::KeyFolder{config.keys.folder}.lti_key()),
       tokens_(std::move(tokens)),
       follower_(follower) {}
 
 bool LtiTool::handle(const net::HttpRequest& request, const net::HttpReply& reply) {
-  if (request.path != kLoginPath && request.path != kLaunchPath) return false;
+  if (request.path == kKeysPath) {
+    reply(exists(key_file_)
+              ? net::HttpResponse{.body = auth::DeepLinking(key_file_).public_key_set()}
+              : no_key());
+    return true;
+  }
+  if (request.path != kLoginPath && request.path != kLaunchPath && request.path != kPickPath)
+    return false;
   const bool posted = request.method == "POST";
   if (platform_.client_id.empty()) {
     reply(net::text_response(404, "No course platform is set up: see [platform] in convoy.toml."));
   } else if (request.path == kLoginPath) {
     reply(log_in(posted ? net::parse_form(request.body) : request.query));
+  } else if (request.path == kPickPath) {
+    reply(answer_pick(request));
   } else if (posted) {
     launch(request, reply);
   } else {
@@ -264,6 +292,7 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
   if (course.empty() || course.size() > auth::kMaxStudentBytes) {
     return refuse(fault::kNoPermission, "a launch without a usable course " + platform_.course);
   }
+  if (launch.pick && !exists(key_file_)) return no_key();
   ++launches_;
   clocks_differ_ = false;
   // A platform may show its ids nowhere else, and lectures must be filed under them.
@@ -275,21 +304,42 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
   const Grant grant{
       launch.student, std::vector<LectureId>(), {course}, launch.teaches, launch.teaches};
   const std::string title = launch.course_title.size() <= kLongestTitle ? launch.course_title : "";
+  const auth::WallTime expiry = std::chrono::system_clock::now() + platform_.hours * 1h;
   const std::string token =
-      tokens_.keys(net::EventLoop::now())
-          .issue_viewer(grant, std::chrono::system_clock::now() + platform_.hours * 1h,
-                        platform_.issuer, title);
-  const std::string catalogue = "../" + query_for(launch);
+      tokens_.keys(net::EventLoop::now()).issue_viewer(grant, expiry, platform_.issuer, title);
+  std::string next = "../" + query_for(launch);
+  if (launch.pick) {
+    next = "../studio.html?pick=" +
+           auth::DeepLinking(key_file_).ticket_for(launch, launch_url_for(launch.target), expiry);
+  }
+  if (!launch.locale.empty()) {
+    next += (next.ends_with('/') ? "?lang=" : "&lang=") + percent_encode(launch.locale);
+  }
   const std::string set_cookie = cookie(returned.state, "", 0s);
-  if (!returned.in_browser) return redirect(catalogue + "#token=" + token, set_cookie);
+  if (!returned.in_browser) return redirect(next + "#token=" + token, set_cookie);
   net::HttpResponse page =
-      errand_page(returned.state, {{"token", tokens_.seal(token)}, {"next", catalogue}});
+      errand_page(returned.state, {{"token", tokens_.seal(token)}, {"next", next}});
   page.headers["Set-Cookie"] = set_cookie;
   return page;
 } catch (const std::exception& error) {
   // After a wait for the keys, nothing else stands between this and the loop.
   failures_.warn(net::EventLoop::now(), fmt::format("cannot sign a student in: {}", error.what()));
   return net::text_response(500, "The server failed. Its log says why.");
+}
+
+net::HttpResponse LtiTool::answer_pick(const net::HttpRequest& request) const try {
+  const TokenVerdict verdict = tokens_.judge_viewer(request.bearer_token());
+  const auto* grant = std::get_if<Grant>(&verdict);
+  if (grant == nullptr) return refuse_token(std::get<TokenFault>(verdict));
+  if (!grant->teacher) return net::text_response(403, "Only a teacher can pick a lecture");
+  const auto body = nlohmann::json::parse(request.body);
+  const auto answer = auth::DeepLinking(key_file_).answer(
+      body.at("ticket").get<std::string>(), grant->student, links_in(body.at("links")),
+      platform_.client_id, platform_.issuer, std::chrono::system_clock::now());
+  if (!answer) return refuse(fault::kExpired, "a pick whose ticket is old, or another's");
+  return {.body = nlohmann::json{{"url", answer->url}, {"jwt", answer->jwt}}.dump()};
+} catch (const nlohmann::json::exception& error) {
+  return net::text_response(400, error.what());
 }
 
 net::HttpResponse LtiTool::refuse(const TokenFault& fault, const std::string& detail) const {

@@ -36,10 +36,12 @@ class LtiTool {
   std::variant<auth::Launch, TokenFault> verify(const Return& returned) const;
   net::HttpResponse conclude(const Return& returned,
                              const std::variant<auth::Launch, TokenFault>& verdict);
+  net::HttpResponse answer_pick(const net::HttpRequest& request) const;
   net::HttpResponse refuse(const TokenFault& fault, const std::string& detail) const;
 
   Config::Platform platform_;
   std::string proxy_origin_;  // Empty if there is no proxy.
+  std::filesystem::path key_file_;
   auth::TokenKeyFile tokens_;
   PlatformKeyFollower& follower_;
   std::uint64_t launches_ = 0;

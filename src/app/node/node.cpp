@@ -54,6 +54,14 @@ std::uint32_t Context::capacity() const {
   return 0;
 }
 
+std::vector<Address> Context::store_seeds() const {
+  if (config.store.shards.empty()) throw std::runtime_error("the config needs store.shards");
+  std::vector<Address> seeds;
+  for (const auto& shard : config.store.shards)
+    seeds.insert(seeds.end(), shard.begin(), shard.end());
+  return seeds;
+}
+
 MemberConfig Context::membership(NodeRole role) const {
   if (config.cluster.directors.empty()) {
     throw std::runtime_error("the config needs cluster.directors");

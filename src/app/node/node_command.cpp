@@ -96,6 +96,8 @@ const Command edge("edge", "Runs an edge, to which viewers connect", define<make
 const Command store("store", "Runs a replica of the position store", define<make_store_service>);
 const Command director("director", "Runs a director, which also serves the dashboard",
                        define<make_director_service>);
+const Command studio("studio", "Runs a studio, where teachers upload and edit lectures",
+                     define<make_studio_service>);
 
 }  // namespace
 }  // namespace convoy::node

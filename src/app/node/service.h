@@ -23,6 +23,7 @@ struct Context {
   // An edge's viewers or a stream server's slots. 0 for the other roles.
   std::uint32_t capacity() const;
   MemberConfig membership(NodeRole role) const;
+  std::vector<Address> store_seeds() const;
 };
 
 // One role's decision classes, wired to the loop. Its constructor listens and adds its actors.
@@ -60,5 +61,6 @@ std::unique_ptr<Service> make_stream_service(const Context& context);
 std::unique_ptr<Service> make_edge_service(const Context& context);
 std::unique_ptr<Service> make_store_service(const Context& context);
 std::unique_ptr<Service> make_director_service(const Context& context);
+std::unique_ptr<Service> make_studio_service(const Context& context);
 
 }  // namespace convoy::node

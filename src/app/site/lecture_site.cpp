@@ -32,10 +32,6 @@ constexpr std::size_t kMaxFilesOfAStudent = 2 * kPageLectures;
 // A page of the catalogue asks for its posters at once, and each may be a request to a store.
 constexpr std::size_t kFileThreads = 16;
 constexpr int kNiceness = 10;
-constexpr const char* kPagePolicy =
-    "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; "
-    "connect-src * ws: wss:; img-src 'self' blob:; media-src blob:; "
-    "base-uri 'none'; form-action 'none'";
 
 enum class Part : std::uint8_t { kList, kMoments, kDescription, kCaptions, kPoster, kThumbnail };
 
@@ -217,7 +213,8 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
     reply(std::move(response));
   };
   if (auto file = serve_web_file(student_web_files(), request)) {
-    file->headers.emplace("Content-Security-Policy", kPagePolicy);
+    file->headers.emplace("Content-Security-Policy",
+                          std::string(kPagePolicy) + "; form-action 'none'");
     send(*std::move(file));
     return true;
   }

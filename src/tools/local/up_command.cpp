@@ -61,19 +61,21 @@ void print_links(LocalCluster& cluster, const UpOptions& options) {
   const std::string viewer_token =
       auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys())
           .issue_viewer({"local-student"}, std::chrono::system_clock::now() + kLinkLifetime);
-  std::cout << fmt::format(
-                   "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"
-                   "Catalogue  {}\n"
-                   "           Once its tabs are closed, make another: convoy token local-student "
-                   "--link\n\n"
-                   "Dashboard  {}\n\nLogs       {}\n"
-                   "Other commands, such as `convoy status` and `convoy ingest`, {}.\n\n",
-                   cluster.probe().names().size(), catalogue_link(config, viewer_token),
-                   dashboard_link(cluster), cluster.log_of("NAME").string(),
-                   options.folder == kLocalFolder
-                       ? "find it from " + std::filesystem::current_path().string()
-                       : "need --config " + cluster.config_file().string())
-            << std::flush;
+  std::cout
+      << fmt::format(
+             "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"
+             "Catalogue  {}\n"
+             "           Once its tabs are closed, make another: convoy token local-student "
+             "--link\n"
+             "           To upload as a teacher: convoy token ada --course 17 --teacher --link\n\n"
+             "Dashboard  {}\n\nLogs       {}\n"
+             "Other commands, such as `convoy status` and `convoy ingest`, {}.\n\n",
+             cluster.probe().names().size(), catalogue_link(config, viewer_token),
+             dashboard_link(cluster), cluster.log_of("NAME").string(),
+             options.folder == kLocalFolder
+                 ? "find it from " + std::filesystem::current_path().string()
+                 : "need --config " + cluster.config_file().string())
+      << std::flush;
 }
 
 // Until Ctrl-C. A node that dies stays dead, so that one can watch the others carry on.
@@ -97,6 +99,8 @@ int run_up(const UpOptions& options) {
   LocalCluster cluster(options.folder);
   cluster.use_tls(options.tls);
   cluster.grow_to(sizing.shape);
+  if (nodes_with_role(cluster.config(), "studio").empty()) cluster.add_node("studio");
+  auth::KeyFolder{cluster.config().keys.folder}.create_missing_lti_key();
   if (options.demand.viewers > 0) {
     cluster.config().edge.capacity = sizing.edge_capacity;
     cluster.config().stream.slots = std::max(cluster.config().stream.slots, sizing.slots.front());

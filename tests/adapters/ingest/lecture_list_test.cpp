@@ -151,13 +151,13 @@ TEST_F(LectureListTest, NoRunBringsBackWhatWasRemovedOrReplaced) {
 TEST_F(LectureListTest, ARecordingJoinsEachRowsCourseButOpensInNoneTooSoon) {
   record("a.wav", 300);
   const std::string list = "file,course,release\na.wav,21,\na.wav,22,\na.wav,23,2999-01-01T00:00Z";
-  EXPECT_EQ(run(list), (Kinds{Kind::kAdded, Kind::kShared, Kind::kFailed}));
-  EXPECT_THAT(error, HasSubstr("would open before 2999-01-01"));
-  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("21", "22"));
+  EXPECT_EQ(run(list), (Kinds{Kind::kAdded, Kind::kShared, Kind::kShared}));
+  EXPECT_THAT(folder.describe(100'000).info().closed_courses, ElementsAre("23"));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("21", "22", "23"));
   amend(folder, 100'000, {.removed_courses = {"21"}});
-  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kPresent, Kind::kFailed}));
+  EXPECT_EQ(run(list), (Kinds{Kind::kPresent, Kind::kPresent, Kind::kPresent}));
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("taken out of the course \"21\"")));
-  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("22"));
+  EXPECT_THAT(folder.describe(100'000).courses, ElementsAre("22", "23"));
 }
 
 TEST_F(LectureListTest, LecturesOfOlderReleasesAreNotAddedAgain) {

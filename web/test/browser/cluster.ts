@@ -86,13 +86,8 @@ export class Cluster {
     return (await run(CONVOY, [...words, "--config", config])).stdout.trim();
   }
 
-  /** Adds a 30 fps MP4 whose picture is the number of the 25 fps frame, as bars. */
-  async ingest(
-    title: string,
-    seconds: number,
-    streams: string,
-    captions?: string,
-  ): Promise<number> {
+  /** Makes a 30 fps MP4 whose picture is the number of the 25 fps frame, as bars. */
+  async record(seconds: number, streams: string): Promise<string> {
     const file = join(this.folder, "lecture.mp4");
     const bit = "mod(floor(N/pow(2,X)),2)";
     const picture = `color=s=${BARS}x2:r=25,geq=lum='16+219*${bit}':cb=128:cr=128,scale=384:216:flags=neighbor,fps=30`;
@@ -101,6 +96,17 @@ export class Cluster {
     const inputs = [picture, sound].flatMap((graph) => ["-f", "lavfi", "-i", graph]);
     const outputs = ["-t", String(seconds), ...streams.split(" "), "-preset", "ultrafast", file];
     await run("ffmpeg", ["-y", ...inputs, ...outputs]);
+    return file;
+  }
+
+  /** Adds such a recording. */
+  async ingest(
+    title: string,
+    seconds: number,
+    streams: string,
+    captions?: string,
+  ): Promise<number> {
+    const file = await this.record(seconds, streams);
     const options = ["--title", title];
     if (captions) {
       await writeFile(`${file}.vtt`, captions);
@@ -111,9 +117,9 @@ export class Cluster {
     return Number(id);
   }
 
-  /** Edges find a new lecture a moment after it is stored. */
-  async awaitLecture(id: string): Promise<void> {
-    const headers = { Authorization: `Bearer ${await this.convoy("token", "ingest")}` };
+  /** Edges find a new lecture a moment after it is stored. `limits` are options of a token. */
+  async awaitLecture(id: string, ...limits: string[]): Promise<void> {
+    const headers = { Authorization: `Bearer ${await this.convoy("token", "ingest", ...limits)}` };
     const get = this.origin.startsWith("https") ? https.get : http.get;
     // The cluster's certificate is self-signed.
     const options = { headers, rejectUnauthorized: false };
@@ -121,7 +127,7 @@ export class Cluster {
       assert(++tries < 600, `no edge knows lecture ${id}`);
       const request = get(`${this.origin}${this.prefix}/v1/lectures/${id}`, options);
       const [response] = (await once(request, "response")) as [http.IncomingMessage];
-      if (response.resume().statusCode !== 404) return;
+      if (![404, limits.length > 0 && 403].includes(response.resume().statusCode!)) return;
     }
   }
 

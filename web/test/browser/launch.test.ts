@@ -1,9 +1,5 @@
 import assert from "node:assert/strict";
-import { type ChildProcess, spawn } from "node:child_process";
-import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
-import { connect } from "node:net";
-import { join } from "node:path";
+import type { ChildProcess } from "node:child_process";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
@@ -11,6 +7,7 @@ import { studentOf } from "../../player/claims.js";
 import { Cluster, freePort } from "./cluster.js";
 import { CachingTab } from "./history.js";
 import { type Link, Platform } from "./platform.js";
+import { startProxy } from "./proxy.js";
 import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
@@ -21,31 +18,6 @@ let site: string;
 let algebra: number;
 let history: number;
 let exam: number;
-
-async function startProxy(port: number): Promise<ChildProcess> {
-  const put = async (name: string, text: string): Promise<string> => {
-    await writeFile(join(cluster.folder, name), `${text}\n`);
-    return join(cluster.folder, name);
-  };
-  const key = (name: string) => readFile(join(cluster.folder, "keys", name), "utf8");
-  const settings = await cluster.convoy(
-    ...["proxy", "haproxy", "--listen", `127.0.0.1:${port}`],
-    ...["--certificate", await put("site.pem", (await key("tls.crt")) + (await key("tls.key")))],
-    ...["--authority", await put("authority.crt", await cluster.convoy("keys", "authority"))],
-  );
-  // As older Safari does in a frame, for the browsers that say so.
-  const noCookies = "$&\n  http-request del-header Cookie if { req.hdr(X-No-Cookies) -m found }";
-  const edited = settings.replace(/^ *(user|group) .*/gm, "").replace(/^ *bind .*/m, noCookies);
-  const file = await put("haproxy.cfg", edited);
-  const started = spawn("haproxy", ["-f", file], { stdio: "ignore" });
-  for (; ; await sleep(50)) {
-    assert.equal(started.exitCode, null);
-    const socket = connect(port, "127.0.0.1");
-    const connected = await once(socket, "connect").catch(() => undefined);
-    socket.destroy();
-    if (connected) return started;
-  }
-}
 
 async function addLecture(title: string, course: string, ...more: string[]): Promise<number> {
   const id = await cluster.ingest(title, 30, "-c:a aac");
@@ -81,7 +53,7 @@ before(async () => {
       .replace("[proxy]", `[proxy]\nurl = "${site}"`)
       .replace("[platform]", `[platform]\n${settings}`),
   );
-  proxy = await startProxy(port);
+  proxy = await startProxy(cluster, port);
   exam = await addLecture("Exam", "17", "--release", "2099-01-01T00:00:00Z");
   algebra = await addLecture("Algebra", "17");
   history = await addLecture("History", "18");
@@ -255,7 +227,7 @@ test("the platform may change its key and its algorithm at any moment", async ()
 });
 
 test("a message that is no launch is refused with its reason", async () => {
-  const link = { course: "17", messageType: "LtiDeepLinkingRequest" };
+  const link = { course: "17", messageType: "LtiSubmissionReviewRequest" };
   const [viewer, frame] = await launch("ada", link);
   await frame.getByText("This is not an LTI 1.3 resource link").waitFor();
   await viewer.close();

@@ -4,7 +4,8 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import type { AddressInfo } from "node:net";
 import Provider, { type ClientMetadata } from "oidc-provider";
 
-const LTI = "https://purl.imsglobal.org/spec/lti/claim/";
+export const LTI = "https://purl.imsglobal.org/spec/lti/claim/";
+export const DEEP_LINKING = "https://purl.imsglobal.org/spec/lti-dl/claim/";
 const CLIENT = "convoy-tool";
 
 // LTI's storage for tools that have no cookies.
@@ -31,6 +32,8 @@ export interface Link {
   /** Of the link's address, with its "?". */
   query?: string;
   messageType?: string;
+  teacher?: boolean;
+  locale?: string;
   /** The custom parameter `t`. */
   moment?: string;
   /** The course page offers its tools storage, in itself or in a frame of this name. */
@@ -40,18 +43,28 @@ export interface Link {
   clockBehind?: number;
 }
 
-function claimsOf(link: Link, target: string): Record<string, unknown> {
+function claimsOf(link: Link, target: string, issuer: string): Record<string, unknown> {
   const claims = {
     message_type: link.messageType ?? "LtiResourceLinkRequest",
     version: "1.3.0",
     deployment_id: "1",
     target_link_uri: target,
     resource_link: { id: "link-1" },
-    roles: ["http://purl.imsglobal.org/vocab/lis/v2/membership#Learner"],
+    roles: [
+      `http://purl.imsglobal.org/vocab/lis/v2/membership#${link.teacher ? "Instructor" : "Learner"}`,
+    ],
+    launch_presentation: { locale: link.locale },
     context: { id: link.course, label: "LABEL", title: "A course" },
     custom: { lecture: link.lecture?.toString(), t: link.moment },
   };
-  return Object.fromEntries(Object.entries(claims).map(([name, value]) => [LTI + name, value]));
+  return {
+    ...Object.fromEntries(Object.entries(claims).map(([name, value]) => [LTI + name, value])),
+    [`${DEEP_LINKING}deep_linking_settings`]: {
+      deep_link_return_url: `${issuer}/picked`,
+      accept_types: ["ltiResourceLink"],
+      data: "opaque",
+    },
+  };
 }
 
 /**
@@ -119,12 +132,12 @@ export class Platform {
       ttl: { IdToken: () => this.lifetime, Session: 3600, Grant: 3600, Interaction: 3600 },
       features: { devInteractions: { enabled: false } },
       extraParams: ["lti_message_hint"],
-      claims: { openid: ["sub", ...Object.keys(claimsOf({ course: "" }, ""))] },
+      claims: { openid: ["sub", ...Object.keys(claimsOf({ course: "" }, "", ""))] },
       findAccount: ({ oidc }, sub) => ({
         accountId: sub,
         claims: () => {
           const link = JSON.parse(oidc.params?.lti_message_hint as string) as Link;
-          return { sub, ...claimsOf(link, this.targetOf(link)) };
+          return { sub, ...claimsOf(link, this.targetOf(link), this.issuer) };
         },
       }),
       loadExistingGrant: async ({ oidc }) => {
@@ -161,6 +174,7 @@ export class Platform {
     }
     response.setHeader("Content-Type", "text/html; charset=utf-8");
     if (pathname === "/storage") return void response.end(STORAGE);
+    if (pathname === "/picked") return void request.pipe(response);
     if (pathname !== "/course") return this.provider.callback()(request, response);
     const { student, link } = JSON.parse(searchParams.get("state") ?? "") as {
       student: string;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "adapters/media/storage.h"
+
+namespace convoy::media {
+
+// The file that has all its cues.
+const std::string& whole_file(const CaptionTrack& track);
+
+// For an edit of a lecture's trim or captions. It leaves students only the cues that lie wholly
+// within the trim, in new files of the draft, so that whatever reads captions need know no trim.
+void fit_captions_to_trim(Lecture& lecture, const Storage& storage, const Storage::Draft& draft);
+
+}  // namespace convoy::media

@@ -1,0 +1,2 @@
+find_library(SECCOMP seccomp REQUIRED)
+convoy_library(sandbox convoy_core ${SECCOMP})

@@ -1,0 +1,101 @@
+#include "adapters/sandbox/watched_run.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "base/core/child_process.h"
+
+namespace convoy::sandbox {
+namespace {
+
+constexpr std::size_t kLongestLine = 1 << 20;
+constexpr int kLookEveryMs = 100;
+
+class Child {
+ public:
+  explicit Child(std::vector<std::string> command) {
+    std::vector<char*> words;
+    words.reserve(command.size() + 1);
+    for (std::string& word : command) words.push_back(word.data());
+    words.push_back(nullptr);
+    std::string path = "PATH=/usr/local/bin:/usr/bin";
+    const std::array<char*, 2> variables{path.data(), nullptr};
+    if (::pipe2(pipe_.ends.data(), O_CLOEXEC) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot start a process");
+    }
+    id_ = fork_dependent();
+    // Both do it, so that it is done before either goes on.
+    ::setpgid(id_, id_);
+    if (id_ != 0) {
+      ::close(std::exchange(pipe_.ends[1], -1));
+      return;
+    }
+    const int nothing = ::open("/dev/null", O_RDWR);
+    if (::dup2(nothing, STDIN_FILENO) >= 0 && ::dup2(pipe_.ends[1], STDOUT_FILENO) >= 0 &&
+        ::dup2(nothing, STDERR_FILENO) >= 0 && ::close_range(STDERR_FILENO + 1, ~0U, 0) == 0) {
+      ::execve(words[0], words.data(), variables.data());
+    }
+    ::_exit(kCannotExecute);
+  }
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child() {
+    ::kill(-id_, SIGKILL);
+    ::waitpid(id_, nullptr, 0);
+  }
+
+  // What it writes within a moment. Nothing once its output has ended.
+  std::optional<std::string> read() const {
+    pollfd output{.fd = pipe_.ends[0], .events = POLLIN};
+    if (::poll(&output, 1, kLookEveryMs) <= 0) return "";
+    std::array<char, 4096> bytes{};
+    const ssize_t count = ::read(output.fd, bytes.data(), bytes.size());
+    return count > 0 ? std::optional(std::string(bytes.data(), count)) : std::nullopt;
+  }
+
+ private:
+  struct Pipe {
+    ~Pipe() {
+      for (const int end : ends) ::close(end);
+    }
+    std::array<int, 2> ends{-1, -1};
+  };
+
+  Pipe pipe_;
+  pid_t id_;
+};
+
+}  // namespace
+
+Ending run_watched(std::vector<std::string> command, const Patience& patience,
+                   const std::stop_token& stop,
+                   const std::function<void(std::string_view)>& on_line) {
+  using Clock = std::chrono::steady_clock;
+  const Child child(std::move(command));
+  const auto began = Clock::now();
+  auto heard = began;
+  std::string line;
+  while (const auto bytes = child.read()) {
+    for (const char letter : *bytes) {
+      if (letter == '\n') {
+        if (line.size() <= kLongestLine) on_line(line);
+        line.clear();
+        heard = Clock::now();
+      } else if (line.size() <= kLongestLine) {
+        line.push_back(letter);
+      }
+    }
+    if (stop.stop_requested()) return Ending::kStopped;
+    if (Clock::now() > std::min(began + patience.in_all, heard + patience.for_a_line)) {
+      return Ending::kOutOfTime;
+    }
+  }
+  return Ending::kByItself;
+}
+
+}  // namespace convoy::sandbox

@@ -1,0 +1,1 @@
+convoy_library(uploads convoy_config convoy_core convoy_media convoy_s3)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "adapters/media/storage.h"
+#include "adapters/s3/client.h"
+#include "base/config/config.h"
+
+namespace convoy::uploads {
+
+// What studios keep in the library beside its lectures, by keys such as "uploads/ID". Any number of
+// threads and processes may use it. Every method blocks, and throws on failure.
+class Objects {
+ public:
+  using Object = s3::Object;
+
+  virtual ~Objects() = default;
+
+  virtual std::optional<Object> get(const std::string& key) const = 0;
+  // The tag of each object, by its name in `folder`, which ends in "/".
+  virtual std::map<std::string, std::string> list(const std::string& folder) const = 0;
+  // A whole and durable write, over the object with that tag or, with no tag, where there is none.
+  // False if another is there, which may have followed this very write.
+  virtual bool put_if(const std::string& key, std::string_view bytes,
+                      const std::optional<std::string>& tag) const = 0;
+  virtual void remove(const std::string& key) const = 0;
+  virtual void remove_all(const std::string& folder) const = 0;
+};
+
+// Of the library that `storage` was opened from, which must outlive it.
+std::unique_ptr<const Objects> open_objects(const Config::Library& settings,
+                                            const media::Storage& storage);
+
+}  // namespace convoy::uploads

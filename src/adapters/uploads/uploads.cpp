@@ -1,0 +1,142 @@
+#include "adapters/uploads/uploads.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+namespace convoy::uploads {
+
+using State = Upload::State;
+
+// A state that is not known reads as the first, in which nothing happens to an upload.
+// NOLINTNEXTLINE(modernize-avoid-c-arrays)
+NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::kFailed, "failed"},
+                                     {State::kReceiving, "receiving"},
+                                     {State::kWaiting, "waiting"},
+                                     {State::kConverting, "converting"},
+                                     {State::kDone, "done"},
+                                     {State::kDiscarded, "discarded"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Upload, id, course, course_title, filename, title, release,
+                                   length, created, changed, state, offset, claim, beat, progress,
+                                   failures, lecture, warnings, problem)
+
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kIdLetters = 32;
+const std::string kRecords = "uploads/";
+
+bool is_id(const std::string& text) {
+  return text.size() == kIdLetters &&
+         text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+std::string parts_of(const std::string& id) {
+  if (!is_id(id)) throw std::runtime_error("that is not the id of an upload");
+  return "originals/" + id + "/";
+}
+
+std::string part_key(const std::string& id, std::uint64_t offset) {
+  return fmt::format("{}{:013}", parts_of(id), offset);
+}
+
+// FFmpeg's messages need not be UTF-8.
+std::string encode(const Upload& upload) {
+  return json(upload).dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace
+
+std::string name_of(State state) { return json(state); }
+
+Upload Uploads::create(Upload upload) const {
+  std::random_device random;
+  upload.id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  upload.created = upload.changed = std::time(nullptr);
+  objects_.put_if(kRecords + upload.id, encode(upload), std::nullopt);
+  return upload;
+}
+
+std::optional<Upload> Uploads::find(const std::string& id) const {
+  return change(id, [](Upload&) { return false; });
+}
+
+std::vector<Upload> Uploads::list() const {
+  const std::scoped_lock lock(mutex_);
+  const auto tags = objects_.list(kRecords);
+  std::erase_if(listed_, [&](const auto& entry) { return !tags.contains(entry.first); });
+  std::vector<Upload> all;
+  for (const auto& [id, tag] : tags) {
+    Known& known = listed_[id];
+    if (known.tag != tag) {
+      const auto object = objects_.get(kRecords + id);
+      if (!object) continue;
+      known = {.tag = object->tag};
+      try {
+        known.upload = json::parse(object->bytes).get<Upload>();
+      } catch (const json::exception& error) {
+        spdlog::error("the record of upload {} is damaged: {}", id, error.what());
+      }
+    }
+    if (known.upload) all.push_back(*known.upload);
+  }
+  std::ranges::stable_sort(all, {}, &Upload::created);
+  return all;
+}
+
+std::optional<Upload> Uploads::change(const std::string& id, const Edit& edit) const {
+  if (!is_id(id)) return std::nullopt;
+  while (const auto object = objects_.get(kRecords + id)) {
+    auto upload = json::parse(object->bytes).get<Upload>();
+    if (!edit(upload)) return upload;
+    upload.changed = std::time(nullptr);
+    if (objects_.put_if(kRecords + id, encode(upload), object->tag)) return upload;
+  }
+  return std::nullopt;
+}
+
+// The first part that is written at an offset stays. It may be that of a connection which broke, or
+// of a studio which died before it had moved the offset.
+void Uploads::append(const std::string& id, std::uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const std::string key = part_key(id, offset);
+    std::optional<Objects::Object> earlier;
+    if (!objects_.put_if(key, bytes, std::nullopt)) {
+      earlier = objects_.get(key);
+      if (!earlier) throw WrongOffset();
+    }
+    const std::string_view stored = earlier ? earlier->bytes : bytes;
+    const auto upload = change(id, [&](Upload& latest) {
+      if (latest.state != State::kReceiving || latest.offset != offset) return false;
+      latest.offset += stored.size();
+      if (latest.offset == latest.length) latest.state = State::kWaiting;
+      return true;
+    });
+    if (!earlier && upload && upload->state == State::kDiscarded) objects_.remove(key);
+    offset += stored.size();
+    if (!upload || upload->offset < offset || !bytes.starts_with(stored)) throw WrongOffset();
+    bytes.remove_prefix(stored.size());
+  }
+}
+
+std::uint64_t Uploads::copy_original(const std::string& id, const std::filesystem::path& file,
+                                     const std::function<void()>& on_part) const {
+  File whole(file, O_WRONLY | O_CREAT | O_EXCL);
+  std::uint64_t length = 0;
+  for (;;) {
+    const auto part = objects_.get(part_key(id, length));
+    if (!part || part->bytes.empty()) return length;
+    whole.append(part->bytes);
+    length += part->bytes.size();
+    if (on_part) on_part();
+  }
+}
+
+void Uploads::delete_original(const std::string& id) const { objects_.remove_all(parts_of(id)); }
+
+void Uploads::delete_record(const std::string& id) const { objects_.remove(kRecords + id); }
+
+}  // namespace convoy::uploads

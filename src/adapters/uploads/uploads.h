@@ -1,0 +1,82 @@
+#pragma once
+
+#include <mutex>
+
+#include "adapters/uploads/objects.h"
+
+namespace convoy::uploads {
+
+// A teacher's recording on its way to being a lecture.
+struct Upload {
+  enum class State : std::uint8_t { kReceiving, kWaiting, kConverting, kDone, kFailed, kDiscarded };
+
+  std::string id;
+  std::string course;
+  std::string course_title;
+  std::string filename;
+  std::string title;
+  std::int64_t release = 0;
+  std::uint64_t length = 0;
+  std::int64_t created = 0;  // In seconds since 1970, as is `changed`.
+  std::int64_t changed = 0;
+
+  State state = State::kReceiving;
+  std::uint64_t offset = 0;  // The bytes before it are stored.
+  std::string claim;         // Of whoever converts it.
+  std::uint64_t beat = 0;    // Rises while that one lives.
+  double progress = 0;
+  std::uint32_t failures = 0;
+  // Set before the lecture is published, and never changed. So it is published only once.
+  LectureId lecture = 0;
+  std::vector<std::string> warnings;
+  std::string problem;
+
+  bool pending() const { return state < State::kDone; }
+};
+
+std::string name_of(Upload::State state);
+
+// The bytes do not continue the upload.
+class WrongOffset : public std::runtime_error {
+ public:
+  WrongOffset() : std::runtime_error("the upload is at another offset") {}
+};
+
+// The library's uploads, which all its studios share (docs/library.md). Each is a record that
+// changes by conditional writes, and the parts of its original, which never change. Any thread may
+// call it. Every method blocks, and throws on failure.
+class Uploads {
+ public:
+  // False to leave it as it is. It may be repeated, also on its own result.
+  using Edit = std::function<bool(Upload&)>;
+
+  explicit Uploads(const Objects& objects) : objects_(objects) {}
+
+  // Gives it an id.
+  Upload create(Upload upload) const;
+  std::optional<Upload> find(const std::string& id) const;
+  // The oldest first.
+  std::vector<Upload> list() const;
+  // Returns it as it then is. Nothing if it is gone.
+  std::optional<Upload> change(const std::string& id, const Edit& edit) const;
+
+  // Returns once the bytes are durable. Throws WrongOffset.
+  void append(const std::string& id, std::uint64_t offset, std::string_view bytes) const;
+  // Into a new file. `on_part` may throw to end it. Returns the length.
+  std::uint64_t copy_original(const std::string& id, const std::filesystem::path& file,
+                              const std::function<void()>& on_part = {}) const;
+  void delete_original(const std::string& id) const;
+  void delete_record(const std::string& id) const;
+
+ private:
+  struct Known {
+    std::string tag;
+    std::optional<Upload> upload;  // Nothing if it is damaged.
+  };
+
+  const Objects& objects_;
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, Known> listed_;
+};
+
+}  // namespace convoy::uploads

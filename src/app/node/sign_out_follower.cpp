@@ -1,0 +1,49 @@
+#include "app/node/sign_out_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "adapters/auth/key_folder.h"
+#include "adapters/crypto/crypto.h"
+
+namespace convoy::node {
+
+SignOutFollower::SignOutFollower(const Context& context, store::SignInRecords& records,
+                                 std::function<void()> on_news)
+    : tokens_(context.tokens),
+      records_(records),
+      on_news_(std::move(on_news)),
+      file_(context.addresses.data, "sign-outs", "who was signed out") {
+  const auth::KeyFolder keys{context.config.keys.folder};
+  tokens_.seal_with(
+      crypto::hmac_sha256(auth::read_cluster_secret(keys.cluster_secret()), "sign-ins"));
+  try {
+    if (const auto kept = file_.read()) sign_outs_ = nlohmann::json::parse(*kept);
+  } catch (const std::exception& error) {
+    spdlog::warn("only the store can say who was signed out: {}", error.what());
+  }
+  tokens_.note_sign_outs(sign_outs_);
+}
+
+void SignOutFollower::learn(auth::SignOuts sign_outs) {
+  if (sign_outs == sign_outs_) return;
+  sign_outs_ = std::move(sign_outs);
+  tokens_.note_sign_outs(sign_outs_);
+  file_.write(nlohmann::json(sign_outs_).dump());
+  on_news_();
+}
+
+Time SignOutFollower::poll(Time now) {
+  if (now < next_look_) return next_look_;
+  if (!std::exchange(asking_, true)) {
+    records_.share_sign_outs(now, sign_outs_,
+                             [this](Time /*now*/, std::optional<auth::SignOuts> all) {
+                               asking_ = false;
+                               if (all) learn(*std::move(all));
+                             });
+  }
+  return next_look_ = now + 1s;
+}
+
+}  // namespace convoy::node

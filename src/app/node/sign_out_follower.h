@@ -1,0 +1,29 @@
+#pragma once
+
+#include "app/node/memory_file.h"
+#include "app/node/service.h"
+#include "roles/store/sign_in_records.h"
+
+namespace convoy::node {
+
+// Lets the node's tokens tell a sign-in, and keeps them supplied with who has been signed out.
+class SignOutFollower final : public Actor {
+ public:
+  SignOutFollower(
+      const Context& context, store::SignInRecords& records, std::function<void()> on_news = [] {});
+
+  Time poll(Time now) override;
+
+ private:
+  void learn(auth::SignOuts sign_outs);
+
+  auth::TokenKeyFile tokens_;
+  store::SignInRecords& records_;
+  std::function<void()> on_news_;
+  KeptFile file_;
+  auth::SignOuts sign_outs_;
+  bool asking_ = false;
+  Time next_look_{};
+};
+
+}  // namespace convoy::node

@@ -1,0 +1,82 @@
+#include <future>
+
+#include "adapters/auth/token_faults.h"
+#include "app/commands/tell_edges.h"
+#include "app/node/node_identity.h"
+#include "app/node/platform_key_follower.h"
+#include "app/node/sign_out_follower.h"
+#include "app/studio/studio.h"
+#include "roles/store/store_client.h"
+
+namespace convoy::node {
+namespace {
+
+// Longer than the store takes to give up, so it ends only when the loop has stopped.
+constexpr Duration kLongestLookUp = 5s;
+
+class StudioService final : public Service {
+ public:
+  explicit StudioService(const Context& context)
+      : loop_(context.loop),
+        tokens_(context.tokens),
+        store_(loop_, context.store_seeds()),
+        sign_outs_(context, records_),
+        platform_keys_(loop_, context.config.platform, tokens_),
+        studio_(
+            context.name, context.config,
+            {.judge = std::bind_front(&StudioService::judge, this),
+             .withdrawal = [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); },
+             .enforce = std::bind_front(tell_edges_of_closing, context.config)}),
+        server_(context.addresses.listen, make_viewer_tls(context.config, context.addresses),
+                std::bind_front(&studio::Studio::serve, &studio_)) {
+    loop_.add(sign_outs_);
+    loop_.add(store_);
+  }
+
+  std::optional<std::string> obstacle() override { return studio_.trouble(); }
+
+  std::uint64_t load() override { return studio_.converter().converting(); }
+
+  void measure(Readings& out, std::optional<LectureId> /*lecture*/) override {
+    out.gauge("waiting_uploads", studio_.waiting(),
+              "Uploads in the library that wait for a studio");
+    out.counter("conversions", studio_.converter().converted(), "Uploads made into lectures");
+    out.counter("failed_conversions", studio_.converter().failures(),
+                "Conversions that failed, though no fault was found in the file");
+    platform_keys_.measure(out);
+  }
+
+ private:
+  // On a connection's thread. Unlike a viewer, a teacher can wait to hear whether a link is spent.
+  TokenVerdict judge(std::string_view token) {
+    TokenVerdict verdict = tokens_.judge_viewer(token);
+    const auto* grant = std::get_if<Grant>(&verdict);
+    if (grant == nullptr || !grant->teacher || grant->proof.link == 0) return verdict;
+    const auto answer = std::make_shared<std::promise<bool>>();
+    std::future<bool> used = answer->get_future();
+    loop_.post([this, answer, link = grant->proof.link] {
+      records_.find_link(net::EventLoop::now(), link,
+                         [answer](Time /*now*/, bool found) { answer->set_value(found); });
+    });
+    if (used.wait_for(kLongestLookUp) != std::future_status::ready)
+      throw std::runtime_error("the studio is stopping");
+    return used.get() ? auth::fault::kUsedLink : verdict;
+  }
+
+  net::EventLoop& loop_;
+  auth::TokenKeyFile tokens_;
+  store::StoreClient store_;
+  store::SignInRecords records_{store_};
+  SignOutFollower sign_outs_;
+  PlatformKeyFollower platform_keys_;
+  studio::Studio studio_;
+  studio::HttpServer server_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_studio_service(const Context& context) {
+  return std::make_unique<StudioService>(context);
+}
+
+}  // namespace convoy::node

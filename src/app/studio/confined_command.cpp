@@ -1,0 +1,77 @@
+#include <iostream>
+
+#include "adapters/ingest/captions.h"
+#include "adapters/ingest/ingest.h"
+#include "adapters/media/media_folder.h"
+#include "adapters/sandbox/confine.h"
+#include "app/cli/command.h"
+#include "app/studio/workshop.h"
+
+// The other side of a Workshop.
+
+namespace convoy::studio {
+namespace {
+
+struct Task {
+  std::string folder;
+  std::uint64_t memory_mib = 0;
+  std::string kind;
+  std::string language;
+  Frame frames = 0;
+};
+
+void say(std::string line) {
+  std::ranges::replace(line, '\n', ' ');
+  std::cout << line << '\n' << std::flush;
+}
+
+media::Warnings carry_out(const Task& task) {
+  const std::filesystem::path folder = task.folder;
+  sandbox::confine_to(folder, task.memory_mib << 20);
+  const auto input = folder / Workshop::kInput;
+  const auto output = folder / Workshop::kOutput;
+  media::Warnings warnings;
+  if (task.kind == "poster") {
+    media::make_poster(input, 0, output);
+  } else if (task.kind == "captions") {
+    const media::Cues cues = media::read_captions(input, folder, warnings);
+    media::check_captions(cues, task.frames, task.language, warnings);
+    write_file(output, media::to_webvtt(cues));
+  } else {
+    int said = 0;
+    const auto progress = [&](double done) {
+      if (const int share = static_cast<int>(done * 1000); share != std::exchange(said, share)) {
+        say("thousandths " + std::to_string(share));
+      }
+    };
+    warnings = media::ingest(media::MediaFolder(output), {.file = input}, progress).warnings;
+  }
+  return warnings;
+}
+
+Command::Action define(CLI::App& app) {
+  auto task = std::make_shared<Task>();
+  app.group("");  // Left out of the help.
+  app.add_option("folder", task->folder)->required();
+  app.add_option("memory_mib", task->memory_mib)->required();
+  app.add_option("kind", task->kind)
+      ->required()
+      ->check(CLI::IsMember({"lecture", "captions", "poster"}));
+  app.add_option("language", task->language);
+  app.add_option("frames", task->frames);
+  return [task] {
+    try {
+      for (const std::string& warning : carry_out(*task)) say("warning " + warning);
+      say("done");
+      return 0;
+    } catch (const std::exception& error) {
+      say(std::string("error ") + error.what());
+      return 2;
+    }
+  };
+}
+
+const Command confined("confined", "What a studio runs to convert a file", define);
+
+}  // namespace
+}  // namespace convoy::studio

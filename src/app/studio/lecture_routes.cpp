@@ -1,0 +1,129 @@
+#include "app/studio/lecture_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "adapters/ingest/captions.h"
+#include "adapters/ingest/text.h"
+#include "adapters/ingest/trimmed_captions.h"
+#include "adapters/media/frame_file.h"
+#include "app/studio/course_routes.h"
+#include "app/studio/findings.h"
+#include "app/studio/lecture_edit.h"
+#include "app/studio/workshop.h"
+#include "base/core/little_endian.h"
+
+namespace convoy::studio {
+namespace {
+
+using media::CaptionTrack;
+using media::Storage;
+using nlohmann::json;
+
+// The last one in the first third of what the trim leaves.
+std::string key_picture(const Storage& storage, const media::Lecture& lecture) {
+  const auto [first, end] = lecture.bounds();
+  const Frame wanted = first + (end - first) / 3;
+  const auto read = [&](const auto&... range) { return storage.read(lecture.id, range...); };
+  const auto payloads = read_block(read, lecture.recording, kStandardRendition,
+                                   wanted - wanted % lecture.recording.key_interval);
+  std::string_view payload = payloads.front().view();
+  const auto sound_bytes = little_endian::take<std::uint16_t>(payload);
+  return std::string(payload.substr(sound_bytes));
+}
+
+}  // namespace
+
+net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& course) {
+  const std::string& method = call.request.method;
+  const std::string_view rest = std::string_view(call.request.path).substr(kLecturesPath.size());
+  const std::string_view part = rest.substr(std::min(rest.find('/'), rest.size()));
+  const auto id = media::parse_lecture_id(rest.substr(0, rest.size() - part.size()));
+  if (!id) throw no_such_route();
+  const Lecture old = storage_.describe(*id);
+  if (part.empty() && method == "PATCH") return edit(call, course, old);
+  if (part != "/captions") throw no_such_route();
+  require_owned(old, course);
+  const std::string language =
+      or_invalid([&] { return media::checked_language(call.parameter("language")); });
+  if (method == "PUT") return put_captions(call, course, old, language);
+  const auto track = std::ranges::find(old.captions, language, &CaptionTrack::language);
+  if (track == old.captions.end())
+    throw Refusal(404, "not_found", "it has no captions in that language");
+  if (method == "GET") {
+    return {.content_type = "text/vtt; charset=utf-8",
+            .body = storage_.read(*id, whole_file(*track))};
+  }
+  if (method != "DELETE") throw no_such_route();
+  const Lecture changed = storage_.change(*id, Storage::Draft(storage_), [&](Lecture& latest) {
+    require_owned(latest, course);
+    std::erase_if(latest.captions,
+                  [&](const CaptionTrack& one) { return one.language == language; });
+  });
+  return json_response(describe_to_teacher(changed, course));
+}
+
+net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& course,
+                                      const Lecture& old) {
+  constexpr std::size_t kLongestEdit = 1 << 20;
+  const auto asked = LectureEdit::read(json::parse(call.whole_body(kLongestEdit), nullptr, false));
+  const std::string course_title = media::as_title(call.parameter("course_title"));
+  const Storage::Draft draft(storage_);
+  Lecture expected = old;
+  asked.apply(expected, course, std::time(nullptr));
+  const std::string poster = asked.trim ? make_poster(expected, draft) : "";
+  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
+    asked.apply(latest, course, std::time(nullptr));
+    if (!asked.unlink && !course_title.empty())
+      latest.own_listing(course).course_title = course_title;
+    if (!asked.trim) return;
+    if (!latest.recording.same_as(old.recording))
+      throw Refusal(409, "conflict", "its recording was replaced");
+    latest.recording.poster_file = poster;
+    fit_captions_to_trim(latest, storage_, draft);
+  });
+  json answer = describe_to_teacher(changed, course);
+  answer["confirmed"] =
+      changed.edition.closed == old.edition.closed || enforce_(old.id, changed.edition);
+  return json_response(answer);
+}
+
+std::string LectureRoutes::make_poster(const Lecture& lecture, const Storage::Draft& draft) try {
+  if (lecture.recording.standard().picture_codec.empty()) return "";
+  const std::scoped_lock lock(one_workshop_);
+  Workshop workshop(storage_, memory_mib_);
+  write_file(workshop.input(), key_picture(storage_, lecture));
+  std::string name = fmt::format("{:08x}.poster.jpg", std::random_device()());
+  write_file(draft.path() / name, workshop.make_poster());
+  return name;
+} catch (const std::exception& error) {
+  spdlog::warn("lecture {} is left without a poster: {:?}", lecture.id, std::string(error.what()));
+  return "";
+}
+
+net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::string& course,
+                                              const Lecture& old, const std::string& language) {
+  Workshop workshop(storage_, memory_mib_);
+  write_file(workshop.input(), call.whole_body(media::kMaxCaptionBytes));
+  std::string text;
+  try {
+    const std::scoped_lock lock(one_workshop_);
+    text = workshop.make_captions(language, old.recording.frames);
+  } catch (const Unconvertible& error) {
+    throw Refusal(400, "bad_captions", error.what());
+  }
+  const Storage::Draft draft(storage_);
+  const CaptionTrack track{language, media::write_captions(draft.path(), text)};
+  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
+    require_owned(latest, course);
+    const auto same = std::ranges::find(latest.captions, language, &CaptionTrack::language);
+    (same == latest.captions.end() ? latest.captions.emplace_back() : *same) = track;
+    fit_captions_to_trim(latest, storage_, draft);
+  });
+  json answer = describe_to_teacher(changed, course);
+  answer["findings"] = findings(workshop.warnings());
+  return json_response(answer);
+}
+
+}  // namespace convoy::studio

@@ -1,0 +1,106 @@
+#include "app/studio/studio.h"
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/media/disk_library.h"
+#include "app/site/token_refusal.h"
+#include "app/studio/rest.h"
+#include "app/studio/sweep.h"
+
+namespace convoy::studio {
+namespace {
+
+constexpr Duration kSweepEvery = 10s;
+
+std::shared_ptr<const media::Storage> library_of(const Config& config) {
+  if (config.library.folder.empty()) throw std::runtime_error("the config needs library.folder");
+  if (!config.library.bucket.empty()) std::filesystem::create_directories(config.library.folder);
+  return media::open_storage(config.library, media::User::kCommand);
+}
+
+net::HttpResponse refuse(const Refusal& refusal) {
+  return json_response({{"code", refusal.code}, {"detail", refusal.what()}}, refusal.status);
+}
+
+}  // namespace
+
+Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
+    : cluster_(std::move(cluster)),
+      storage_(library_of(config)),
+      objects_(uploads::open_objects(config.library, *storage_)),
+      converter_(name, config.studio, *storage_, uploads_),
+      upload_routes_(config, uploads_, [this] { converter_.wake(); }),
+      lecture_routes_(*storage_, config.studio.memory_mib, cluster_.enforce),
+      sweeper_(std::bind_front(&Studio::keep_sweeping, this)) {}
+
+net::HttpResponse Studio::serve(const net::HttpRequest& request, Body& body) {
+  net::HttpResponse response = answer(request, body);
+  if (request.path.starts_with(kUploadsPath)) {
+    response.headers.insert({{"Tus-Resumable", kTusVersion},
+                             {"Tus-Version", kTusVersion},
+                             {"Tus-Extension", "creation,termination"},
+                             {"Tus-Max-Size", std::to_string(upload_routes_.largest_bytes())}});
+  }
+  return response;
+}
+
+net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) try {
+  if (request.method == "OPTIONS") {
+    return {.status = 204,
+            .headers = {{"Access-Control-Allow-Methods", "*"},
+                        {"Access-Control-Allow-Headers", "*, Authorization"},
+                        {"Access-Control-Max-Age", "7200"}}};
+  }
+  const TokenVerdict verdict = cluster_.judge(request.bearer_token());
+  const auto* grant = std::get_if<Grant>(&verdict);
+  if (grant == nullptr) return refuse_token(std::get<TokenFault>(verdict));
+  if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
+  return route({request, body, *grant});
+} catch (const Refusal& refusal) {
+  return refuse(refusal);
+} catch (const media::NoSuchLecture&) {
+  return refuse(no_such_lecture());
+} catch (const std::exception& error) {
+  spdlog::error("cannot answer a teacher: {}", error.what());
+  return refuse({503, "unavailable", "the studio cannot use the library; its log says why"});
+}
+
+net::HttpResponse Studio::route(const Call& call) {
+  const std::string& path = call.request.path;
+  if (path.starts_with(kUploadsPath)) return upload_routes_.serve(call);
+  const std::string course = call.parameter("course");
+  call.require_teacher_of(course);
+  if (path.starts_with(kLecturesPath)) return lecture_routes_.serve(call, course);
+  if (path == "/v1/studio/take-over" && call.request.method == "POST") {
+    return json_response(course_routes_.take_over(call, course));
+  }
+  if (path != "/v1/studio/course" || call.request.method != "GET") throw no_such_route();
+  nlohmann::json overview = course_routes_.overview(call, course);
+  overview["largest_upload_bytes"] = upload_routes_.largest_bytes();
+  return json_response(overview);
+}
+
+std::optional<std::string> Studio::trouble() const {
+  const std::scoped_lock lock(mutex_);
+  return trouble_;
+}
+
+void Studio::keep_sweeping(const std::stop_token& stop) {
+  int sweeps = 0;
+  do {
+    std::optional<std::string> trouble;
+    try {
+      sweep_lectures(*storage_, *shelves_.look(), uploads_, std::time(nullptr));
+      sweep_uploads(uploads_, std::time(nullptr));
+      if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
+      waiting_ = std::ranges::count(uploads_.list(), uploads::Upload::State::kWaiting,
+                                    &uploads::Upload::state);
+    } catch (const std::exception& error) {
+      trouble = error.what();
+    }
+    const std::scoped_lock lock(mutex_);
+    trouble_ = std::move(trouble);
+  } while (rest(stop, kSweepEvery));
+}
+
+}  // namespace convoy::studio

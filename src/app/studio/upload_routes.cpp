@@ -1,0 +1,198 @@
+#include "app/studio/upload_routes.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "adapters/ingest/text.h"
+#include "app/studio/findings.h"
+#include "app/studio/lecture_edit.h"
+
+namespace convoy::studio {
+namespace {
+
+using uploads::Upload;
+using State = Upload::State;
+
+// What a request holds in memory, and the most that a studio's death makes a client send again.
+constexpr std::size_t kPartBytes = 8 << 20;
+
+std::uint64_t number_in(const net::HttpRequest& request, const char* header) {
+  const std::string_view text = request.header(header);
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end()) {
+    throw Refusal(400, "invalid", fmt::format("the header {} must be a number of bytes", header));
+  }
+  return number;
+}
+
+std::map<std::string, std::string> metadata_of(const net::HttpRequest& request) {
+  std::map<std::string, std::string> metadata;
+  const std::string header(request.header("upload-metadata"));
+  for (const auto pair : absl::StrSplit(header, ',', absl::SkipWhitespace())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(pair, ' ', absl::SkipEmpty());
+    if (!absl::Base64Unescape(parts.second, &metadata[parts.first])) {
+      throw std::runtime_error("the values of Upload-Metadata must be in Base64");
+    }
+  }
+  return metadata;
+}
+
+Upload upload_for(const net::HttpRequest& request) {
+  auto metadata = metadata_of(request);
+  if (metadata["course"].empty()) throw std::runtime_error("Upload-Metadata must name a course");
+  const std::string& title = metadata["title"];
+  return {
+      .course = media::checked_course(metadata["course"]),
+      .course_title = media::as_title(metadata["course_title"]),
+      .filename = media::as_title(metadata["filename"]),
+      .title = title.empty() ? media::title_for(metadata["filename"]) : media::checked_title(title),
+      .release = metadata.contains("release") ? read_release(metadata["release"]) : 0};
+}
+
+std::string prefix_of(const Config& config) {
+  const Address front = config.proxy.url.empty() ? "" : proxy_address(config);
+  return front.substr(std::min(front.find('/'), front.size()));
+}
+
+net::HttpResponse status_of(const Upload& upload) {
+  net::HttpResponse response = json_response(describe(upload));
+  response.headers = {
+      {"Upload-Offset", std::to_string(upload.offset)},
+      {"Upload-Length", std::to_string(upload.length)},
+      {"Upload-Metadata",
+       fmt::format("filename {},title {},course {}", absl::Base64Escape(upload.filename),
+                   absl::Base64Escape(upload.title), absl::Base64Escape(upload.course))}};
+  return response;
+}
+
+}  // namespace
+
+nlohmann::json describe(const Upload& upload) {
+  const bool failed = upload.state == State::kFailed;
+  return {
+      {"id", upload.id},
+      {"filename", upload.filename},
+      {"title", upload.title},
+      {"state", name_of(upload.state)},
+      {"length", upload.length},
+      {"offset", upload.offset},
+      {"progress", upload.progress},
+      {"lecture", upload.state == State::kDone ? nlohmann::json(upload.lecture) : nlohmann::json()},
+      {"findings", findings(failed ? std::vector{upload.problem} : upload.warnings)}};
+}
+
+UploadRoutes::UploadRoutes(const Config& config, const uploads::Uploads& uploads,
+                           std::function<void()> on_waiting)
+    : settings_(config.studio),
+      library_(config.library),
+      prefix_(prefix_of(config)),
+      uploads_(uploads),
+      on_waiting_(std::move(on_waiting)) {}
+
+net::HttpResponse UploadRoutes::serve(const Call& call) {
+  const net::HttpRequest& request = call.request;
+  const std::string_view overridden = request.header("x-http-method-override");
+  const std::string_view method = overridden.empty() ? request.method : overridden;
+  if (method != "GET" && request.header("tus-resumable") != kTusVersion) {
+    throw Refusal(412, "invalid", "send the header Tus-Resumable: 1.0.0");
+  }
+  const std::string rest = request.path.substr(kUploadsPath.size());
+  if ((rest.empty() || rest == "/") && method == "POST") return create(call);
+  const auto upload = rest.starts_with('/') ? uploads_.find(rest.substr(1)) : std::nullopt;
+  if (!upload || upload->state == State::kDiscarded)
+    throw Refusal(404, "not_found", "there is no such upload");
+  call.require_teacher_of(upload->course);
+  if (method == "GET" || method == "HEAD") return status_of(*upload);
+  if (method == "PATCH") return receive(call, *upload);
+  if (method == "DELETE") {
+    discard(upload->id);
+  } else if (method == "POST") {
+    retry(upload->id);
+  } else {
+    throw no_such_route();
+  }
+  return {.status = 204};
+}
+
+net::HttpResponse UploadRoutes::create(const Call& call) {
+  Upload upload = or_invalid([&] { return upload_for(call.request); });
+  call.require_teacher_of(upload.course);
+  upload.length = number_in(call.request, "upload-length");
+  if (upload.length == 0) throw Refusal(400, "not_a_recording", "the file is empty");
+  if (upload.length > largest_bytes()) {
+    throw Refusal(413, "too_large",
+                  fmt::format("a recording may have {} MiB", settings_.largest_upload_mib));
+  }
+  const std::scoped_lock lock(creating_);
+  require_room(upload);
+  upload = uploads_.create(std::move(upload));
+  net::HttpResponse response = json_response(describe(upload), 201);
+  response.headers["Location"] = fmt::format("{}{}/{}", prefix_, kUploadsPath, upload.id);
+  return response;
+}
+
+void UploadRoutes::require_room(const Upload& upload) const {
+  std::size_t pending = 0;
+  std::size_t of_course = 0;
+  std::uint64_t to_come = upload.length;
+  for (const Upload& other : uploads_.list()) {
+    if (!other.pending()) continue;
+    ++pending;
+    if (other.course == upload.course) ++of_course;
+    to_come += other.length - other.offset;
+  }
+  if (pending >= settings_.waiting_jobs || 4 * of_course >= settings_.waiting_jobs) {
+    throw Refusal(429, "queue_full", "too many recordings are waiting to be converted");
+  }
+  // A conversion works on a copy.
+  const std::uint64_t needed = upload.length + (library_.bucket.empty() ? to_come : 0);
+  if (std::filesystem::space(library_.folder).available < needed) {
+    throw Refusal(507, "no_room", "the server's disk has no room for this recording");
+  }
+}
+
+net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) const try {
+  if (call.request.header("content-type") != "application/offset+octet-stream") {
+    throw Refusal(415, "invalid", "send Content-Type: application/offset+octet-stream");
+  }
+  std::uint64_t offset = number_in(call.request, "upload-offset");
+  if (offset != upload.offset) throw uploads::WrongOffset();
+  const auto require_fit = [&](std::uint64_t bytes) {
+    if (bytes > upload.length - offset)
+      throw Refusal(413, "too_large", "that goes beyond Upload-Length");
+  };
+  require_fit(call.body.length().value_or(0));
+  for (std::string part; !(part = call.body.read(kPartBytes)).empty(); offset += part.size()) {
+    require_fit(part.size());
+    uploads_.append(upload.id, offset, part);
+  }
+  if (offset == upload.length) on_waiting_();
+  return {.status = 204, .headers = {{"Upload-Offset", std::to_string(offset)}}};
+} catch (const uploads::WrongOffset& error) {
+  throw Refusal(409, "conflict", error.what());
+}
+
+void UploadRoutes::discard(const std::string& id) const {
+  uploads_.change(id, [](Upload& latest) {
+    if (latest.pending() && latest.lecture != 0)
+      throw Refusal(409, "conflict", "it is being published");
+    latest.state = State::kDiscarded;
+    return true;
+  });
+}
+
+void UploadRoutes::retry(const std::string& id) const {
+  uploads_.change(id, [](Upload& latest) {
+    if (latest.state != State::kFailed) return false;
+    latest.state = State::kWaiting;
+    latest.failures = 0;
+    return true;
+  });
+  on_waiting_();
+}
+
+}  // namespace convoy::studio

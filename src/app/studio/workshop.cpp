@@ -1,0 +1,81 @@
+#include "app/studio/workshop.h"
+
+#include "adapters/media/media_folder.h"
+#include "adapters/sandbox/watched_run.h"
+#include "app/studio/findings.h"
+
+namespace convoy::studio {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLongestConversion = 24h;
+constexpr Duration kLongestWithoutProgress = 30min;
+constexpr Duration kLongestSmallTask = 1min;
+constexpr std::uintmax_t kLargestSmallOutput = 16 << 20;
+constexpr std::size_t kMostWarnings = 50;
+constexpr std::size_t kLongestMessage = 1000;
+
+void require_small(const fs::path& file) {
+  if (fs::file_size(file) > kLargestSmallOutput)
+    throw Unconvertible("what it becomes is too large");
+}
+
+}  // namespace
+
+void Workshop::run(const std::vector<std::string>& task, Duration longest,
+                   const std::stop_token& stop, const std::function<void(double)>& progress) {
+  // This name stays with the running program through an upgrade.
+  std::vector<std::string> command{"/proc/self/exe", "confined", folder_.path(),
+                                   std::to_string(memory_mib_)};
+  command.insert(command.end(), task.begin(), task.end());
+  std::optional<std::string> problem = "its conversion broke off, perhaps for want of memory";
+  const auto ending = sandbox::run_watched(
+      std::move(command), {longest, kLongestWithoutProgress}, stop, [&](std::string_view line) {
+        const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
+        if (line == "done") problem.reset();
+        if (line.starts_with("error ")) problem = text;
+        if (line.starts_with("warning ") && warnings_.size() < kMostWarnings)
+          warnings_.push_back(text);
+        if (line.starts_with("thousandths ") && progress)
+          progress(std::clamp(std::stoi(text), 0, 1000) / 1000.0);
+      });
+  if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
+  if (problem) throw Unconvertible(*problem);
+}
+
+media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,
+                                      const std::stop_token& stop,
+                                      const std::function<void(double)>& progress) {
+  run({"lecture"}, kLongestConversion, stop, progress);
+  const media::MediaFolder output(folder_.path() / kOutput);
+  const fs::path files = output.path_of(media::kFirstIngestedLecture);
+  require_small(files / "lecture.json");
+  const media::Lecture made = output.describe(media::kFirstIngestedLecture);
+  for (const std::string& file : made.files()) {
+    if (!fs::is_regular_file(files / file)) throw Unconvertible("its conversion left out a file");
+    fs::rename(files / file, draft.path() / file);
+  }
+  // Nothing that decides who may watch comes from there.
+  return {.recording = made.recording,
+          .captions = made.captions,
+          .chapters = made.chapters,
+          .sources = made.sources};
+}
+
+std::string Workshop::make_captions(const std::string& language, Frame frames) {
+  run({"captions", language, std::to_string(frames)}, kLongestSmallTask);
+  return small_output();
+}
+
+std::string Workshop::make_poster() {
+  run({"poster"}, kLongestSmallTask);
+  return small_output();
+}
+
+std::string Workshop::small_output() const {
+  require_small(folder_.path() / kOutput);
+  return read_file(folder_.path() / kOutput);
+}
+
+}  // namespace convoy::studio

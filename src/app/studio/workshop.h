@@ -1,0 +1,46 @@
+#pragma once
+
+#include <stop_token>
+
+#include "adapters/media/storage.h"
+
+namespace convoy::studio {
+
+// The work could not be done, for a reason that may lie in the file.
+class Unconvertible : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A folder in which a confined process, `convoy confined`, reads one file that a teacher sent.
+// Only that process ever parses it. Each method throws Unconvertible.
+class Workshop {
+ public:
+  static constexpr const char* kInput = "input";
+  static constexpr const char* kOutput = "output";
+
+  Workshop(const media::Storage& storage, std::uint32_t memory_mib)
+      : folder_(storage), memory_mib_(memory_mib) {}
+
+  std::filesystem::path input() const { return folder_.path() / kInput; }
+
+  // Gives a lecture's recording, captions, chapters and sources, with their files in `draft`.
+  media::Lecture make_lecture(const media::Storage::Draft& draft, const std::stop_token& stop,
+                              const std::function<void(double)>& progress);
+  // Strict WebVTT, for a lecture of that length.
+  std::string make_captions(const std::string& language, Frame frames);
+  // A JPEG of a key frame.
+  std::string make_poster();
+
+  const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  void run(const std::vector<std::string>& task, Duration longest, const std::stop_token& stop = {},
+           const std::function<void(double)>& progress = {});
+  std::string small_output() const;
+
+  media::Storage::Draft folder_;
+  std::uint32_t memory_mib_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace convoy::studio

@@ -1,0 +1,1 @@
+convoy_test(sandbox convoy_sandbox)

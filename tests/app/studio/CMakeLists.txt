@@ -1,0 +1,1 @@
+convoy_test(studio convoy_studio)

@@ -1,0 +1,299 @@
+"""Real studios, as teachers' programs use them. Usage: test_studio.py CONVOY WEED [TEST...]"""
+
+import base64
+import http.client
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from types import SimpleNamespace
+
+from store import Cluster, Store, free_ports, wait_until
+
+CONVOY, WEED = os.path.abspath(sys.argv[1]), sys.argv[2]
+PART = {"Content-Type": "application/offset+octet-stream"}
+CUES = "WEBVTT\n\n00:01.000 --> 00:03.000\nsecret start\n\n00:05.000 --> 00:06.000\nkept\n\n00:07.500 --> 00:09.000\nsecret end\n"
+
+
+def ask(port, token, method, path, body=None, headers={}):
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=90)
+    body = json.dumps(body) if isinstance(body, dict) else body
+    connection.request(method, path, body, {"Authorization": f"Bearer {token}", "Tus-Resumable": "1.0.0", **headers})
+    response = connection.getresponse()
+    response.body = response.read()
+    response.json = json.loads(response.body) if response.body.startswith(b"{") else None
+    connection.close()
+    return response
+
+
+class InAFolder(unittest.TestCase):
+    @classmethod
+    def make_cluster(cls):
+        cluster = Cluster(CONVOY, cls.folder / "cluster", SimpleNamespace(port=0, store_port=0), stream_servers=2)
+        cluster.near = {}
+        cluster.config.write_text('version = 1\nkeys.folder = "keys"\nlibrary.folder = "library"\n')
+        return cluster
+
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.cluster = cls.make_cluster()
+        # Each test starts the studios that convert.
+        with cls.cluster.config.open("a") as config:
+            config.write("[studio]\nconversions = 0\n")
+        cls.cluster.start()
+        cls.addClassCleanup(cls.cluster.stop)
+        cls.edge = int(re.search(r":(\d+)/", cls.cluster.site)[1])
+        cls.video = cls.record("-f lavfi -i testsrc=s=128x72 -f lavfi -i sine -t 10 -pix_fmt yuv420p -f mp4")
+
+    @classmethod
+    def record(cls, options):
+        subprocess.run(["ffmpeg", "-y", "-v", "error", *options.split(), cls.folder / "recording"], check=True)
+        return (cls.folder / "recording").read_bytes()
+
+    def setUp(self):
+        self.course = self.id().split(".")[-1][5:60]
+        self.teacher = self.token("ada", self.course, "--teacher")
+        self.student = self.token("bea", self.course)
+        self.studio = self.start_studio("a")
+
+    def token(self, name, course, *more):
+        return self.cluster.run("token", f"{name}-{self.course}", "--course", course, *more).stdout.strip()
+
+    def start_studio(self, name, **settings):
+        port, admin = free_ports(2)
+        variables = {f"CONVOY_STUDIO_{key.upper()}": str(value) for key, value in {"conversions": 1, **settings}.items()}
+        command = [CONVOY, "studio", "--config", self.cluster.config, "--name", name]
+        command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}"]
+        process = subprocess.Popen(command, env={**os.environ, **variables}, stderr=subprocess.DEVNULL)
+        process.port = port
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        ready = ["curl", "-sf", "--noproxy", "*", f"http://127.0.0.1:{admin}/readyz"]
+        wait_until("the studio", lambda: subprocess.run(ready, capture_output=True).returncode == 0)
+        return process
+
+    def restart(self, **settings):
+        self.studio.kill()
+        self.studio = self.start_studio("a", **settings)
+
+    def ask(self, method, path, body=None, headers={}, token=None):
+        return ask(self.studio.port, token or self.teacher, method, path, body, headers)
+
+    def create(self, length, token=None, **metadata):
+        metadata = {"filename": "week 1.mp4", "course": self.course, **metadata}
+        pairs = ",".join(f"{key} {base64.b64encode(value.encode()).decode()}" for key, value in metadata.items())
+        return self.ask("POST", "/v1/uploads", None, {"Upload-Length": length, "Upload-Metadata": pairs}, token)
+
+    def send(self, upload, offset, data):
+        return self.ask("PATCH", upload, data, {**PART, "Upload-Offset": offset})
+
+    def offset(self, upload):
+        return int(self.ask("HEAD", upload).getheader("Upload-Offset"))
+
+    def upload(self, data, **metadata):
+        upload = self.create(len(data), **metadata).getheader("Location")
+        self.assertEqual(self.send(upload, 0, data).status, 204)
+        return upload
+
+    def outcome(self, upload, states=("done", "failed")):
+        return wait_until(states, lambda: (status := self.ask("GET", upload).json)["state"] in states and status)
+
+    def lecture(self, **metadata):
+        outcome = self.outcome(self.upload(self.video, **metadata))
+        self.assertEqual((outcome["state"], outcome["findings"]), ("done", []))
+        wait_until("the edge", lambda: self.watch(self.teacher, outcome["lecture"]).status == 200)
+        return outcome["lecture"]
+
+    def overview(self, course=None, token=None):
+        return self.ask("GET", f"/v1/studio/course?course={course or self.course}", token=token).json
+
+    def edit(self, lecture, fields, course=None, token=None):
+        return self.ask("PATCH", f"/v1/studio/lectures/{lecture}?course={course or self.course}", fields, token=token)
+
+    def watch(self, token, lecture, part=""):
+        return ask(self.edge, token, "GET", f"/v1/lectures/{lecture}{part}")
+
+    def original(self, lecture):
+        self.cluster.run("lectures", "original", lecture, self.folder / f"original-{lecture}")
+        return (self.folder / f"original-{lecture}").read_bytes()
+
+    def test_an_upload_outlasts_a_lost_connection_and_its_studio(self):
+        data = self.record("-f lavfi -i anoisesrc=r=192000:a=0.3 -t 14 -ac 2 -c:a pcm_s32le -f wav")
+        upload = self.create(len(data), title="Óptica <1>").getheader("Location")
+        with socket.create_connection(("127.0.0.1", self.studio.port)) as connection:
+            headers = {**PART, "Authorization": f"Bearer {self.teacher}", "Tus-Resumable": "1.0.0"}
+            headers |= {"Upload-Offset": 0, "Content-Length": len(data)}
+            lines = [f"PATCH {upload} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), "", ""]
+            connection.sendall("\r\n".join(lines).encode() + data[:10_000_001])
+        wait_until("what was sent", lambda: self.offset(upload) == 10_000_001)
+        self.studio.kill()
+        self.studio = self.start_studio("b")
+        self.assertEqual(self.send(upload, 0, data[:5]).status, 409)
+        self.assertEqual(self.send(upload, self.offset(upload), data[10_000_001:]).status, 204)
+        self.assertEqual(self.original(self.outcome(upload)["lecture"]), data)
+        self.assertEqual([each["title"] for each in self.overview()["lectures"]], ["Óptica <1>"])
+
+    def test_each_upload_is_converted_once_through_kills(self):
+        uploads = [self.upload(self.video, title=str(number)) for number in range(4)]
+        life = 0.05
+        while self.ask("GET", uploads[-1]).json["state"] not in ("done", "failed"):
+            time.sleep(life := life * 1.3)
+            self.restart(conversions=2)
+        lectures = [self.outcome(upload)["lecture"] for upload in uploads]
+        self.assertCountEqual([each["id"] for each in self.overview()["lectures"]], lectures)
+
+    def test_a_frozen_studio_loses_its_job_and_adds_no_second_lecture(self):
+        upload = self.upload(self.record("-f lavfi -i sine -t 300 -f flac"))
+        self.outcome(upload, ["converting"])
+        frozen = self.studio
+        frozen.send_signal(signal.SIGSTOP)
+        self.studio = self.start_studio("b")
+        lecture = self.outcome(upload)["lecture"]
+        self.studio.kill()
+        self.studio = frozen
+        frozen.send_signal(signal.SIGCONT)
+        later = self.lecture()
+        self.assertEqual([each["id"] for each in self.overview()["lectures"]], [lecture, later])
+
+    def test_limits_refuse_before_any_byte(self):
+        self.restart(largest_upload_mib=1, waiting_jobs=8)
+        self.assertEqual(self.ask("OPTIONS", "/v1/uploads").getheader("Tus-Max-Size"), str(2**20))
+        for length, status in ((2**20 + 1, 413), (0, 400), (-1, 400), ("1e3", 400), (2**70, 400)):
+            self.assertEqual(self.create(length).status, status, length)
+        for metadata in ({"title": "x" * 301}, {"course": ""}, {"release": "soon"}):
+            self.assertEqual(self.create(1, **metadata).status, 400, metadata)
+        uploads = [self.create(3).getheader("Location") for _ in range(2)]
+        self.assertEqual(self.create(3).json["code"], "queue_full")
+        self.assertEqual(self.send(uploads[0], 0, b"four").status, 413)
+        self.assertEqual(self.send(uploads[0], 0, iter([b"four"])).status, 413)
+        self.assertEqual(self.offset(uploads[0]), 0)
+        for upload in uploads:
+            self.assertEqual(self.ask("DELETE", upload).status, 204)
+            self.assertEqual(self.ask("HEAD", upload).status, 404)
+        self.assertEqual(self.create(3).status, 201)
+
+    def test_a_teacher_is_told_what_is_wrong_with_a_file(self):
+        secret = self.cluster.folder / "keys/cluster.secret"
+        for data, state, code in (
+            (b"my notes", "failed", "not_a_recording"),
+            (f"ffconcat version 1.0\nfile {secret}\n".encode(), "failed", "not_a_recording"),
+            (self.record("-f lavfi -i anullsrc -t 3 -f wav"), "done", "quiet"),
+            (self.record("-f lavfi -i sine -t 9 -movflags faststart -f mp4")[:30_000], "failed", "cut_short"),
+        ):
+            outcome = self.outcome(self.upload(data))
+            self.assertEqual((outcome["state"], [each["code"] for each in outcome["findings"]]), (state, [code]), outcome)
+
+    def test_a_conversion_that_lacks_memory_fails_and_can_be_tried_again(self):
+        self.restart(memory_mib=64)
+        upload = self.upload(self.record("-f lavfi -i testsrc=s=1920x1080 -t 1 -preset ultrafast -f mp4"))
+        self.assertEqual(self.outcome(upload)["state"], "failed")
+        self.restart()
+        self.assertEqual(self.ask("POST", upload).status, 204)
+        self.assertEqual(self.outcome(upload)["state"], "done")
+
+    def test_only_the_courses_teachers_get_through_any_route(self):
+        lecture = self.lecture()
+        upload = self.create(3).getheader("Location")
+        captions = f"/v1/studio/lectures/{lecture}/captions?language=en&"
+        self.assertEqual(self.ask("PUT", f"{captions}course={self.course}", CUES).status, 200)
+        owners = [("PATCH", f"/v1/studio/lectures/{lecture}?", {name: value}) for name, value in
+                  {"title": "x", "chapters": [], "downloads": True, "trim": None, "removed": True}.items()]
+        owners += [("GET", captions, None), ("PUT", captions, CUES), ("DELETE", captions, None)]
+        members = [("PATCH", f"/v1/studio/lectures/{lecture}?", {name: value}) for name, value in
+                   {"release": "never", "order": 1, "unlink": True}.items()]
+        courses = [("GET", "/v1/studio/course?", None), ("POST", "/v1/studio/take-over?from=other&", None)]
+        uploads = [(method, f"{upload}?", None) for method in ("HEAD", "GET", "PATCH", "POST", "DELETE")]
+        other = self.token("eve", "other", "--teacher")
+        before = self.overview()
+
+        def expect(status, token, course, routes):
+            for method, path, body in routes:
+                self.assertEqual(self.ask(method, f"{path}course={course}", body, token=token).status, status, (path, body))
+
+        for token, status in (("none", 401), (self.student, 403), (self.token("bea", self.course, "--preview"), 403), (other, 403)):
+            expect(status, token, self.course, owners + members + courses + uploads)
+            self.assertEqual(self.create(3, token).status, status)
+        expect(404, other, "other", owners + members)
+        expect(403, other, "other", [("POST", f"/v1/studio/take-over?from={self.course}&", None)])
+        self.cluster.run("lectures", "edit", lecture, "--add-course", "other")
+        expect(403, other, "other", owners)
+        expect(200, other, "other", members)
+        self.assertEqual(self.overview(), before)
+
+    def test_a_spent_link_and_a_teacher_who_was_signed_out_are_refused(self):
+        path = f"/v1/studio/course?course={self.course}"
+        sign_in = ask(self.edge, self.teacher, "POST", "/v1/sign-in", "1").body.decode()
+        self.assertEqual([self.ask("GET", path, token=token).status for token in (self.teacher, sign_in)], [401, 200])
+        self.cluster.run("sign-out", f"ada-{self.course}")
+        wait_until("the sign-out", lambda: self.ask("GET", path, token=sign_in).status == 401)
+
+    def test_a_trim_hides_what_it_removes_and_can_be_undone(self):
+        lecture = self.lecture()
+        captions = f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language="
+        self.ask("PUT", captions + "en", CUES)
+        chapters = [{"frame": frame, "title": title} for frame, title in ((0, "secret"), (90, "kept"), (200, "secret"))]
+        whole = self.edit(lecture, {"chapters": chapters}).json
+        poster = self.watch(self.student, lecture, "/poster").body
+        for trim in ({"first": 249, "end": 250}, {"first": 0, "end": 0}, {"first": -1, "end": 9}, {"first": 0}):
+            self.assertEqual(self.edit(lecture, {"trim": trim}).status, 400, trim)
+        self.assertTrue(self.edit(lecture, {"trim": {"first": 51, "end": 200}}).json["confirmed"])
+        seen = self.watch(self.student, lecture).json
+        self.assertEqual((seen["trim"], seen["frames"]), ({"first": 100, "end": 200}, 200))
+        self.assertEqual(seen["chapters"], [{"frame": 100, "title": "kept"}])
+        later_poster = self.watch(self.student, lecture, "/poster").body
+        self.assertTrue(later_poster.startswith(b"\xff\xd8") and later_poster != poster)
+        self.ask("PUT", captions + "es", CUES)
+        (self.folder / "cues.vtt").write_text(CUES)
+        self.cluster.run("lectures", "edit", lecture, "--captions", self.folder / "cues.vtt", "--language", "pt")
+        wait_until("the captions", lambda: self.watch(self.student, lecture, "/captions?language=pt").status == 200)
+
+        def words(language):
+            return re.findall("secret|kept", self.watch(self.student, lecture, f"/captions?language={language}").body.decode())
+
+        self.assertEqual([words(language) for language in ("en", "es", "pt")], [["kept"]] * 3)
+        self.assertIn(b"secret", self.ask("GET", captions + "en").body)
+        self.edit(lecture, {"trim": None})
+        self.assertEqual([words(language) for language in ("en", "es", "pt")], [["secret", "kept", "secret"]] * 3)
+        seen = self.watch(self.student, lecture).json
+        self.assertEqual((seen["frames"], seen["recording"], seen["chapters"]), (250, whole["recording"], chapters))
+
+    def test_a_removal_can_be_undone(self):
+        lecture = self.lecture()
+        self.edit(lecture, {"removed": True})
+        self.assertEqual([self.watch(token, lecture).status for token in (self.student, self.teacher)], [403, 403])
+        self.assertEqual(self.edit(lecture, {"title": "x"}).status, 404)
+        self.assertEqual([each["id"] for each in self.overview()["removed"]], [lecture])
+        self.edit(lecture, {"removed": False})
+        wait_until("it is back", lambda: self.watch(self.student, lecture).status == 200)
+
+    def test_a_teacher_of_both_courses_takes_lectures_over_and_schedules_them_apart(self):
+        lecture = self.lecture()
+        teacher, student = self.token("ada", "copy", "--teacher"), self.token("cy", "copy")
+        take = f"/v1/studio/take-over?course=copy&from={self.course}"
+        self.assertEqual(self.ask("POST", take, token=teacher).status, 403)
+        self.overview()
+        self.assertEqual(self.overview("copy", teacher)["other_courses"], [{"course": self.course, "title": "", "lectures": 1}])
+        self.assertEqual([self.ask("POST", take, token=teacher).json["lectures"] for _ in range(2)], [1, 0])
+        wait_until("the old link works", lambda: self.watch(student, lecture).status == 200)
+        self.assertEqual(self.edit(lecture, {"release": "2999-01-01T00:00Z"}, "copy", teacher).json["owner"], "copy")
+        self.assertEqual([self.watch(token, lecture).status for token in (self.student, student)], [200, 403])
+
+
+class InABucket(InAFolder):
+    @classmethod
+    def make_cluster(cls):
+        store = Store(WEED, cls.folder / "store")
+        cls.addClassCleanup(store.stop)
+        return Cluster(CONVOY, cls.folder / "cluster", SimpleNamespace(port=store.port, store_port=store.port), stream_servers=2)
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1] + sys.argv[3:])

@@ -1,0 +1,27 @@
+// Chapters as a teacher types them: a time and a title on each line.
+
+import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
+import { formatTime, parseTime } from "../player/ui/time.js";
+import { type Chapter, Refusal } from "./client.js";
+
+/** Unlike a rounded time, it reads back as the same frame. */
+export function exactTime(frame: number): string {
+  return formatTime(frame) + String((frame % FRAMES_PER_SECOND) / FRAMES_PER_SECOND).slice(1);
+}
+
+export function readTime(text: string): number {
+  const frame = parseTime(text.trim().replace(",", "."));
+  if (frame === undefined) throw new Refusal("bad_time", text);
+  return frame;
+}
+
+export function writeChapters(chapters: Chapter[]): string {
+  return chapters.map(({ frame, title }) => `${exactTime(frame)} ${title}`).join("\n");
+}
+
+export function readChapters(text: string): Chapter[] {
+  return [...text.matchAll(/^\s*(\S+)(.*)$/gm)].map(([, time, title]) => ({
+    frame: readTime(time!),
+    title: title!.trim(),
+  }));
+}

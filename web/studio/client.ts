@@ -1,0 +1,149 @@
+// The studios' HTTP interface (docs/studio.md).
+
+export const UNSCHEDULED = "9999-12-31T23:59:59Z";
+// A change that closes a lecture waits for the edges.
+const PATIENCE_MS = { read: 10_000, change: 90_000 };
+
+export interface Finding {
+  code: string;
+  detail: string;
+}
+
+export interface Chapter {
+  frame: number;
+  title: string;
+}
+
+export interface Trim {
+  first: number;
+  end: number;
+}
+
+export interface Lecture {
+  id: number;
+  title: string;
+  owner: string;
+  courses: string[];
+  release: string | null;
+  order: number;
+  recording: number;
+  frames: number;
+  untrimmed_frames: number;
+  trim: Trim | null;
+  downloads: boolean;
+  chapters: Chapter[];
+  caption_tracks: { language: string }[];
+  undo_until: string | null;
+  /** In the answer to a change. */
+  confirmed?: boolean;
+  findings?: Finding[];
+}
+
+export interface Edit {
+  title?: string;
+  release?: string;
+  order?: number;
+  trim?: Trim | null;
+  downloads?: boolean;
+  chapters?: Chapter[];
+  removed?: boolean;
+  unlink?: boolean;
+}
+
+export interface Upload {
+  id: string;
+  filename: string;
+  title: string;
+  state: "receiving" | "waiting" | "converting" | "done" | "failed";
+  length: number;
+  offset: number;
+  progress: number;
+  findings: Finding[];
+}
+
+export interface Overview {
+  lectures: Lecture[];
+  removed: Lecture[];
+  uploads: Upload[];
+  other_courses: { course: string; title: string; lectures: number }[];
+  largest_upload_bytes: number;
+}
+
+export class Refusal extends Error implements Finding {
+  constructor(
+    readonly code: string,
+    readonly detail = "",
+  ) {
+    super(detail);
+  }
+
+  static of(status: number, body: string): Refusal {
+    if (status === 401) return new Refusal("signed_out");
+    try {
+      const { code, detail } = JSON.parse(body) as Finding;
+      return new Refusal(code, detail);
+    } catch {
+      return new Refusal(status === 413 ? "too_large" : "unavailable");
+    }
+  }
+}
+
+export class Client {
+  constructor(
+    /** Their URLs. The first is in use. */
+    private readonly studios: string[],
+    readonly token: string,
+    readonly course: string,
+    readonly courseTitle: string,
+  ) {}
+
+  get headers(): Record<string, string> {
+    return { Authorization: `Bearer ${this.token}` };
+  }
+
+  address(path: string): string {
+    return `${this.studios[0]}/v1/${path}`;
+  }
+
+  /** Goes on to the next studio, unless that has been done since `address` was made. */
+  passOver(address: string): void {
+    if (address.startsWith(this.address(""))) this.studios.push(this.studios.shift()!);
+  }
+
+  async overview(): Promise<Overview> {
+    return JSON.parse(await this.ask("GET", "studio/course")) as Overview;
+  }
+
+  async edit(lecture: number, edit: Edit): Promise<Lecture> {
+    return JSON.parse(
+      await this.ask("PATCH", `studio/lectures/${lecture}`, {}, JSON.stringify(edit)),
+    ) as Lecture;
+  }
+
+  /** Of each studio in turn, as every request may be repeated. Throws a Refusal. */
+  async ask(
+    method: string,
+    path: string,
+    fields: Record<string, string> = {},
+    body?: BodyInit,
+  ): Promise<string> {
+    const query = new URLSearchParams({
+      ...fields,
+      course: this.course,
+      course_title: this.courseTitle,
+    });
+    const headers = { ...this.headers, "Tus-Resumable": "1.0.0" };
+    for (let left = this.studios.length; left > 0; left--) {
+      const address = `${this.address(path)}?${query.toString()}`;
+      const signal = AbortSignal.timeout(PATIENCE_MS[method === "GET" ? "read" : "change"]);
+      const [status, text] = await fetch(address, { method, headers, body, signal })
+        .then(async (response) => [response.status, await response.text()] as const)
+        .catch(() => [503, ""] as const);
+      if (status < 300) return text;
+      const refusal = Refusal.of(status, text);
+      if (refusal.code !== "unavailable") throw refusal;
+      this.passOver(address);
+    }
+    throw new Refusal("unavailable");
+  }
+}

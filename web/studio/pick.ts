@@ -1,0 +1,20 @@
+// LTI Deep Linking: the platform has asked the teacher what to put into a course page.
+
+import { type Client, Refusal } from "./client.js";
+
+const TICKET = new URLSearchParams(location.search).get("pick");
+export const PICKING = TICKET !== null;
+
+/** Goes back to the platform with a link to a lecture, or with no id to them all, or with none. */
+export async function pick(client: Client, link?: { id?: number; title: string }): Promise<void> {
+  const links = link ? [{ lecture: link.id, title: link.title }] : [];
+  const body = JSON.stringify({ ticket: TICKET, links });
+  const response = await fetch("lti/pick", { method: "POST", headers: client.headers, body });
+  if (!response.ok) throw Refusal.of(response.status, "");
+  const { url, jwt } = (await response.json()) as { url: string; jwt: string };
+  const form = Object.assign(document.createElement("form"), { method: "post", action: url });
+  form.append(
+    Object.assign(document.createElement("input"), { type: "hidden", name: "JWT", value: jwt }),
+  );
+  document.body.appendChild(form).submit();
+}

@@ -1,0 +1,140 @@
+// Portuguese. A language model made this translation, and no native speaker has checked it.
+
+import type { Words } from "./en.js";
+
+export const pt: Words = {
+  manage: "Gerenciar aulas",
+  course: "Curso",
+  catalogue: "Ver as aulas",
+  lectures: "Aulas",
+  none: "Este curso ainda não tem aulas. Para trazer as de um curso anterior, abra lá “Gerenciar aulas” uma vez e volte aqui.",
+  saved: "Salvo.",
+  unconfirmed:
+    "Alguns servidores ainda não confirmaram, então alguns estudantes podem ver a versão anterior por um tempo.",
+
+  // Uploads.
+  upload: "Enviar gravações",
+  uploadHint:
+    "Ou solte aqui arquivos de vídeo ou de áudio. Os estudantes não veem nada até você publicar.",
+  tooLarge: (name: string, gigabytes: string) =>
+    `“${name}” é grande demais. O limite é de ${gigabytes} GB.`,
+  uploading: (percent: number) => `Enviando: ${percent}%. Mantenha esta página aberta.`,
+  interrupted: "A conexão caiu. O envio continua quando ela voltar.",
+  unfinished: "O envio está incompleto. Escolha o mesmo arquivo de novo para continuar daqui.",
+  waiting: "Enviada e aguardando a vez. Você pode fechar esta página.",
+  converting: (percent: number) => `Preparando o vídeo: ${percent}%. Você pode fechar esta página.`,
+  done: "Pronta, mas confira isto:",
+  failed: "Não foi possível transformar isto em uma aula.",
+  details: "Detalhes para o suporte",
+  retry: "Tentar de novo",
+  cancel: "Cancelar",
+  dismiss: "Entendi",
+  discard: "Excluir",
+
+  // The list.
+  hidden: "Oculta para os estudantes",
+  open: "Visível para os estudantes",
+  opens: (time: string) => `Abre em ${time}`,
+  trimmed: "cortada",
+  borrowed: "de outro curso",
+  releaseNow: "Publicar agora",
+  released: "Os estudantes já podem assistir.",
+  edit: "Editar",
+  up: "Mover para cima",
+  down: "Mover para baixo",
+  removed: "Removidas",
+  keptUntil: (time: string) => `Você pode restaurá-la até ${time}.`,
+  restore: "Restaurar",
+  restored: "A aula foi restaurada.",
+  otherCourse: (course: string, count: number) =>
+    `“${course}” tem ${count} ${count === 1 ? "aula" : "aulas"} que este curso não tem`,
+  takeOver: "Trazer as aulas",
+  takeOverHint:
+    "Elas mantêm a ordem, a publicação e os links. O outro curso ainda pode assistir, e você as edita aqui.",
+  takenOver: "As aulas agora estão neste curso.",
+  pickHint: "Escolha a aula para colocar na página do curso.",
+  pick: "Escolher",
+  pickAll: "Link para todas as aulas",
+
+  // One lecture.
+  back: "← Todas as aulas",
+  shared:
+    "Outros cursos também mostram esta aula. Toda mudança, exceto a publicação, vale para eles também.",
+  title: "Título",
+  downloads: "Os estudantes podem baixá-la",
+  save: "Salvar",
+  release: "Publicação neste curso",
+  opensAt: "Abre neste momento, pelo seu relógio:",
+  releaseTime: "Data e hora da publicação",
+  saveRelease: "Salvar publicação",
+  trim: "Cortar",
+  trimHint:
+    "Os estudantes só recebem o que está entre estes tempos da gravação completa. O início pode avançar um ou dois segundos. Você sempre pode desfazer.",
+  start: "Início",
+  end: "Fim",
+  startHere: "Começar aqui",
+  endHere: "Terminar aqui",
+  saveTrim: "Salvar corte",
+  untrim: "Desfazer corte",
+  trimmedTo: (first: string, end: string) => `Os estudantes agora recebem de ${first} a ${end}.`,
+  untrimmed: "Os estudantes recebem a gravação completa.",
+  chapters: "Capítulos",
+  chaptersHint: "Um por linha, com o tempo na gravação completa: 12:30 Autovalores",
+  chapterHere: "Adicionar um aqui",
+  saveChapters: "Salvar capítulos",
+  captions: "Legendas",
+  captionsHint:
+    "Um arquivo como .vtt ou .srt, com os tempos da gravação completa. Ele substitui o do mesmo idioma.",
+  captionFile: "Arquivo de legendas",
+  language: "Idioma, como pt-BR ou en",
+  addCaptions: "Adicionar legendas",
+  download: "Baixar",
+  remove: "Remover a aula",
+  removeHint:
+    "Uma aula removida sai na hora de todos os seus cursos. Você pode restaurá-la por uma semana.",
+  removedNow: "A aula foi removida. Você pode restaurá-la por uma semana.",
+  borrowedHint:
+    "Esta aula pertence a outro curso, e só os professores dele podem alterá-la. Se você a tirar, um deles ou o suporte terá de colocá-la de volta.",
+  unlink: "Tirar deste curso",
+  unlinked: "A aula não está mais neste curso.",
+
+  // By the code of a studio's warning or refusal.
+  findings: {
+    not_a_recording:
+      "Não é um arquivo de vídeo nem de áudio, ou o gravador não terminou de salvá-lo.",
+    cut_short: "Falta o final do arquivo. Copie ou exporte a gravação de novo.",
+    several_takes:
+      "O arquivo contém várias gravações. Envie cada uma separadamente ou exporte-as como um só MP4.",
+    undecodable: "Não é possível ler a maior parte da gravação. Exporte-a de novo como MP4.",
+    too_long: "A gravação é longa demais. Envie-a em partes.",
+    damaged: "Há partes danificadas ou faltando. Assista à gravação antes de publicar.",
+    gaps: "Em alguns trechos, a imagem ou o som não foi gravado.",
+    quiet: "A gravação está muda ou muito baixa. O microfone estava ligado?",
+    no_picture: "Não foi possível ler a imagem, então a aula só tem som.",
+    loud: "O som está alto demais em alguns trechos e pode sair distorcido.",
+    one_channel: "O som estava de um lado só e agora está nos dois.",
+    shrunk: "A imagem foi reduzida. Confira se o texto pequeno continua legível.",
+    track_left_out:
+      "O arquivo tem várias faixas de imagem ou de som, e só uma de cada é usada. Confira se é a certa.",
+    captions: "Não foi possível usar algumas legendas. Confira-as com o vídeo.",
+    chapters: "Alguns capítulos foram encurtados ou omitidos.",
+    other: "Aconteceu algo inesperado. Se acontecer de novo, envie os detalhes ao suporte.",
+    signed_out: "Sua sessão terminou. Abra esta página de novo pelo seu curso.",
+    not_teacher: "Só os professores do curso podem gerenciar as aulas.",
+    not_owner: "Esta aula pertence a outro curso, então você não pode mudar isso.",
+    not_visited: "Abra primeiro “Gerenciar aulas” no outro curso.",
+    not_found: "Isso não existe mais.",
+    conflict: "Isso mudou nesse meio-tempo. Confira de novo.",
+    invalid: "Não é possível salvar.",
+    bad_time: "Escreva um tempo como 12:30 ou 1:05:00.",
+    bad_captions: "Esse arquivo não serve como legendas desta aula.",
+    empty_trim:
+      "Assim não sobraria nada. Coloque o fim pelo menos alguns segundos depois do início.",
+    late_chapter: "Um capítulo começa depois do fim da gravação.",
+    too_large: "Esse arquivo é grande demais.",
+    queue_full: "Há gravações demais na fila. Tente de novo quando algumas estiverem prontas.",
+    no_room: "O serviço de vídeo não tem espaço para esta gravação. Avise o suporte.",
+    no_studio: "O gerenciamento de aulas não está configurado aqui. Avise o suporte.",
+    unavailable: "Não é possível acessar o serviço de vídeo agora.",
+  },
+};

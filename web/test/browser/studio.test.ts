@@ -1,0 +1,246 @@
+// With BUCKET and BUCKET_KEY, the URL of an empty bucket and its key file, the library is there.
+
+import assert from "node:assert/strict";
+import type { ChildProcess } from "node:child_process";
+import { createPublicKey, type JsonWebKey, verify } from "node:crypto";
+import { appendFile } from "node:fs/promises";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Frame } from "playwright-core";
+import { Cluster, freePort } from "./cluster.js";
+import { DEEP_LINKING, type Link, LTI, Platform } from "./platform.js";
+import { startProxy } from "./proxy.js";
+import { assertAccessible } from "./study.js";
+import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
+
+const IN_A_FRAME = chromiumOnly("a click in another site's frame");
+const UPLOAD_BYTES_S = 2 << 20;
+
+let cluster: Cluster;
+let platform: Platform;
+let proxy: ChildProcess;
+let browser: Browser;
+let site: string;
+
+async function launch(person: string, link: Link): Promise<[Viewer, Frame]> {
+  const viewer = await Viewer.open(browser, platform.pageFor(person, link));
+  await viewer.page
+    .frameLocator("[name=tool]")
+    .locator("main, pre")
+    .first()
+    .waitFor({ state: "attached" });
+  return [viewer, viewer.page.frame("tool")!];
+}
+
+async function manage(course: string): Promise<[Viewer, Frame]> {
+  const [viewer, frame] = await launch("teacher", { course, teacher: true });
+  await frame.getByRole("link", { name: "Manage lectures" }).click();
+  await frame.getByText("Upload recordings").waitFor();
+  return [viewer, frame];
+}
+
+async function press(frame: Frame, name: string, outcome?: string): Promise<void> {
+  await frame.getByRole("button", { name, exact: true }).first().click();
+  if (outcome) await frame.getByText(outcome).first().waitFor();
+}
+
+async function addLecture(title: string, course: string): Promise<number> {
+  const id = await cluster.ingest(title, 4, "-c:a aac");
+  await cluster.convoy("lectures", "edit", `${id}`, "--course", course);
+  return id;
+}
+
+before(async () => {
+  const port = await freePort();
+  site = `https://127.0.0.1:${port}/video`;
+  platform = new Platform(site);
+  const settings = await platform.start();
+  const { BUCKET = "", BUCKET_KEY = "" } = process.env;
+  cluster = await Cluster.startEdited((text) =>
+    text
+      .replace("[proxy]", `[proxy]\nurl = "${site}"`)
+      .replace("[library]", `[library]\nbucket = "${BUCKET}"\nbucket_key = "${BUCKET_KEY}"`)
+      .replace("[platform]", `[platform]\n${settings}`),
+  );
+  proxy = await startProxy(cluster, port);
+  browser = await launchBrowser();
+});
+
+after(async () => {
+  await browser?.close();
+  proxy?.kill();
+  platform?.stop();
+  await cluster?.stop();
+});
+
+test(
+  "a teacher uploads through a lost connection, trims and releases, and a student plays",
+  IN_A_FRAME,
+  async () => {
+    const file = await cluster.record(12, "-c:a aac");
+    const padding = Buffer.alloc(12 * UPLOAD_BYTES_S);
+    padding.write("free", padding.writeUInt32BE(padding.length));
+    await appendFile(file, padding);
+
+    const [teacher, frame] = await manage("17");
+    const tools = await teacher.page.context().newCDPSession(frame);
+    const limit = (uploadThroughput: number) =>
+      tools.send("Network.emulateNetworkConditions", {
+        offline: false,
+        uploadThroughput,
+        downloadThroughput: -1,
+        latency: 0,
+      });
+    await limit(UPLOAD_BYTES_S);
+    await frame.locator("#file").setInputFiles(file);
+    await frame.getByText(/Uploading: [1-9]\d%/).waitFor();
+    proxy.kill();
+    await frame.getByText("The connection is lost").waitFor();
+    const resumed = teacher.page.waitForRequest((request) => request.method() === "PATCH");
+    await limit(-1);
+    proxy = await startProxy(cluster, Number(new URL(site).port));
+    assert(Number((await resumed).headers()["upload-offset"]) > 0);
+    await frame.locator("#lectures").getByText("Hidden from students").waitFor();
+    await assertAccessible(frame);
+
+    await press(frame, "Edit");
+    await frame.getByRole("textbox", { name: "Title" }).fill("<b>Eigenvalues</b>");
+    await press(frame, "Save", "Saved.");
+    await frame.getByRole("textbox", { name: "Start" }).fill("0:03");
+    await frame.getByRole("textbox", { name: "End" }).fill("0:07");
+    await press(frame, "Save trim", "Students now get 0:04 to 0:07.");
+    await assertAccessible(frame);
+    await press(frame, "← All lectures");
+
+    const [student, page] = await launch("student", { course: "17" });
+    await page.getByText("There are no recordings").waitFor();
+    await press(frame, "Release now", "Students can watch it now.");
+    const card = page.getByText("<b>Eigenvalues</b>");
+    for (; !(await card.isVisible()); await sleep(500)) {
+      await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+    }
+    await card.click();
+    await page.waitForFunction(() => painted.at(-1)?.frame === 174);
+    const shown = await page.evaluate(() => painted);
+    assert.equal(shown[0]!.frame, 100);
+    assert.deepEqual(
+      shown.map(({ pixels }) => pixels),
+      shown.map(({ frame: number }) => number),
+    );
+    await Promise.all([teacher.close(), student.close()]);
+  },
+);
+
+test(
+  "a teacher orders, schedules, captions, removes and restores lectures",
+  IN_A_FRAME,
+  async () => {
+    await addLecture("First", "20");
+    const id = await addLecture("Second", "20");
+    const [teacher, frame] = await manage("20");
+    await press(frame, "Move down");
+    await frame.locator("#lectures li").first().getByText("Second").waitFor();
+    await press(frame, "Edit");
+    await frame.getByRole("textbox", { name: "Chapters" }).fill("0:00 One\nsoon Two");
+    await press(frame, "Save chapters", "Write a time such as");
+    await frame.getByRole("textbox", { name: "Chapters" }).fill("0:02 Two\n0:00 One");
+    await press(frame, "Save chapters", "Saved.");
+    await frame.getByLabel("Time of release").fill("2099-02-01T12:00");
+    await press(frame, "Save release");
+    await frame.getByLabel("Students may download it").check();
+    await press(frame, "Save");
+    const buffer = Buffer.from("1\n00:00:01,000 --> 00:00:02,000\nHello\n");
+    await frame
+      .getByLabel("Caption file")
+      .setInputFiles({ name: "a.srt", mimeType: "text/plain", buffer });
+    await press(frame, "Add captions", "English (en)");
+    await press(frame, "Remove lecture", "You can restore it until");
+    await press(frame, "Restore", "The lecture is back.");
+    const { lectures } = JSON.parse(await cluster.convoy("lectures", "--json")) as {
+      lectures: Record<string, unknown>[];
+    };
+    const { chapters, release, downloads, captions } = lectures.find((each) => each.id === id)!;
+    assert.deepEqual(chapters, [
+      { frame: 0, title: "One" },
+      { frame: 50, title: "Two" },
+    ]);
+    assert.equal(Date.parse(release as string), Date.parse("2099-02-01T12:00"));
+    assert.deepEqual([downloads, captions], [true, { language: "en" }]);
+    await teacher.close();
+  },
+);
+
+test("a copied course takes over with one press, and its old links work", IN_A_FRAME, async () => {
+  const lecture = await addLecture("Last term", "30");
+  await (await manage("30"))[0].close();
+  const [teacher, frame] = await manage("31");
+  await frame.locator('#others [data-row="30"] button').click();
+  await frame.locator("#lectures").getByText("Last term").waitFor();
+  await cluster.awaitLecture(`${lecture}`, "--course", "31");
+  const [student, page] = await launch("student", { course: "31", lecture });
+  await page.locator("#start").click();
+  await page.waitForFunction(() => painted.length > 10);
+  await Promise.all([teacher.close(), student.close()]);
+});
+
+test(
+  "Deep Linking gives the platform a signed link to what a teacher picks",
+  IN_A_FRAME,
+  async () => {
+    const lecture = await addLecture("Picked", "40");
+    const link = { course: "40", messageType: "LtiDeepLinkingRequest", locale: "pt-BR" };
+    const [student, refusal] = await launch("student", link);
+    assert(refusal.url().endsWith("/lti/launch"));
+    const [teacher, frame] = await launch("teacher", { ...link, teacher: true });
+    const picking = teacher.page.waitForRequest("**/lti/pick");
+    await press(frame, "Escolher", "JWT=");
+    const [header, claims, signature] = (await frame.innerText("body"))
+      .slice("JWT=".length)
+      .split(".");
+    const { request } = teacher.page;
+    const { keys } = (await (await request.get(`${site}/lti/keys`)).json()) as {
+      keys: JsonWebKey[];
+    };
+    assert.equal(keys[0]!.d, undefined);
+    const key = createPublicKey({ key: keys[0]!, format: "jwk" });
+    assert(
+      verify(
+        "sha256",
+        Buffer.from(`${header}.${claims}`),
+        key,
+        Buffer.from(signature!, "base64url"),
+      ),
+    );
+    const answer = JSON.parse(Buffer.from(claims!, "base64url").toString()) as Record<
+      string,
+      unknown
+    >;
+    assert.deepEqual(
+      [
+        answer.iss,
+        answer[`${LTI}message_type`],
+        answer[`${LTI}deployment_id`],
+        answer[`${DEEP_LINKING}data`],
+      ],
+      ["convoy-tool", "LtiDeepLinkingResponse", "1", "opaque"],
+    );
+    assert.deepEqual(answer[`${DEEP_LINKING}content_items`], [
+      {
+        type: "ltiResourceLink",
+        title: "Picked",
+        url: `${site}/lti/launch?lecture=${lecture}`,
+        custom: { lecture: `${lecture}` },
+      },
+    ]);
+
+    const [data, headers] = [(await picking).postData()!, (await picking).headers()];
+    const another = await cluster.convoy("token", "another", "--course", "40", "--teacher");
+    for (const options of [
+      { data, headers: { authorization: `Bearer ${another}` } },
+      { data: data.replace("~", "~A"), headers },
+    ]) {
+      assert.equal((await request.post(`${site}/lti/pick`, options)).status(), 401);
+    }
+    await Promise.all([teacher.close(), student.close()]);
+  },
+);

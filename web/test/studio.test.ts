@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { readChapters, writeChapters } from "../studio/chapter-text.js";
+import { reorder } from "../studio/order.js";
+
+test("chapters read back from their text to the frame", () => {
+  const chapters = Array.from({ length: 500 }, (_, n) => ({
+    frame: n * 313,
+    title: n % 2 ? `${n}:00 é` : "",
+  }));
+  assert.deepEqual(readChapters(`\n${writeChapters(chapters)}\n\n`), chapters);
+  assert.throws(() => readChapters("0:10 One\nTwo"), { code: "bad_time", detail: "Two" });
+});
+
+test("any number of moves gives the order that was asked for, before any newer lecture", () => {
+  const lectures = [1, 2, 3, 4].map((n) => ({ id: 100_000 + n, order: 100_000 + n }));
+  for (const [from, to] of [
+    [0, 3],
+    [3, 0],
+    [1, 2],
+    [2, 1],
+  ] as const) {
+    for (let move = 0; move < 100; move++) {
+      const wanted = lectures.map(({ id }) => id);
+      wanted.splice(to, 0, ...wanted.splice(from, 1));
+      for (const { id, order } of reorder(lectures, from, to))
+        lectures.find((each) => each.id === id)!.order = order;
+      lectures.sort((one, other) => one.order - other.order || one.id - other.id);
+      assert.deepEqual(
+        lectures.map(({ id }) => id),
+        wanted,
+      );
+      assert(lectures.at(-1)!.order < 100_005);
+    }
+  }
+});
