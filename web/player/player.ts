@@ -506,8 +506,12 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (reason === "not_found") void this.lookForRelease();
     const text = messageForRefusal(reason, retrying);
     if (!retrying) {
-      // If it was a change of speed, the menu must go back. The viewing is in mid-step now.
-      queueMicrotask(() => viewing && this.controls.setSpeed(viewing.speed));
+      // After a change of speed or quality, its menu must go back. The viewing is in mid-step now.
+      queueMicrotask(() => {
+        if (!viewing || !this.session) return;
+        this.controls.keepQuality(this.session);
+        this.controls.setSpeed(viewing.speed);
+      });
       return notice.show(text, { until: isFinal(reason) ? "playing" : "read" });
     }
     // A paused seek has left the screen blank.

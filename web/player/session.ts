@@ -53,8 +53,10 @@ export class Session implements Environment {
   private readonly routes: Routes;
   /** The student's, if they have not left it to the ladder. */
   private chosen?: Rendition;
-  private ladder: Ladder;
-  private stills: Stills;
+  /** What a refused change goes back to. */
+  private bufferedQuality: Quality = "automatic";
+  private readonly ladder: Ladder;
+  private readonly stills: Stills;
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
   private readonly timers: number[];
@@ -86,11 +88,19 @@ export class Session implements Environment {
   ) {
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
-    this.chosen = chosenRendition(lecture, options.quality ?? "automatic");
-    this.ladder = this.makeLadder();
+    this.ladder = new Ladder([], lecture.key_interval, this.routes.path, () => api.downloadRate);
     this.dialler = new Dialler(api, options.sockets, lecture.id, () => this.tick());
     this.record = JSON.stringify([api.server, api.student, lecture.id]);
-    this.stills = this.makeStills();
+    // The warm connection is kept for the play.
+    const apart: Environment = {
+      now: () => this.now(),
+      random: () => this.random(),
+      dial: (edge, first, events) => this.dialler.dial(edge, first, events),
+    };
+    this.stills = new Stills(apart, this.routes, this.ladder, lecture, (reason) =>
+      this.refuseUnplayed(reason),
+    );
+    this.choose(this.quality);
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
@@ -155,30 +165,31 @@ export class Session implements Environment {
     return this.stills.best;
   }
 
-  /** The lecture has no picture, or the student has chosen to do without it. */
-  get soundOnly(): boolean {
-    return this.chosen?.width === 0 || (this.lecture.picture === null && !this.lecture.synthetic);
+  get quality(): Quality {
+    return this.options.quality ?? "automatic";
   }
 
-  /** The buffer is of the old quality, so another viewing goes on from here, in the same place. */
+  /** The lecture has no picture, or the student has chosen to do without it and still has none. */
+  get soundOnly(): boolean {
+    const { picture, synthetic, sound_rendition: sound } = this.lecture;
+    if (!sound) return picture === null && !synthetic;
+    const buffer = this.still?.buffer ?? this.viewing?.buffer;
+    return [this.chosen?.id, buffer?.renditionAt(buffer.end - 1)].includes(sound.id);
+  }
+
   setQuality(quality: Quality): void {
-    const chosen = chosenRendition(this.lecture, quality);
-    if (chosen?.id === this.chosen?.id) return;
-    this.chosen = chosen;
-    this.stills.clear();
-    this.ladder = this.makeLadder();
-    this.stills = this.makeStills();
-    const { viewing, paused } = this;
-    if (!viewing || viewing.stopped) return;
-    this.retire();
-    if (viewing.id) this.skipTo(viewing.position);
-    if (!paused) this.play();
+    if (chosenRendition(this.lecture, quality)?.id === this.chosen?.id)
+      return void (this.options.quality = quality);
+    if (!this.viewing?.outdated) this.bufferedQuality = this.quality;
+    this.choose(quality);
+    this.act((viewing) => viewing.refetch());
   }
 
   /** In the screen's pixels. */
   setShownWidth(width: number): void {
     this.ladder.shownWidth = width;
-    this.displayed = !this.soundOnly;
+    const { picture, synthetic } = this.lecture;
+    this.displayed = (picture !== null || synthetic) && this.chosen?.width !== 0;
   }
 
   /** For a page that is ready, and waits for the student. */
@@ -272,22 +283,11 @@ export class Session implements Environment {
     this.act((viewing) => viewing.claimPlace());
   }
 
-  private makeLadder(): Ladder {
-    const { api, chosen, lecture, routes } = this;
-    const rungs = chosen ? [chosen] : (lecture.renditions ?? []);
-    return new Ladder(rungs, lecture.key_interval, routes.path, () => api.downloadRate);
-  }
-
-  private makeStills(): Stills {
-    // The warm connection is kept for the play.
-    const apart: Environment = {
-      now: () => this.now(),
-      random: () => this.random(),
-      dial: (edge, first, events) => this.dialler.dial(edge, first, events),
-    };
-    return new Stills(apart, this.routes, this.ladder, this.lecture, (reason) =>
-      this.refuseUnplayed(reason),
-    );
+  private choose(quality: Quality): void {
+    this.options.quality = quality;
+    this.chosen = chosenRendition(this.lecture, quality);
+    this.ladder.rungs = this.chosen ? [this.chosen] : (this.lecture.renditions ?? []);
+    this.stills.clear();
   }
 
   private beginViewing(actedAt: number): void {
@@ -373,7 +373,7 @@ export class Session implements Environment {
     if (!stands || !this.displayed || this.closed || position >= lecture.frames)
       return this.stills.clear();
     const mayFetch = paused && !viewing?.awaitsPicture;
-    this.stills.follow(this.pictured, viewing?.buffer, mayFetch);
+    this.stills.follow(this.pictured, viewing?.outdated ? undefined : viewing?.buffer, mayFetch);
   }
 
   /** Where a first viewing starts. Absent leaves that to the store. */
@@ -405,6 +405,10 @@ export class Session implements Environment {
 
   private onTrouble(trouble: Trouble): void {
     if (this.closed) return;
+    if (!trouble.retrying && this.viewing?.outdated && !this.viewing.jumping) {
+      this.viewing.outdated = false;
+      this.choose(this.bufferedQuality);
+    }
     this.options.onTrouble(trouble);
     if (trouble.reason === "unreachable" || trouble.reason === "edge_full") this.explainStall();
   }

@@ -86,6 +86,11 @@ export class FrameBuffer {
     return frame - (frame % this.keyInterval);
   }
 
+  clear(): void {
+    this.clip = new Clip(0);
+    this.shelf = [];
+  }
+
   /** The next frame added is `frame`. Earlier ones stay if they lead up to it. */
   continueFrom(frame: number): void {
     const { clip } = this;

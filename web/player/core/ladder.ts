@@ -63,9 +63,9 @@ export class Ladder {
   private stalledAt = -Infinity;
   private stalledTwice = false;
 
-  /** `rungs` go by rising bit rate. A lecture with one rendition may list none. */
+  /** `rungs` go by rising bit rate: the one that the student chose, or else all, which may be none. */
   constructor(
-    private readonly rungs: Rendition[],
+    public rungs: Rendition[],
     private readonly keyInterval: number,
     private readonly path: Path,
     /** In kbit/s, what the link has shown before any frame came. */

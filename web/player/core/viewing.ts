@@ -111,6 +111,8 @@ export class Viewing implements FeedListener {
   paused = false;
   /** False hangs up while it is paused and has nothing to save. */
   mayStayConnected = true;
+  /** The buffer is of a quality that the student no longer wants. */
+  outdated = false;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   /** Nothing is owed at a faster one, so the cluster must say yes to that first. */
@@ -276,6 +278,16 @@ export class Viewing implements FeedListener {
     this.move(this.position, speed, !this.paused);
   }
 
+  /** After the ladder's rungs have changed. As after a seek, a refusal leaves the old video playing. */
+  refetch(): void {
+    this.outdated = true;
+    this.actedAt = this.environment.now();
+    if (this.jump && !this.booking) return this.askJump(this.jump);
+    if (this.paused) return;
+    this.stopAtPicture();
+    this.move(this.position, this.speed, true);
+  }
+
   /** Saves again after an erasure, and leaves the frames as they are. */
   claimPlace(): void {
     this.saver.press();
@@ -365,6 +377,7 @@ export class Viewing implements FeedListener {
     this.framesAt = Infinity;
     this.grantedSpeed = play.speed;
     if (this.booking) return this.onBooked(this.booking, admitted.frame);
+    if (this.jump && this.outdated) this.buffer.clear();
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     if (this.jump.leadIn) {
@@ -372,7 +385,7 @@ export class Viewing implements FeedListener {
       this.buffer.append(this.jump.leadIn, admitted.frame);
     }
     this.jump = undefined;
-    this.patient = this.interrupted = this.place.gated = false;
+    this.patient = this.interrupted = this.outdated = this.place.gated = false;
     this.playingSpeed = play.speed;
     this.place.moveTo(admitted.frame);
     if (this.ended) this.paused = true;
@@ -486,6 +499,7 @@ export class Viewing implements FeedListener {
     if (this.lost) this.framesAt = -Infinity;
     this.lost = false;
     if (jump && (jump.target !== playhead.position || jump.speed !== this.playingSpeed)) return;
+    if (jump && this.outdated) return;
     this.feed.withdraw();
     this.jump = undefined;
     if (jump && !this.paused) this.runScreen();
@@ -603,7 +617,7 @@ export class Viewing implements FeedListener {
     this.playhead.hold();
     this.owedPicture = false;
     if (target >= this.options.lecture.frames) this.paused = true;
-    if (this.id === 0 && !this.paused) return this.askJump(jump);
+    if ((this.id === 0 || this.outdated) && !this.paused) return this.askJump(jump);
     this.beginJump(jump);
   }
 
@@ -696,7 +710,8 @@ export class Viewing implements FeedListener {
     const quick = ladder.forJump(now, frame, speed);
     const fresh = this.paused ? ladder.forStill(now, frame) : quick;
     const slow = ladder.widthOf(fresh) > ladder.widthOf(quick);
-    const held = this.paused || frame === undefined ? undefined : this.goOn(frame, speed);
+    const held =
+      this.paused || this.outdated || frame === undefined ? undefined : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
     const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
     this.jump = { ...jump, leadIn, slow, retryAt: undefined, booksUntil: undefined };

@@ -27,7 +27,7 @@ export class Painter {
   private stillPainted = false;
 
   constructor(
-    private readonly source: PictureSource,
+    private source: PictureSource,
     private readonly onPainted: (frame: number) => void,
   ) {}
 
@@ -65,6 +65,12 @@ export class Painter {
     if (this.cut !== place?.cut || this.next !== frame + 1) this.onPainted(frame);
     this.cut = place?.cut;
     this.next = frame + 1;
+  }
+
+  /** It goes on from the same frame. */
+  use(source: PictureSource): void {
+    this.close();
+    this.source = source;
   }
 
   close(): void {

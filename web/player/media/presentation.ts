@@ -50,8 +50,9 @@ export class Presentation {
   readonly sound?: Sound;
   readonly captions: Captions;
   readonly thumbnails: Thumbnails;
-  private readonly painters: Record<"picture" | "sound", Painter>;
-  private painter: Painter;
+  private readonly painter: Painter;
+  private readonly source: PictureSource;
+  private soundOnly = false;
   /** The picture and the caption are not of the viewer's position. */
   outdated = false;
   private painted?: number;
@@ -86,7 +87,7 @@ export class Presentation {
       stage.onPainted(frame);
     };
     this.painter = new Painter(source, onPainted);
-    this.painters = { picture: this.painter, sound: new Painter(NO_PICTURE, onPainted) };
+    this.source = source;
     if (lecture.sound) {
       this.sound = new Sound(stage.speakers, {
         onTick: stage.onTick,
@@ -100,9 +101,10 @@ export class Presentation {
   /** Call at each refresh of the display. */
   refresh(session: Session): void {
     const { viewing, still, lecture, sought } = session;
-    const painter = this.painters[session.soundOnly ? "sound" : "picture"];
-    if (painter !== this.painter) this.clear();
-    this.painter = painter;
+    if (session.soundOnly !== this.soundOnly) {
+      this.soundOnly = session.soundOnly;
+      this.show(this.soundOnly ? NO_PICTURE : this.source);
+    }
     if (still) this.painter.showStill(still, viewing?.place);
     else if (viewing) this.painter.refresh(viewing);
     const now = performance.now();
@@ -130,14 +132,14 @@ export class Presentation {
   close(): void {
     this.closed = true;
     this.sound?.close();
-    this.clear();
+    this.show(NO_PICTURE);
+    this.stage.captionBox.replaceChildren();
   }
 
-  private clear(): void {
-    this.painter.close();
-    const { canvas, captionBox } = this.stage;
+  private show(source: PictureSource): void {
+    this.painter.use(source);
+    const { canvas } = this.stage;
     canvas.getContext("2d")!.clearRect(0, 0, canvas.width, canvas.height);
-    captionBox.replaceChildren();
   }
 
   private async loadSound(sound: Sound): Promise<void> {
@@ -184,7 +186,7 @@ export class Presentation {
     linkTimed ||= cache === "reload";
     const file = await api.blob(`lectures/${id}/poster`, cache, () => !this.closed);
     const poster = await createImageBitmap(file);
-    if (!this.closed && this.painted === undefined)
+    if (!this.closed && !this.soundOnly && this.painted === undefined)
       context.drawImage(poster, 0, 0, context.canvas.width, context.canvas.height);
     poster.close();
   }

@@ -165,6 +165,10 @@ export class Controls implements Commands {
     void this.owner.session?.setSpeed(speed);
   }
 
+  keepQuality({ quality }: Session): void {
+    this.prefer({ quality });
+  }
+
   stepSpeed(direction: 1 | -1): void {
     const speed =
       SPEEDS[SPEEDS.findIndex((offered) => offered === this.preferences.speed) + direction];

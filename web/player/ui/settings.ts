@@ -18,6 +18,7 @@ export class Settings {
   private readonly quality: HTMLSelectElement;
   private readonly language: HTMLSelectElement;
   private lecture?: Lecture;
+  private preferred?: Quality;
   /** For each option. */
   private qualities: Quality[] = [];
 
@@ -54,7 +55,8 @@ export class Settings {
   }
 
   render(lecture: Lecture, preferences: Preferences): void {
-    if (lecture === this.lecture) return;
+    if (lecture === this.lecture && preferences.quality === this.preferred) return;
+    this.preferred = preferences.quality;
     this.lecture = lecture;
     const { caption_tracks: tracks = [], renditions = [] } = lecture;
     this.language.replaceChildren(

@@ -30,9 +30,9 @@ export async function assertAccessible(view: Page | Frame, selector = "html"): P
   assert.deepEqual(found, []);
 }
 
-/** Runs in the page. The number that the picture over the bar shows. */
-export function previewedFrame(bars: number): number {
-  const canvas = player.shadowRoot!.querySelector<HTMLCanvasElement>("#preview canvas")!;
+/** Runs in the page. The number that the picture over the bar shows, or another. */
+export function previewedFrame(bars: number, picture = "#preview canvas"): number {
+  const canvas = player.shadowRoot!.querySelector<HTMLCanvasElement>(picture)!;
   if (canvas.offsetWidth === 0) return -1;
   const { data } = canvas.getContext("2d")!.getImageData(0, 9, canvas.width, 1);
   let frame = 0;

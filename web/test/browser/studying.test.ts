@@ -7,7 +7,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame, Page } from "playwright-core";
 import { BARS, Cluster, freePort, TONE_HERTZ } from "./cluster.js";
 import { assertAccessible, ingestAlgebra, previewedFrame, videoPlays } from "./study.js";
-import { chromiumOnly, launchBrowser, type PageOptions, until, Viewer } from "./viewer.js";
+import {
+  chromiumOnly,
+  launchBrowser,
+  type PageOptions,
+  shareStream,
+  until,
+  Viewer,
+} from "./viewer.js";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -147,10 +154,25 @@ test("sound alone goes on from the same frame and place, and is remembered", asy
   await page.reload();
   await viewer.play();
   assert.equal((await viewer.diagnostics()).rendition, sound);
-  const frame = Math.round(25 * (await viewer.pauseAndSave()));
+  await viewer.pauseAndSave();
+  const frame = await page.evaluate(() => painted.at(-1)!.frame);
   await page.getByLabel("Settings").click();
   await page.getByLabel("Quality").selectOption("0");
-  await viewer.until((wanted) => painted.at(-1)!.pixels === wanted, frame);
+  await until(page, `(${previewedFrame.toString()})(${BARS}, "#picture") === ${frame}`);
+  await page.locator("#play").click();
+  await viewer.watch(5);
+  assert(await page.evaluate(() => painted.at(-1)!.pixels === painted.at(-1)!.frame));
+});
+
+test("two listeners merge", async (t) => {
+  const script = `localStorage.setItem("convoy.player.v1", '{"quality": "sound"}')`;
+  const [first, second] = [await open(t, { script }), await open(t, { script })];
+  await Promise.all([first.play(), sleep(300).then(() => second.play())]);
+  await shareStream(first, second);
+  for (const listener of [first, second]) {
+    assert(await listener.page.evaluate(() => player.session!.soundOnly));
+    assert.deepEqual(await listener.runStarts(false), [0]);
+  }
 });
 
 test("pointing and dragging show pictures and chapters, and ask for no stream", async (t) => {
