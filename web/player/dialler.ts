@@ -48,8 +48,7 @@ export class Dialler {
       if (spare && opened && this.take(edge, spare)) {
         adopted = this.adopt(spare.socket, events);
         adopted.send(first);
-        // The core times the handshake, which an earlier dial may have begun.
-        if (own) events.opened();
+        events.opened(own);
       } else {
         events.closed();
       }

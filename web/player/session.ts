@@ -44,6 +44,7 @@ export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
+  tokenRefused = false;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
   private readonly dialler: Dialler;
@@ -420,12 +421,14 @@ export class Session implements Environment {
       const { kept } = this.others;
       const { route, places } = await this.api.start(this.lecture.id, this.options.speed);
       this.routes.learn(route);
+      this.tokenRefused = false;
       // The answer to a save may have overtaken it.
       if (!places || kept !== this.others.kept) return;
       this.others.learn(places, places.length > 0 && places[0]!.viewing === this.device?.id);
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;
-      if (status === 401) this.options.onTrouble({ kind: "expired" });
+      this.tokenRefused = status === 401;
+      if (this.tokenRefused) this.options.onTrouble({ kind: "expired" });
       // To a token that names a course, a lecture that is gone is forbidden.
       if (status !== 404 && status !== 403) return;
       this.refuseUnplayed("not_found");

@@ -91,7 +91,10 @@ class Stage implements Environment {
       case "admits":
         edge.next = frame;
         edge.dueAt = undefined;
-        return this.say(edge, admission(request, frame, this.time - edge.queue));
+        return this.say(edge, {
+          ...admission(request, frame, this.time - edge.queue),
+          standby: first === "standby",
+        } as EdgeMessage);
       case "refuses": {
         const reason = first as RefusalReason;
         const [retry_ms, everywhere] = [Number(rest[0] ?? 1000), rest[1] === "everywhere"];

@@ -37,7 +37,7 @@ inline constexpr auto kNames<Cause> = std::to_array<std::string_view>({"none", "
 // In the order of the variant's alternatives.
 template <>
 inline constexpr auto kNames<PlayerMessage> = std::to_array<std::string_view>(
-    {"play", "halt", "save", "beat", "late", "hurry", "listen", "repair"});
+    {"play", "halt", "save", "beat", "late", "hurry", "listen", "repair", "stand_by"});
 template <>
 inline constexpr auto kNames<EdgeMessage> = std::to_array<std::string_view>(
     {"admitted", "refused", "ended", "saved", "unsaved", "ticket", "source", "interrupted",
@@ -114,6 +114,7 @@ void fields(auto& io, Is<Repair> auto& repair) {
 
 void fields(auto& io, Is<Listen> auto& listen) { io.optional("channel", listen.channel); }
 void fields(auto& io, Is<Hurry> auto& hurry) { io.required("ms", hurry.gain); }
+void fields(auto& io, Is<StandBy> auto& standby) { io.required("lecture", standby.lecture); }
 void fields(auto& io, Is<Halt> auto& halt) { io.optional("before", halt.before); }
 void fields(auto& /*io*/, Is<Beat> auto& /*beat*/) {}
 void fields(auto& /*io*/, Is<Ended> auto& /*ended*/) {}
@@ -126,6 +127,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("due_in_ms", admitted.due_in);
   io.optional("stamp", admitted.stamp);
   io.optional("pass", admitted.pass);
+  io.optional("standby", admitted.standby);
 }
 
 void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }

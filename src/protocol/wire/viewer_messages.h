@@ -119,7 +119,12 @@ struct Repair {
 };
 inline constexpr Duration kRepairRetry = 100ms;
 
-using PlayerMessage = std::variant<Play, Halt, Save, Beat, Late, Hurry, Listen, Repair>;
+// Keeps a connection open and silent, for a `play` of this lecture.
+struct StandBy {
+  LectureId lecture = 0;
+};
+
+using PlayerMessage = std::variant<Play, Halt, Save, Beat, Late, Hurry, Listen, Repair, StandBy>;
 
 struct Admitted {
   RequestId request = 0;
@@ -128,7 +133,8 @@ struct Admitted {
   std::uint64_t viewing = 0;
   Duration due_in{};
   std::string pass;
-  Stamp stamp = 0;  // For a play that reports.
+  Stamp stamp = 0;       // For a play that reports.
+  bool standby = false;  // The player should keep a connection to this edge's successor.
 };
 
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.

@@ -45,6 +45,8 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       handovers_(table_, plays_, sender_, directory),
       routes_(directory, sender_),
       saving_(store, sender_, random_, *this),
+      standbys_from_(settings.standbys_from),
+      most_connections_(settings.most_connections),
       admission_(network, directory, settings, table_, stats_),
       shedding_(network, directory, viewers_, admission_, table_, plays_, handovers_, random_) {}
 
@@ -57,11 +59,14 @@ EdgeStats Connections::stats() const {
 }
 
 Viewer* Connections::find(LinkId link) {
-  const auto found = viewers_.find(link);
-  return found == viewers_.end() ? nullptr : &found->second;
+  for (auto* among : {&viewers_, &standbys_}) {
+    if (const auto found = among->find(link); found != among->end()) return &found->second;
+  }
+  return nullptr;
 }
 
 void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
+  make_room_for_connection();
   Viewer& viewer = viewers_[link];
   viewer.link = link;
   viewer.round = random_();
@@ -72,7 +77,8 @@ void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   connections.push_back(&viewer);
   if (connections.size() <= kConnectionsPerStudent) return;
   // Pages connect ahead of a play, and cannot count each other. At worst this finds the newcomer.
-  Viewer* unused = *std::ranges::find_if(connections, [](Viewer* each) { return !each->group; });
+  Viewer* unused = *std::ranges::find_if(
+      connections, [this](Viewer* each) { return !each->group || standbys_.contains(each->link); });
   expel(now, *unused, {"flooding", "this student has too many connections to this edge"});
 }
 
@@ -111,6 +117,7 @@ void Connections::on_close(LinkId link) {
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
   viewers_.erase(link);
+  standbys_.erase(link);
 }
 
 void Connections::expel(Time now, Viewer& viewer, const wire::Error& error) {
@@ -124,6 +131,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (viewer.group && viewer.group->lecture != play.lecture) {
     return expel(now, viewer, {"malformed", "one connection serves one lecture"});
   }
+  viewers_.insert(standbys_.extract(viewer.link));
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.request = {play, now};
@@ -237,7 +245,8 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .viewing = viewing,
                               .due_in = due_in,
                               .pass = entitlements_.on_admitted(now, viewer, request),
-                              .stamp = play.reports ? wire::stamp_of(now) : 0});
+                              .stamp = play.reports ? wire::stamp_of(now) : 0,
+                              .standby = play.feed && asks_for_standbys()});
   routes_.send_if_owed(now, viewer);
 }
 

@@ -46,6 +46,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void handle(Time now, Viewer& viewer, const wire::Play& play);
   void handle(Time now, Viewer& viewer, const wire::Halt& halt);
   void handle(Time now, Viewer& viewer, const wire::Save& save);
+  void handle(Time now, Viewer& viewer, const wire::StandBy& standby);
   void handle(Time now, Viewer& viewer, const wire::Late& late) { table_.brake(now, viewer, late); }
   static void handle(Time now, Viewer& viewer, const wire::Hurry& hurry) {
     viewer.path.on_hurry(now, hurry);
@@ -63,6 +64,11 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void judge(Time now, Viewer& viewer);
   void stop_waiting(Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
+
+  // In connections_standbys.cpp.
+  bool asks_for_standbys() const;
+  void make_room_for_connection();
+  void close_silent_standbys(Time now);
 
   // In connections_rounds.cpp.
   void notice_stall(Time now);
@@ -86,6 +92,11 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   RouteNotices routes_;
   Saving saving_;
   std::map<LinkId, Viewer> viewers_;
+  // Other edges' viewers, who have asked for nothing here. They are apart, so rounds cost nothing.
+  std::map<LinkId, Viewer> standbys_;
+  std::size_t standbys_from_;
+  std::size_t most_connections_;
+  Time next_standby_check_;
   Admission admission_;
   Shedding shedding_;
   std::unordered_map<StudentId, std::vector<Viewer*>> connections_by_student_;

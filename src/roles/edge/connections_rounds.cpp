@@ -108,10 +108,14 @@ void Connections::make_rounds(Time now) {
     }
   }
   close_all(gone);
+  close_silent_standbys(now);
 }
 
 void Connections::close_withdrawn(Time now, const Withdrawal& withdrawal) {
   std::vector<LinkId> gone;
+  for (const auto& [link, standby] : standbys_) {
+    if (withdrawal(standby.grant)) gone.push_back(link);
+  }
   for (auto& [link, viewer] : viewers_) {
     const std::optional<TokenFault> fault = withdrawal(viewer.grant);
     if (!fault) continue;

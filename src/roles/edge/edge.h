@@ -24,6 +24,10 @@ struct EdgeSettings {
   Gauges* gauges = nullptr;  // With none, only the ceiling and congestion limit the edge.
   Passes::Sign sign;
   MulticastSender* multicast = nullptr;  // Must outlive the edge.
+  // With this many viewers, it asks them to keep standbys. Fewer are quickly greeted after a
+  // failure.
+  std::size_t standbys_from = 200;
+  std::size_t most_connections = SIZE_MAX;  // Beyond this, standbys are closed to make room.
 };
 
 // Owns viewers' connections and their merge groups. Listen for viewers with it, and add it as an

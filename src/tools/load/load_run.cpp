@@ -26,8 +26,8 @@ constexpr std::size_t kViewersPerThread = 1500;
 std::size_t viewers_per_process() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  // Some viewers have two connections at a time, and the census needs some too.
-  return limit.rlim_max / 10 * 9;
+  // A viewer has a connection and a standby, and the census needs some too.
+  return limit.rlim_max / 20 * 9;
 }
 
 Duration end_of(const Trace& trace, Duration at_least) {

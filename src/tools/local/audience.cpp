@@ -9,11 +9,11 @@
 namespace convoy::local {
 namespace {
 
-// A viewer holds a second socket while it moves, and a dead edge's viewers all do at once.
+// A viewer has a connection and a standby, and some hold a third socket while they move.
 std::size_t parts_for(std::size_t viewers) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  return 1 + viewers / (files.rlim_max / 2);
+  return 1 + viewers / (files.rlim_max * 2 / 5);
 }
 
 template <typename Value>

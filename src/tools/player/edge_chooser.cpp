@@ -8,6 +8,7 @@ namespace convoy::player {
 namespace {
 // A long route names fewer for each band, and two dead edges and a full one would use them up.
 constexpr std::size_t kLeastChoices = 4;
+constexpr std::size_t kFormerEdgesKept = 3;
 }  // namespace
 
 EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
@@ -17,10 +18,10 @@ EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
   distrust_route();
 }
 
-std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent speed,
-                                            const EdgeLink* present) {
-  const wire::Route hosts = context_.host.route_from(now, {lecture_, speed}, frame);
-  if (!trusted_ || route_.speed != speed) learn(now, shorten_around(hosts, frame));
+Choices EdgeChooser::choose(Time now, Frame frame, SpeedPercent speed, const EdgeLink* present,
+                            bool unheard) {
+  if (!trusted_ || route_.speed != speed)
+    learn(now, shorten_around(context_.host.route_from(now, {lecture_, speed}, frame), frame));
   std::vector<Address> edges;
   const auto add = [&edges](const Address& edge) {
     if (std::ranges::find(edges, edge) == edges.end()) edges.push_back(edge);
@@ -32,20 +33,31 @@ std::vector<Address> EdgeChooser::edges_for(Time now, Frame frame, SpeedPercent 
     if (present != nullptr) add(present->address());
     std::ranges::for_each(routed, add);
   }
-  if (!hosts.bands.empty()) std::ranges::for_each(hosts.edges_for(frame, 0s), add);
-  for (const wire::Route::Band& band : route_.bands) {
-    if (edges.size() >= kLeastChoices) break;
-    std::ranges::for_each(band.edges, add);
+  std::vector<Address> fallbacks = route_.named_edges(kMostChoices);
+  for (const Address& edge : fallbacks) {
+    if (edges.size() < kLeastChoices) add(edge);
   }
   if (present != nullptr) add(present->address());
+  std::erase_if(fallbacks, [&](const Address& edge) { return std::ranges::count(edges, edge); });
+  while (!fallbacks.empty() && edges.size() + fallbacks.size() > kMostChoices) fallbacks.pop_back();
+  if (unheard && !fallbacks.empty())
+    fallbacks = {fallbacks[random_below(context_.random, fallbacks.size())]};
+  std::ranges::for_each(former_, add);
+  std::ranges::for_each(fallbacks, add);
   for (const auto& [suspect, until] : context_.suspects) {
     const auto found = std::ranges::find(edges, suspect);
     if (now < until && found != edges.end()) std::rotate(found, found + 1, edges.end());
   }
-  return edges;
+  return {std::move(edges), std::move(fallbacks)};
 }
 
 void EdgeChooser::learn(Time now, const wire::Route& route) {
+  const std::vector<Address> before = route_.named_edges(kMostChoices);
+  const std::vector<Address> named = route.named_edges(kMostChoices);
+  former_.insert(former_.begin(), before.begin(), before.end());
+  std::erase_if(former_, [&](const Address& edge) { return std::ranges::count(named, edge); });
+  former_.resize(std::min(former_.size(), kFormerEdgesKept));
+  former_.shrink_to_fit();
   route_ = route;
   received_ = now;
   trusted_ = true;

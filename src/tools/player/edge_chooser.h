@@ -6,15 +6,20 @@
 
 namespace convoy::player {
 
+struct Choices {
+  std::vector<Address> edges;
+  std::vector<Address> fallbacks;  // Those of them that are asked only while no edge has answered.
+};
+
 // Holds a lecture's route, and puts its edges in the order to ask them.
 class EdgeChooser {
  public:
   EdgeChooser(Context& context, Time now, LectureId lecture);
 
   Frame lecture_frames() const { return route_.frames; }
-  // The owner, then the `present` edge, the successors and the host's choices. Any edge will serve.
-  std::vector<Address> edges_for(Time now, Frame frame, SpeedPercent speed,
-                                 const EdgeLink* present);
+  // The owner, the `present` edge, the successors, former edges and the fallbacks, with suspects
+  // last. Any edge will serve. A player that is `unheard` tries one fallback in each round.
+  Choices choose(Time now, Frame frame, SpeedPercent speed, const EdgeLink* present, bool unheard);
 
   void learn(Time now, const wire::Route& route);
   // The next choice starts from the host's route.
@@ -28,6 +33,8 @@ class EdgeChooser {
   Context& context_;
   LectureId lecture_;
   wire::Route route_;
+  // A route can be 10 s old, and may then name a dead edge alone while a drained one is back.
+  std::vector<Address> former_;
   Time received_;
   bool trusted_ = true;
 };

@@ -17,6 +17,7 @@ void EdgeLink::on_open(Time now) {
   opened_ = now;
   context_.handshake = std::min(now - dialled_, context_.handshake.value_or(Duration::max()));
   context_.round_trip = std::min(context_.round_trip, (now - dialled_) / 2);
+  if (waiting_) context_.network.send(id_, Encoding::kText, std::move(waiting_));
 }
 
 void EdgeLink::on_frames(const wire::Frames& frames) {
@@ -30,7 +31,8 @@ void EdgeLink::on_control(Time now) {
 
 void EdgeLink::send(Time now, const wire::PlayerMessage& message) {
   sent_ = now;
-  context_.network.send(id_, Encoding::kText, make_bytes(wire::encode(message)));
+  waiting_ = make_bytes(wire::encode(message));
+  if (is_open()) context_.network.send(id_, Encoding::kText, std::move(waiting_));
 }
 
 void EdgeLink::beat_if_due(Time now) {

@@ -15,12 +15,14 @@ class EdgeLink {
   LinkId id() const { return id_; }
   const Address& address() const { return address_; }
   Time opened() const { return opened_; }
+  bool is_open() const { return opened_ != kNever; }
 
   void on_open(Time now);
   // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
   void on_frames(const wire::Frames& frames);
   void on_control(Time now);
+  // Before it is open, one message can wait.
   void send(Time now, const wire::PlayerMessage& message);
   void beat_if_due(Time now);
 
@@ -38,7 +40,8 @@ class EdgeLink {
   Address address_;
   LinkId id_;
   Time dialled_;
-  Time opened_;
+  Time opened_ = kNever;
+  Bytes waiting_;
   Time heard_;
   Time sent_;
   Time frames_due_;

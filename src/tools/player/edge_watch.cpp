@@ -16,11 +16,35 @@ Time EdgeWatch::loss_deadline(const EdgeLink& link) const {
       std::max(after(save_sent_, timing::kSaveAnswer + context_.path.delay()), backlog_until_));
 }
 
+Time EdgeWatch::silence_deadline(const EdgeLink& link) const {
+  return std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at()) +
+         doubts_in_a_row_ * timing::kSilence;
+}
+
 Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
   if (doubted_) return kNever;
-  const Time silent = std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at());
-  return std::min(silent + doubts_in_a_row_ * timing::kSilence,
+  return std::min(silence_deadline(link),
                   after(flowing ? first_frame_due_ : kNever, first_frame_hedge()));
+}
+
+// Most screens will stall, so they have two thirds of the time.
+Time EdgeWatch::standby_deadline(const EdgeLink& link, bool flowing, bool will_stall) const {
+  if (standby_due_ == kNever || standing_by_ || !flowing) return standby_due_;
+  const Duration lead = will_stall ? timing::kStandbyLead - 2 * turn_ : turn_;
+  return std::min(standby_due_, silence_deadline(link) - lead);
+}
+
+// The wait keeps a herd's standbys apart from its arrival, and from each other.
+void EdgeWatch::want_standby(Time now, bool wanted) {
+  if (!wanted) standby_due_ = kNever;
+  if (!wanted || (standby_due_ != kNever && standby_due_ > now + timing::kBeat)) return;
+  standby_due_ = now + random_between(context_.random, timing::kBeat, timing::kStandbyBeat);
+  turn_ = random_between(context_.random, 0s, timing::kStandbyLead / 3);
+}
+
+void EdgeWatch::on_standing_by(Time now) {
+  standing_by_ = true;
+  if (standby_due_ <= now) standby_due_ = now + timing::kStandbyBeat;
 }
 
 // A distant viewer must ask sooner for a rival to answer in time, unless none could.
@@ -52,7 +76,7 @@ void EdgeWatch::doubt() {
 }
 
 void EdgeWatch::on_link_changed() {
-  doubted_ = expects_answer_ = false;
+  standing_by_ = doubted_ = expects_answer_ = false;
   backlog_until_ = Time::min();
   save_sent_ = kNever;
 }

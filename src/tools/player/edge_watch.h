@@ -8,14 +8,20 @@ namespace convoy::player {
 // as silent as a dead edge, so a doubted edge gets a rival and stays.
 class EdgeWatch {
  public:
-  explicit EdgeWatch(const Context& context) : context_(context) {}
+  explicit EdgeWatch(Context& context) : context_(context) {}
 
   bool doubted() const { return doubted_; }
   bool expects_answer() const { return expects_answer_; }
   Time loss_deadline(const EdgeLink& link) const;
   // For an edge that owes frames or an answer.
   Time doubt_deadline(const EdgeLink& link, bool flowing) const;
+  // When to see to the standby, if the edge has asked for one: now and then, and once in each
+  // silence. There, screens that will stall go first.
+  Time standby_deadline(const EdgeLink& link, bool flowing, bool will_stall) const;
 
+  void want_standby(Time now, bool wanted);
+  void on_standing_by(Time now);
+  void on_heard() { standing_by_ = expects_answer_ = false; }
   void doubt();
   void trust() { doubted_ = false; }
   void on_link_changed();
@@ -32,9 +38,12 @@ class EdgeWatch {
 
  private:
   Time after(Time since, Duration limit) const;
+  Time silence_deadline(const EdgeLink& link) const;
   Duration first_frame_hedge() const;
 
-  const Context& context_;
+  Context& context_;
+  Time standby_due_ = kNever;
+  Duration turn_{};  // Spreads the dials of one silence.
   Time admitted_;
   Time first_frame_due_ = kNever;
   // Until then answers may queue behind a lead-in, or behind the frames that it has held up.
@@ -42,6 +51,7 @@ class EdgeWatch {
   Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
   int doubts_in_a_row_ = 0;
+  bool standing_by_ = false;
   bool doubted_ = false;
   bool expects_answer_ = false;
 };

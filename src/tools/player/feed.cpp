@@ -88,7 +88,7 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (control && awaits_proof(now, speaker, *control)) return speaker.unproven.push_back(*control);
   for (const auto& earlier : std::exchange(speaker.unproven, {})) on_control(now, link, earlier);
-  if (is_present(link)) watch_.expect_answer(false);
+  if (is_present(link)) watch_.on_heard();
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
     if (control && is_any_of<wire::Detached, wire::Interrupted>(*control))
@@ -180,6 +180,7 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   // A withdrawn request got in first, and has ended the frames that were flowing.
   if (!admission) return end_frames(now, Flow::kStray);
   const wire::Play& play = admission->play;
+  watch_.want_standby(now, admitted.standby);
   if (play.reason == wire::PlayReason::kHandover) {
     return accept_handover(now, std::move(*admission), admitted);
   }
@@ -269,6 +270,7 @@ void Feed::doubt_edge(Time now) {
 
 void Feed::end_doubt(Time now) {
   watch_.trust();
+  requester_.on_heard();
   chooser_.trust(link_->address());
   listener_.on_link_changed(now);
   if (flow_ != Flow::kSuspended) return;
@@ -333,6 +335,10 @@ Time Feed::doubt_deadline() const {
   return is_owed() ? watch_.doubt_deadline(*link_, flowing()) : kNever;
 }
 
+Time Feed::standby_deadline() const {
+  return watch_.standby_deadline(*link_, flowing(), listener_.would_stall());
+}
+
 void Feed::advance(Time now) {
   // While the old edge still sends, there is nothing to gain by giving up on the new one.
   if (splicing()) {
@@ -341,6 +347,9 @@ void Feed::advance(Time now) {
     lose_link(now, "silent");
   } else if (link_ && doubt_deadline() <= now) {
     doubt_edge(now);
+  } else if (link_ && standby_deadline() <= now) {
+    watch_.on_standing_by(now);
+    requester_.stand_by(now, listener_.identity(), reception_.next(), *link_);
   }
   const bool owed = is_owed();
   requester_.advance(now, trusted_link());
@@ -358,10 +367,11 @@ void Feed::advance(Time now) {
 }
 
 Time Feed::deadline() const {
-  if (!link_) return requester_.deadline();
-  const Time verdict = splicing() ? splice_.old_link()->overdue_at()
-                                  : std::min(watch_.loss_deadline(*link_), doubt_deadline());
-  return std::min({verdict, link_->beat_due(), requester_.deadline()});
+  if (!link_) return requester_.deadline(nullptr);
+  const Time verdict =
+      splicing() ? splice_.old_link()->overdue_at()
+                 : std::min({watch_.loss_deadline(*link_), doubt_deadline(), standby_deadline()});
+  return std::min({verdict, link_->beat_due(), requester_.deadline(trusted_link())});
 }
 
 }  // namespace convoy::player

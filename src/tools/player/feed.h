@@ -30,6 +30,8 @@ class Feed {
     virtual void on_link_changed(Time now) = 0;
     // The fields that every `play` of this viewing has.
     virtual wire::Play identity() const = 0;
+    // The screen would run out of video before a recovery is over.
+    virtual bool would_stall() const = 0;
   };
 
   Feed(Context& context, Listener& listener, Time now, LectureId lecture);
@@ -93,6 +95,7 @@ class Feed {
   bool awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message);
   bool is_owed() const { return flowing() || asked_present_edge() || watch_.expects_answer(); }
   Time doubt_deadline() const;
+  Time standby_deadline() const;
 
   void on_control(Time now, LinkId link, const wire::EdgeMessage& message);
   void on_present_edge(Time now, const wire::EdgeMessage& message);

@@ -24,14 +24,16 @@ class RateLimit {
 // Delays that grow and spread out while failures keep coming. A quiet spell resets them.
 class Backoff {
  public:
-  // When to try again. `at_least` is the edge's wish, and gets jitter of its own.
-  Time after_failure(Time now, Duration at_least, Random& random) {
+  // When to try again. `at_least` is the edge's wish, and gets jitter of its own. Asking adds
+  // no load in an `outage`, so its end is looked for more often.
+  Time after_failure(Time now, Duration at_least, Random& random, bool outage = false) {
     if (now > calm_at_) failures_ = 0;
     const Duration growing =
         failures_ < kFreeFailures ? 0us : timing::kFirstRetry * (1 << doublings());
     const Duration spread = std::clamp(at_least / 2, growing, timing::kGiveUp);
     ++failures_;
-    const Time retry = now + at_least + random_between(random, spread / 4, spread);
+    Time retry = now + at_least + random_between(random, spread / 4, spread);
+    if (outage) retry = std::min(retry, now + std::max(at_least, timing::kOutageRetry));
     calm_at_ = retry + timing::kQuietSpell;
     return retry;
   }

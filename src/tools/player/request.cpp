@@ -7,17 +7,24 @@ namespace convoy::player {
 namespace {
 // Each costs a handshake in every round, also when no edge has room.
 constexpr std::size_t kMostExtras = 3;
+
+bool is_behind_proxy(const Address& edge) { return edge.find('/') != Address::npos; }
 }  // namespace
 
-Request::Request(Context& context, Time now, const wire::Play& play, std::vector<Address> edges,
-                 bool urgent)
+Request::Request(Context& context, Time now, const wire::Play& play, Choices choices, bool urgent,
+                 bool hurries)
     : context_(context),
       play_(play),
-      edges_(std::move(edges)),
+      edges_(std::move(choices.edges)),
+      fallbacks_(std::move(choices.fallbacks)),
+      began_(now),
       answer_by_(urgent ? now + timing::kAnswerBy : kNever),
       // A victim is left time for another round, with a newer map.
       refuse_at_(urgent ? answer_by_ : now + timing::kSilence + wire::kLongestAnswer) {
   play_.request = ++context.last_request;
+  // A viewer who is too far away for the promise still has time for a second edge.
+  const Duration for_an_action = std::max(timing::kAnswerBy, 3 * context.handshake_time());
+  if (hurries) hurry_ = urgent ? for_an_action : timing::kHurry;
 }
 
 EdgeLink* Request::find(LinkId link) const {
@@ -37,6 +44,10 @@ bool Request::exhausted(Time now) const {
 
 void Request::on_edge_full(Time now, const wire::Refused& refused) {
   if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
+  const auto unneeded = std::ranges::remove_if(
+      edges_ | std::views::drop(next_edge_),
+      [&](const Address& edge) { return std::ranges::count(fallbacks_, edge) != 0; });
+  edges_.erase(unneeded.begin(), unneeded.end());
   // Starting over costs a victim more than hearing out the next edge does.
   if (play_.reason == wire::PlayReason::kRecover) {
     refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + timing::kHedge);
@@ -62,25 +73,31 @@ std::vector<Address> Request::silent_edges(Time asked_by) const {
 
 void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
-  if (hedge_time() > now) return;
+  if (next_turn(present, kept) > now) return;
   // It has just failed, and the others may be back, or accept a new token, long before it is.
-  const bool last_resort = started() && chooser.suspects(now, edges_[next_edge_]);
-  const Duration limit =
-      last_resort ? timing::kSilence + context_.handshake_time() : timing::kGiveUp;
+  const bool last_resort = started() && dialling() == nullptr && now < began_ + timing::kGiveUp &&
+                           chooser.suspects(now, edges_[next_edge_]);
   const Address& edge = edges_[next_edge_++];
+  Duration limit = is_behind_proxy(edge) ? timing::kGiveUpOnProxy : timing::kGiveUp;
+  if (last_resort) limit = timing::kSilence + context_.handshake_time();
   hedged_ = !attempts_.empty();
   if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
-  play_.within =
-      std::clamp<Duration>(answer_by_ - now - context_.handshake_time(), 0s, wire::kLongestAnswer);
-  if (present != nullptr && present->address() == edge) {
+  const bool over_present = present != nullptr && present->address() == edge;
+  std::unique_ptr<EdgeLink> link = over_present ? nullptr : kept.take(edge);
+  const Duration way = over_present || link ? context_.round_trip : context_.handshake_time();
+  // Once the promise is lost, a hasty refusal would only cost another round.
+  play_.within = now < answer_by_
+                     ? std::clamp<Duration>(answer_by_ - now - way, 0s, wire::kLongestAnswer)
+                     : wire::kLongestAnswer;
+  if (over_present) {
     present->send(now, play_);
     attempts_.push_back({present, nullptr, now, limit});
     return;
   }
-  std::unique_ptr<EdgeLink> link = kept.take(edge);
   if (link) {
     link->send(now, play_);
   } else {
+    if (dialling() != nullptr && is_behind_proxy(edge)) release(dialling()->link->id());
     link = std::make_unique<EdgeLink>(context_, now, edge,
                                       is_timed() ? wire::PlayerMessage(wire::Beat{}) : play_);
   }
@@ -92,13 +109,40 @@ void Request::send_timed(Time now, LinkId link, Duration due_in) {
   find(link)->send(now, play_);
 }
 
+const Request::Attempt* Request::dialling() const {
+  for (const Attempt& attempt : attempts_ | std::views::reverse) {
+    if (!attempt.link->is_open()) return &attempt;
+  }
+  return nullptr;
+}
+
+Time Request::next_turn(const EdgeLink* present, const KeptLinks& kept) const {
+  if (next_edge_ == edges_.size()) return kNever;
+  const Address& edge = edges_[next_edge_];
+  const Time hedge = hedge_time();
+  const Attempt* earlier = dialling();
+  if (earlier == nullptr || (present != nullptr && present->address() == edge) ||
+      kept.leads_to(edge))
+    return hedge;
+  const Time dialled = earlier->asked + context_.reading_lag;
+  if (!is_behind_proxy(edge)) {
+    const bool in_time = hedge < began_ + hurry_ + context_.reading_lag;
+    return in_time ? hedge : std::max(hedge, dialled + timing::kOutageRetry);
+  }
+  // Here the dial cancels that handshake. An action's time is enough for two.
+  if (earlier->asked >= began_ + hurry_ / 2) return kNever;
+  const Duration turn = answer_by_ == kNever ? timing::kSilence : timing::kAnswerBy / 2;
+  return std::max(hedge, dialled + std::max(turn, context_.handshake_time() * 3 / 2));
+}
+
 Time Request::hedge_time() const {
   using timing::kHedge;
-  if (next_edge_ == edges_.size()) return kNever;
   if (attempts_.empty()) return Time::min();
   const Time asked = attempts_.back().asked + context_.reading_lag;
   const Duration handshake = context_.handshake_time();
   const bool urgent = answer_by_ != kNever;
+  if (hedged_ && std::ranges::count(fallbacks_, edges_[next_edge_]) != 0)
+    return asked + timing::kRequestGap;
   // No rival could answer in time, and its handshake would only crowd a slow link. The page's round
   // trip and a handshake must both say so: one is a guess, and a fault may have held up the other.
   const Duration least =
@@ -121,13 +165,14 @@ Time Request::expiry(const Attempt& attempt) const {
   return attempt.asked + attempt.limit + context_.reading_lag;
 }
 
-Time Request::deadline() const {
-  Time deadline = std::min(hedge_time(), edge_full_ ? refuse_at_ : kNever);
+Time Request::deadline(const EdgeLink* present, const KeptLinks& kept) const {
+  Time deadline = std::min(next_turn(present, kept), edge_full_ ? refuse_at_ : kNever);
   for (const Attempt& attempt : attempts_) deadline = std::min(deadline, expiry(attempt));
   return deadline;
 }
 
 void Request::start_waiting(Time now) {
+  began_ = now;
   for (Attempt& attempt : attempts_) attempt.asked = now;
 }
 

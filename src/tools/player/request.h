@@ -13,11 +13,14 @@ namespace convoy::player {
 // One `play`, put to the edges of a route in turn. The next edge is asked when the one before has
 // failed, is full, or is slow to answer. Beats are no answer: an edge that cannot hear still sends
 // them. Links that lose the race close with the request.
+//
+// A browser shakes hands with one host at a time, so behind a proxy this player does too.
 class Request {
  public:
-  // `urgent` is for a request that a viewer's action waits for.
-  Request(Context& context, Time now, const wire::Play& play, std::vector<Address> edges,
-          bool urgent);
+  // `urgent` is for a request that a viewer's action waits for. `hurries` is false if the last one
+  // reached no edge.
+  Request(Context& context, Time now, const wire::Play& play, Choices choices, bool urgent,
+          bool hurries);
 
   const wire::Play& play() const { return play_; }
   bool is_timed() const { return play_.reason == wire::PlayReason::kHandover && play_.feed; }
@@ -44,7 +47,7 @@ class Request {
   // A handover of a stream names a time, and a handshake in a crowd may take any time. So it is
   // sent by this call, once its link is open.
   void send_timed(Time now, LinkId link, Duration due_in);
-  Time deadline() const;
+  Time deadline(const EdgeLink* present, const KeptLinks& kept) const;
   void start_waiting(Time now);
 
   // Ends the attempt on this link, and returns the link unless it is the present one.
@@ -58,13 +61,19 @@ class Request {
     Duration limit;
   };
 
+  // The latest whose handshake is under way, or null.
+  const Attempt* dialling() const;
+  Time next_turn(const EdgeLink* present, const KeptLinks& kept) const;
   Time hedge_time() const;
   Time expiry(const Attempt& attempt) const;
 
   Context& context_;
   wire::Play play_;
   std::vector<Address> edges_;
+  std::vector<Address> fallbacks_;
   std::vector<Address> extras_;
+  Time began_;
+  Duration hurry_{};  // For so long, one more dial may keep the promise.
   Time answer_by_;
   Time refuse_at_;
   std::optional<wire::Refused> edge_full_;

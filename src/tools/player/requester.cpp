@@ -13,8 +13,9 @@ EdgeLink* Requester::find(LinkId link) const {
 
 void Requester::ask(Time now, wire::Play play, Frame near, bool urgent, const EdgeLink* trusted,
                     const EdgeLink* doubted) {
-  std::vector<Address> edges = chooser_.edges_for(now, near, play.speed, trusted);
-  const EdgeLink* open = kept_.newest() != nullptr ? kept_.newest() : trusted;
+  Choices choices = chooser_.choose(now, near, play.speed, trusted, unheard_);
+  std::vector<Address>& edges = choices.edges;
+  const EdgeLink* open = kept_.newest_refuser() != nullptr ? kept_.newest_refuser() : trusted;
   if (now < cluster_full_until_ && open != nullptr) {
     std::erase(edges, open->address());
     edges.insert(edges.begin(), open->address());
@@ -24,20 +25,27 @@ void Requester::ask(Time now, wire::Play play, Frame near, bool urgent, const Ed
   if (doubted != nullptr && now < doubted->silent_at(timing::kGiveUp) && edges.size() > 1) {
     std::erase(edges, doubted->address());
   }
-  begin(now, std::move(play), std::move(edges), urgent);
+  begin(now, std::move(play), std::move(choices), urgent);
+}
+
+void Requester::stand_by(Time now, const wire::Play& viewing, Frame near, const EdgeLink& present) {
+  if (request_) return;
+  std::vector<Address> edges = chooser_.choose(now, near, viewing.speed, nullptr, unheard_).edges;
+  std::erase(edges, present.address());
+  if (!edges.empty()) kept_.stand_by(context_, now, edges.front(), viewing.lecture);
 }
 
 void Requester::ask_for_handover(Time now, wire::Play play, const Address& edge) {
   kept_.close_all();
-  begin(now, std::move(play), {edge}, /*urgent=*/false);
+  begin(now, std::move(play), {.edges = {edge}}, /*urgent=*/false);
   // Not held back by the rate limit: a late handover is no use.
   request()->advance(now, nullptr, kept_, chooser_);
 }
 
-void Requester::begin(Time now, wire::Play play, std::vector<Address> edges, bool urgent) {
+void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {
   play.pass = pass_;
   play.reports = true;
-  request_.emplace(context_, now, play, std::move(edges), urgent);
+  request_.emplace(context_, now, play, std::move(choices), urgent, /*hurries=*/!unheard_);
 }
 
 void Requester::withdraw_handover() {
@@ -52,8 +60,9 @@ std::optional<Requester::Admission> Requester::on_admitted(Time now, LinkId link
   for (const Address& edge : request_->silent_edges(now - timing::kSilence))
     chooser_.suspect(now, edge);
   request_.reset();
+  on_heard();
   if (admission.play.feed) {
-    kept_.close_all();
+    kept_.on_admitted();
     forget_full_cluster();
   }
   if (!admitted.pass.empty()) pass_ = admitted.pass;
@@ -65,9 +74,10 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
                                                         bool must_wait) {
   if (!request_ || request_->play().request != refused.request) return std::nullopt;
   forget_full_cluster();
+  on_heard();
   if (refused.everywhere) {
     cluster_full_until_ = now + refused.retry + timing::kQuietSpell;
-    kept_.close_all();
+    kept_.close_refusers();
     request_->ask_no_others();
   }
   auto refuser = request_->release(link);
@@ -89,6 +99,7 @@ std::optional<Requester::Refusal> Requester::give_up_if_exhausted(Time now) {
   chooser_.distrust_route();
   for (const Address& edge : request_->silent_edges(now)) chooser_.suspect(now, edge);
   const std::optional<wire::Refused>& full = request_->edge_full();
+  if (asking()) unheard_ = !full;
   return fail(full ? Refusal{full->reason, full->retry, full->cause}
                    : Refusal{{}, timing::kFirstRetry});
 }
@@ -113,9 +124,9 @@ void Requester::advance(Time now, EdgeLink* trusted) {
   request_->advance(now, trusted, kept_, chooser_);
 }
 
-Time Requester::deadline() const {
+Time Requester::deadline(const EdgeLink* trusted) const {
   if (!request_) return kNever;
-  return request_->started() ? request_->deadline() : limit_.next_allowed();
+  return request_->started() ? request_->deadline(trusted, kept_) : limit_.next_allowed();
 }
 
 }  // namespace convoy::player

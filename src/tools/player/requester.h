@@ -17,6 +17,8 @@ class Requester {
     std::optional<wire::RefusalReason> reason;  // Absent if no edge could be reached.
     Duration retry;
     wire::Cause cause = wire::Cause::kNone;
+
+    bool is_outage() const { return !reason || cause == wire::Cause::kNoStreamServer; }
   };
 
   Requester(Context& context, EdgeChooser& chooser) : context_(context), chooser_(chooser) {}
@@ -32,11 +34,14 @@ class Requester {
   void ask(Time now, wire::Play play, Frame near, bool urgent, const EdgeLink* trusted,
            const EdgeLink* doubted);
   void ask_for_handover(Time now, wire::Play play, const Address& edge);
+  // Keeps a connection to the edge that a recovery from `present` would ask first.
+  void stand_by(Time now, const wire::Play& viewing, Frame near, const EdgeLink& present);
   void withdraw() { request_.reset(); }
   void withdraw_handover();
   // The connections on which a request was refused stay open until this call, or an admission.
-  void stop_asking_again() { kept_.close_all(); }
+  void stop_asking_again() { kept_.close_refusers(); }
   void forget_full_cluster() { cluster_full_until_ = Time::min(); }
+  void on_heard() { unheard_ = false; }
   void renew_pass(const std::string& pass) { pass_ = pass; }
 
   // Nothing if it is for a request that has been withdrawn.
@@ -48,10 +53,10 @@ class Requester {
   std::optional<Refusal> give_up_if_exhausted(Time now);
   void on_close(LinkId link);
   void advance(Time now, EdgeLink* trusted);
-  Time deadline() const;
+  Time deadline(const EdgeLink* trusted) const;
 
  private:
-  void begin(Time now, wire::Play play, std::vector<Address> edges, bool urgent);
+  void begin(Time now, wire::Play play, Choices choices, bool urgent);
   std::optional<Refusal> fail(const Refusal& refusal);
 
   Context& context_;
@@ -59,6 +64,7 @@ class Requester {
   std::optional<Request> request_;
   KeptLinks kept_;
   Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
+  bool unheard_ = false;                   // The last request reached no edge.
   RateLimit limit_{16, timing::kRequestGap};
   std::string pass_;  // The cluster's proof that this viewing is owed its frames.
 };

@@ -2,7 +2,7 @@
 
 #include "base/core/promises.h"
 
-// Every time by which a player acts, in six rules. web/player/core/timing.ts has the same values,
+// Every time by which a player acts, in seven rules. web/player/core/timing.ts has the same values,
 // a test compares the two, and tests/scenarios holds both players to them.
 
 namespace convoy::player::timing {
@@ -20,25 +20,36 @@ inline constexpr Duration kShowBy = promise::kStart - 80ms;
 inline constexpr Duration kEdgeBeat = 400ms;
 inline constexpr Duration kSilence = 700ms;
 inline constexpr Duration kLongestSilence = promise::kRecovery / 2;
+// One who lacks the standby that their edge asked for dials it within this time before the doubt,
+// which begins when the frames are later than the rate budget covers.
+inline constexpr Duration kStandbyLead = kEdgeBeat;
 // An edge answers a save in 1 s even with no quorum, so one that does not has gone deaf.
 inline constexpr Duration kSaveAnswer = promise::kRecovery - 500ms;
-// A successor that greets thousands of victims is slow, and a fresh dial would only add to its
-// work.
+
+// Dialling: a frozen edge is as silent as one that greets thousands. So a player dials one edge
+// after another only while that can still keep its promise, which for a victim is this long. After
+// that, and while it hears from nobody, it lets each handshake have kOutageRetry to itself.
+inline constexpr Duration kHurry = promise::kRecovery - kEdgeBeat - kSilence;
 inline constexpr Duration kGiveUp = 4s;
+// A proxy says so if an edge is dead. Its own silence is a queue, in which a new dial comes last.
+inline constexpr Duration kGiveUpOnProxy = 2 * promise::kRecovery;
 
 // Upkeep: with nothing owed, each side speaks as often as a playing viewer saves.
 inline constexpr Duration kBeat = promise::kSaveInterval;
 inline constexpr Duration kIdleSilence = 2 * kBeat + 1s;
 inline constexpr Duration kSuspicion = kBeat;
+// So often a standby gets a beat, or is replaced if the successor has changed.
+inline constexpr Duration kStandbyBeat = 4 * kBeat;
 inline constexpr Duration kLastSave = 6 * kBeat;
 // Edges allow 10 requests a second, and 200 messages. The network may bunch them together.
 inline constexpr Duration kRequestGap = 110ms;
 inline constexpr Duration kSaveGap = 25ms;
 
-// Back-off: waits double while failures keep coming, up to kGiveUp. A quiet spell resets them, and
-// so do frames that have flowed for a while. Admission alone must not, or an edge that admits and
-// then drops its viewers would start a storm.
+// Back-off: waits double while failures keep coming, up to kGiveUp. A quiet spell resets
+// them, and so do frames that have flowed for a while. Admission alone must not, or an edge that
+// admits and then drops its viewers would start a storm.
 inline constexpr Duration kFirstRetry = 250ms;
+inline constexpr Duration kOutageRetry = kGiveUp / 2;
 inline constexpr Duration kQuorumRetry = 2 * kFirstRetry;
 inline constexpr Duration kProvenService = 2 * kFirstRetry;
 inline constexpr Duration kQuietSpell = 2 * kBeat;

@@ -270,6 +270,10 @@ wire::Play Viewing::identity() const {
           .acknowledged = saver_.acknowledged()};
 }
 
+bool Viewing::would_stall() const {
+  return !paused_ && buffer_.end() <= screen_.position() + frames_in(promise::kRecovery, speed_);
+}
+
 BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
   return {.capacity = buffer_.capacity(),
           .oldest = buffer_.oldest(),
@@ -354,7 +358,7 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
   }
   if (!jump_ || jump_->retry_at != kNever) {
     patient_ = false;
-    back_off(now, retry);
+    back_off(now, retry, refusal.is_outage());
     if (lost_ && reason && !feed_.may_revive(now)) save_alone(now);
     return;
   }
@@ -364,7 +368,8 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
     context_.events.on_speed(now, granted_speed_);
     retry = timing::kRequestGap;
   }
-  const Time retry_at = jump_backoff_.after_failure(now, retry, context_.random);
+  const Time retry_at =
+      jump_backoff_.after_failure(now, retry, context_.random, refusal.is_outage());
   // A viewer who has paused since is waiting for nothing, and the resume will ask again.
   if (paused_) return;
   // The old video is no better off with no edge in reach, so such a seek stands and goes on
@@ -450,8 +455,8 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
 }
 
 // A full cluster may name minutes. No later failure shortens that, and saves do not wait for it.
-void Viewing::back_off(Time now, Duration at_least) {
-  const Time retry_at = backoff_.after_failure(now, at_least, context_.random);
+void Viewing::back_off(Time now, Duration at_least, bool outage) {
+  const Time retry_at = backoff_.after_failure(now, at_least, context_.random, outage);
   ask_at_ = std::max(ask_at_, retry_at);
   connect_at_ = std::min(retry_at, now + promise::kSaveInterval);
 }
@@ -600,6 +605,7 @@ void Viewing::send_save(Time now) {
   if (feed_.connected()) {
     wire::Save save = saver_.take(now);
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
+    save.awaited = gated_;
     return feed_.send(now, save);
   }
   if (needs_link_for_saving() && connect_at_ <= now) connect_for_saving(now);

@@ -63,6 +63,7 @@ class Viewing : private Feed::Listener {
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
   wire::Play identity() const override;
+  bool would_stall() const override;
 
   bool admitted() const { return id_ != 0; }
   bool holds_screen() const { return jump_ && !jump_->played_on; }
@@ -89,7 +90,7 @@ class Viewing : private Feed::Listener {
   void on_booked(Time now, Frame from);
   void ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from = std::nullopt);
   void retry_jump(Time now, const Jump& jump);
-  void back_off(Time now, Duration at_least);
+  void back_off(Time now, Duration at_least, bool outage = false);
   void keep_fed(Time now);
   void extend(Time now, Duration patience);
   void recover(Time now);

@@ -35,6 +35,7 @@ Cluster::Cluster(World& world, const Shape& shape)
   }
   for (const Address& name : names("edge", 0, shape.edges)) {
     edges.emplace_back(setting_, name).start();
+    world.host(shape.proxy ? "proxy" : name).machine().set_handshake_time(shape.handshake);
   }
   const Time limit = world.now() + kBootLimit;
   while (!serving()) {
@@ -59,7 +60,7 @@ std::vector<Node*> Cluster::nodes() {
 void Cluster::blame(Node& node, const std::string& kind) {
   troubled_.insert(node.name());
   faults_.push_back(
-      {kind, std::string(role_name(node.role())), node.name(), node.name(), elapsed()});
+      {kind, std::string(role_name(node.role())), node.name(), node.address(), elapsed()});
   faults_.back().shard = check::shard_of(node.name(), setting_.shards);
 }
 

@@ -30,7 +30,7 @@ MemberConfig Node::membership(std::uint32_t capacity) const {
   World& world = setting_.world;
   return {.self = {.name = name(),
                    .role = role_,
-                   .address = name(),
+                   .address = address(),
                    .admin_address = name(),
                    .capacity = capacity},
           .directors = setting_.directors,

@@ -44,6 +44,10 @@ class PromptStore final : public PositionStore {
 
  private:
   PositionStore& store_;
+  bool gauges = false;  // Edges and stream servers measure their hosts' machines.
+  // An edge's processor time for a TLS handshake. It is spent even if the player has given up.
+  Duration handshake = 500us;
+  bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
 };
 
 // Synthetic frames that need a lead-in, as real video does.
@@ -82,6 +86,10 @@ class Node {
 
   NodeRole role() const { return role_; }
   const Address& name() const { return host_.address(); }
+  // Where viewers dial an edge.
+  Address address() const {
+    return role_ == NodeRole::kEdge && setting_.shape.proxy ? "proxy/" + name() : name();
+  }
   Host& host() const { return host_; }
   virtual bool running() const = 0;
   virtual void start() = 0;

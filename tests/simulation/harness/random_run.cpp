@@ -38,6 +38,7 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   // With TLS, a start can spare no more than the round trip of 80 ms that it is designed for.
   shape.tls =
       random_below(random, 2) == 0 && shape.viewer_distance + shape.latency + shape.jitter < 45ms;
+  shape.edge.standbys_from = any_of<std::size_t>(random, {0, shape.edge.standbys_from});
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
   const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
   shape.edge.capacity = std::max(viewers * room / 2 / shape.edges, 8);

@@ -60,9 +60,10 @@ LinkId Host::dial_node(const Address& address, LinkHandler& handler) {
 
 LinkId Host::dial_edge(const Address& address, const std::string& token,
                        const std::string& first_message, LinkHandler& handler) {
-  const LinkId link =
-      world_.dial(*this, address, handler,
-                  {World::Packet::Kind::kViewerDial, Encoding::kText, make_bytes(token)});
+  const std::size_t slash = address.find('/');
+  World::Packet dial{World::Packet::Kind::kViewerDial, Encoding::kText, make_bytes(token)};
+  dial.greeter = &world_.host(address.substr(0, slash)).machine();
+  const LinkId link = world_.dial(*this, address.substr(slash + 1), handler, std::move(dial));
   if (!first_message.empty()) send(link, Encoding::kText, make_bytes(first_message));
   return link;
 }

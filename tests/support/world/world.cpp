@@ -88,7 +88,7 @@ void World::push(LinkId sender, Packet packet) {
   if (packet.kind == Packet::Kind::kViewerDial && pipe.from->tls_) {
     packet.refused = pipe.to->viewer_handler_ == nullptr;
     if (!packet.refused)
-      packet.arrival += 4 * pipe.from->distance_ + pipe.to->machine_.shake_hands(now_);
+      packet.arrival += 4 * pipe.from->distance_ + packet.greeter->shake_hands(now_);
   }
   take_way(pipe, packet, size);
   pipe.bytes += size;

@@ -55,6 +55,7 @@ class Host : public Network {
   void use_proxy() { proxied_ = true; }
 
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
+  // With an address of the form PROXY/EDGE, the host PROXY makes the handshake.
   LinkId dial_edge(const Address& address, const std::string& token,
                    const std::string& first_message, LinkHandler& handler) override;
   void send(LinkId link, Encoding encoding, Bytes message) override;
@@ -134,6 +135,7 @@ class World {
     Duration round_trip{};
     Duration acknowledges_after{};
     bool refused = false;  // A dial that found nobody listening, and so made no TLS handshake.
+    Machine* greeter = nullptr;  // Of a viewer's dial.
   };
   // One direction of a link, named by the sender's LinkId. The two ids differ in the lowest bit.
   struct Pipe {

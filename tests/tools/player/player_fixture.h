@@ -21,14 +21,15 @@ class ScriptedEdge : public ViewerLinkHandler {
   void say(const wire::EdgeMessage& message) {
     host.send(link, Encoding::kText, make_bytes(wire::encode(message)));
   }
-  void admit() {
+  void admit(bool standby = false) {
     next = plays.back().frame.value_or(saved_position);
     say(wire::Admitted{.request = plays.back().request,
                        .frame = next,
                        .frames = kLectureFrames,
                        .viewing = 77,
                        .due_in = plays.back().due_in,
-                       .stamp = wire::stamp_of(host.now() - queue)});
+                       .stamp = wire::stamp_of(host.now() - queue),
+                       .standby = standby});
   }
   void refuse(wire::RefusalReason reason, Duration retry = 1s) {
     say(wire::Refused{plays.back().request, reason, retry});

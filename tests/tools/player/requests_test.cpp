@@ -229,17 +229,14 @@ TEST_F(Requests, ADistantViewerWhoseFirstFrameDoesNotComeAsksARivalInTime) {
   EXPECT_EQ(b.plays.size(), asked + 1);
 }
 
-using KnownBug = Requests;
-
-TEST_F(KnownBug, AnOpenConnectionTakesAHandshakeFromTheEdgesTime) {
+TEST_F(Requests, AnOpenConnectionTakesNoHandshakeFromTheEdgesTime) {
   play_from_afar();
   EXPECT_LT(a.plays.back().within, 250ms);
   a.admit();
   stream(a, 25);
   player->seek(now(), 5000);
   wait(45ms);
-  const Duration within = a.plays.back().within;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(within, 300ms), "within");
+  EXPECT_EQ(a.plays.back().within, 300ms);
 }
 
 class KnownBugOfALateAdmission : public Requests {

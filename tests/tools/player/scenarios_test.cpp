@@ -39,7 +39,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
   void perform(std::istream& line) {
     const auto word = take<std::string>(line);
     if (word == "a" || word == "b") return direct(word == "a" ? a : b, line);
-    if (word == "c" && c_) return direct(*c_, line);
+    if (word == "c") return direct(c_ ? *c_ : c_.emplace(world, "c"), line);
     if (word == "play") return player->play(now(), 7, take<Frame>(line));
     if (word == "seek") return player->seek(now(), take<Frame>(line));
     if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
@@ -87,7 +87,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     if (verb == "closes") return edge.host.close(edge.link);
     if (verb == "admits") {
       progress_[&edge].due = kNever;
-      edge.admit();
+      edge.admit(take<std::string>(line) == "standby");
     } else if (verb == "refuses") {
       nlohmann::json refused{{"type", "refused"},
                              {"request", edge.plays.back().request},
@@ -181,7 +181,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
   }
 
   std::map<ScriptedEdge*, Progress> progress_;
-  std::optional<ScriptedEdge> c_;  // Made when a refusal first names it.
+  std::optional<ScriptedEdge> c_;  // Made when it is first named.
   std::size_t marked_ = 1;
 };
 

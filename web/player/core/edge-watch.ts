@@ -3,7 +3,15 @@ import type { Link } from "./link.js";
 import { Wait } from "./pacing.js";
 import { LEAST_WITHIN_MS } from "./request.js";
 import type { Routes } from "./routes.js";
-import { ANSWER_BY_MS, HEDGE_MS, IDLE_SILENCE_MS, SAVE_ANSWER_MS, SILENCE_MS } from "./timing.js";
+import {
+  ANSWER_BY_MS,
+  HEDGE_MS,
+  IDLE_SILENCE_MS,
+  SAVE_ANSWER_MS,
+  SILENCE_MS,
+  STANDBY_BEAT_MS,
+  STANDBY_LEAD_MS,
+} from "./timing.js";
 
 // The next part of a lead-in may take this many times as long as all before it.
 const LEAD_IN_SLACK = 4;
@@ -24,6 +32,10 @@ export class EdgeWatch {
   private backlogUntil = -Infinity;
   /** Each lengthens the wait, so that even one frame that takes seconds gets through in the end. */
   private doubtsInARow = 0;
+  private standingBy = false;
+  private standbyDue = Infinity;
+  /** Spreads the dials of one silence. */
+  private turn = 0;
 
   constructor(
     private readonly environment: Environment,
@@ -39,11 +51,39 @@ export class EdgeWatch {
 
   /** For an edge that owes frames or an answer. */
   isOverdue(link: Link): boolean {
-    const usual = Math.max(this.routes.path.silenceLimit, link.overdueAfter);
-    const silent = link.silence.exceeds(usual + this.doubtsInARow * SILENCE_MS);
+    const silent = link.silence.exceeds(this.silenceLimit(link));
     return (
       !this.doubted && (silent || this.firstFrame?.wait.exceeds(this.firstFrame.limit) === true)
     );
+  }
+
+  /**
+   * True when it is time to see to the standby, if the edge has asked for one: now and then, and once
+   * in each silence.
+   */
+  takeStandbyTurn(link: Link, flowing: boolean, willStall: boolean): boolean {
+    const now = this.environment.now();
+    if (now >= this.standbyDue) {
+      this.standbyDue = now + STANDBY_BEAT_MS;
+      return (this.standingBy = true);
+    }
+    if (this.standbyDue === Infinity || this.standingBy || !flowing) return false;
+    // Screens that will stall go first. They are most, so they have two thirds of the time.
+    const lead = willStall ? STANDBY_LEAD_MS - 2 * this.turn : this.turn;
+    return (this.standingBy = link.briefSilence.exceeds(this.silenceLimit(link) - lead));
+  }
+
+  /** The wait keeps a herd's standbys apart from its arrival, and from each other. */
+  wantStandby(wanted: boolean): void {
+    const now = this.environment.now();
+    if (!wanted) this.standbyDue = Infinity;
+    if (!wanted || (this.standbyDue < Infinity && this.standbyDue > now + BEAT_MS)) return;
+    this.standbyDue = now + BEAT_MS + this.environment.random() * (STANDBY_BEAT_MS - BEAT_MS);
+    this.turn = (this.environment.random() * STANDBY_LEAD_MS) / 3;
+  }
+
+  onHeard(): void {
+    this.standingBy = this.expectsAnswer = false;
   }
 
   doubt(): void {
@@ -57,7 +97,7 @@ export class EdgeWatch {
   }
 
   onLinkChanged(): void {
-    this.doubted = this.expectsAnswer = false;
+    this.standingBy = this.doubted = this.expectsAnswer = false;
     this.saveWait = undefined;
   }
 
@@ -92,6 +132,12 @@ export class EdgeWatch {
   onFrames(): void {
     this.firstFrame = undefined;
     this.doubtsInARow = 0;
+  }
+
+  private silenceLimit(link: Link): number {
+    return (
+      Math.max(this.routes.path.silenceLimit, link.overdueAfter) + this.doubtsInARow * SILENCE_MS
+    );
   }
 
   private awaitFirstFrame(admitted: number, due: number): void {

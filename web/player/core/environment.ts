@@ -8,7 +8,8 @@ export interface Socket {
 }
 
 export interface SocketEvents {
-  opened(): void;
+  /** `timed` is false if an earlier dial began the handshake. */
+  opened(timed?: boolean): void;
   received(data: string | ArrayBuffer): void;
   closed(): void;
 }
@@ -20,8 +21,10 @@ export interface Environment {
    * behind a proxy, and Firefox for all ports of a machine.
    */
   readonly dialsInTurn?: boolean;
-  /** How long a handshake may take, from its turn, before it is cancelled for one that waits. */
+  /** How long a handshake may take before it is cancelled for another. */
   readonly handshakeTurn?: number;
+  /** That, and no outage, is why dials fail. */
+  readonly tokenRefused?: boolean;
   now(): number;
   random(): number;
   /** Raises no event before it has returned. */

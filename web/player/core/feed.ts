@@ -22,6 +22,8 @@ export type Notice = Message<"saved" | "unsaved" | "ticket" | "interrupted" | "r
 export interface FeedListener {
   /** The fields that every `play` of this viewing has. */
   identity(): Play;
+  /** The screen would run out of video before a recovery is over. */
+  readonly wouldStall: boolean;
   /** How long the link may need for the first message of a run. */
   timeToCarry(rendition: number): number;
   onAdmitted(play: Play, admitted: Message<"admitted">): void;
@@ -150,8 +152,7 @@ export class Feed implements LinkEvents {
   }
 
   close(): void {
-    this.requester.withdraw();
-    this.requester.stopAskingAgain();
+    this.requester.close();
     this.endFrames("stopped");
     this.replaceLink(undefined)?.close();
   }
@@ -165,6 +166,8 @@ export class Feed implements LinkEvents {
       this.loseLink();
     } else if (link && this.owed && watch.isOverdue(link)) {
       this.doubtEdge(link);
+    } else if (link && watch.takeStandbyTurn(link, this.flowing, this.listener.wouldStall)) {
+      this.requester.standBy(this.listener.identity(), this.reception.next, link);
     }
     const { owed } = this;
     this.requester.advance(this.trustedLink);
@@ -180,8 +183,8 @@ export class Feed implements LinkEvents {
     this.link?.beatIfDue();
   }
 
-  onOpen(link: Link, handshake: number): void {
-    this.routes.noteHandshake(handshake);
+  onOpen(link: Link, handshake?: number): void {
+    if (handshake !== undefined) this.routes.noteHandshake(handshake);
     const { request } = this.requester;
     if (!request?.wasPutTo(link) || !request.timed) return;
     this.reception.sendHolds(link);
@@ -207,7 +210,7 @@ export class Feed implements LinkEvents {
   }
 
   private take(link: Link, message: EdgeMessage | Frames): void {
-    if (link === this.link) this.watch.expectsAnswer = false;
+    if (link === this.link) this.watch.onHeard();
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
       if (message.type === "detached" || message.type === "interrupted") return this.loseLink();
@@ -264,6 +267,7 @@ export class Feed implements LinkEvents {
     const play = this.requester.onAdmitted(link, admitted);
     // A withdrawn request got in first, and has ended the frames that were flowing.
     if (!play) return this.endFrames("stray");
+    this.watch.wantStandby(admitted.standby ?? false);
     if (play.reason === "handover") return this.acceptHandover(play, link, admitted);
     this.endFrames("stopped");
     const old = this.replaceLink(link);
@@ -387,6 +391,7 @@ export class Feed implements LinkEvents {
 
   private endDoubt(link: Link): void {
     this.watch.trust();
+    this.requester.onHeard();
     this.routes.trust(link.edge);
     this.listener.onLinkChanged();
     if (this.flow !== "suspended") return;

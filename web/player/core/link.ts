@@ -4,7 +4,7 @@ import { decode, type EdgeMessage, type Frames, type PlayerMessage } from "./pro
 import { BEAT_MS, EDGE_BEAT_MS, SILENCE_MS } from "./timing.js";
 
 export interface LinkEvents {
-  onOpen(link: Link, handshake: number): void;
+  onOpen(link: Link, handshake?: number): void;
   onMessage(link: Link, message: EdgeMessage | Frames): void;
   onClose(link: Link): void;
 }
@@ -12,10 +12,13 @@ export interface LinkEvents {
 /** One connection to an edge. */
 export class Link {
   silence: Wait;
-  opened = false;
+  /** The same, for a shorter limit, as each needs a second look of its own. */
+  briefSilence: Wait;
+  opened: boolean;
   /** An admission, and what has followed it, while it waits to be proved by a frame. */
   readonly unproven: (EdgeMessage | Frames)[] = [];
   private readonly socket: Socket;
+  private waiting?: PlayerMessage;
   private sent: number;
   private framesDue = -Infinity;
   /** The next message is due this long after the last one heard. */
@@ -29,10 +32,13 @@ export class Link {
   ) {
     const dialled = (this.sent = environment.now());
     this.silence = new Wait(environment);
+    this.briefSilence = new Wait(environment);
+    this.opened = environment.isOpen?.(edge) ?? false;
     this.socket = environment.dial(edge, first, {
-      opened: () => {
+      opened: (timed = true) => {
         this.opened = true;
-        events.onOpen(this, environment.now() - dialled);
+        if (this.waiting) this.send(this.waiting);
+        events.onOpen(this, timed ? environment.now() - dialled : undefined);
       },
       received: (data) => {
         this.opened = true;
@@ -55,9 +61,11 @@ export class Link {
     return this.gap + SILENCE_MS;
   }
 
+  /** Before it is open, one message can wait. */
   send(message: PlayerMessage): void {
     this.sent = this.environment.now();
-    this.socket.send(JSON.stringify(message));
+    this.waiting = this.opened ? undefined : message;
+    if (this.opened) this.socket.send(JSON.stringify(message));
   }
 
   beatIfDue(): void {
@@ -67,6 +75,7 @@ export class Link {
   /** Silence counts from now. */
   startWaiting(): void {
     this.silence = new Wait(this.environment);
+    this.briefSilence = new Wait(this.environment);
   }
 
   close(): void {

@@ -1,5 +1,5 @@
 import type { Environment } from "./environment.js";
-import { FIRST_RETRY_MS, GIVE_UP_MS, QUIET_SPELL_MS } from "./timing.js";
+import { FIRST_RETRY_MS, GIVE_UP_MS, OUTAGE_RETRY_MS, QUIET_SPELL_MS } from "./timing.js";
 
 /** Allows `burst` events at once, and then one per `interval`. */
 export class RateLimit {
@@ -28,14 +28,18 @@ export class Backoff {
 
   constructor(private readonly environment: Pick<Environment, "now" | "random">) {}
 
-  /** When to try again. `atLeast` is the edge's wish, and gets jitter of its own. */
-  afterFailure(atLeast: number): number {
+  /**
+   * When to try again. `atLeast` is the edge's wish, and gets jitter of its own. Asking adds no load
+   * in an `outage`, so its end is looked for more often.
+   */
+  afterFailure(atLeast: number, outage = false): number {
     const now = this.environment.now();
     if (now > this.calmAt) this.failures = 0;
     const doublings = this.failures++ - FREE_FAILURES;
     const growing = doublings < 0 ? 0 : Math.min(FIRST_RETRY_MS * 2 ** doublings, GIVE_UP_MS);
     const spread = Math.max(growing, Math.min(atLeast / 2, GIVE_UP_MS));
-    const retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
+    let retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
+    if (outage) retry = Math.min(retry, now + Math.max(atLeast, OUTAGE_RETRY_MS));
     this.calmAt = retry + QUIET_SPELL_MS;
     return retry;
   }

@@ -32,6 +32,8 @@ export interface Save {
   client?: number;
   /** Since the press of play, until a save is stored. */
   pressed_ms?: number;
+  /** The screen waits for its answer. */
+  awaited?: boolean;
 }
 
 export interface Play {
@@ -78,12 +80,15 @@ export type PlayerMessage =
   | ({ type: "play"; request: number } & Play)
   | ({ type: "save" } & Save)
   | { type: "halt"; before?: number }
+  | { type: "stand_by"; lecture: number }
   | { type: "beat" };
 
 export interface Route {
   speed: number;
   frames: number;
   bands: { start: number; edges: string[] }[];
+  /** For when all of a band's edges fail together. */
+  fallbacks?: string[];
 }
 
 export type RefusalReason =
@@ -107,6 +112,8 @@ export function isFinal(reason: string): boolean {
 export type EdgeMessage =
   | {
       type: "admitted";
+      /** The player should keep a connection to this edge's successor. */
+      standby?: boolean;
       request: number;
       frame: number;
       frames: number;

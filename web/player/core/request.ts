@@ -3,8 +3,17 @@ import type { KeptLinks } from "./kept-links.js";
 import { Link, type LinkEvents } from "./link.js";
 import { Wait } from "./pacing.js";
 import type { Message, Play } from "./protocol.js";
-import type { Routes } from "./routes.js";
-import { ANSWER_BY_MS, GIVE_UP_MS, HEDGE_MS, SILENCE_MS } from "./timing.js";
+import type { Choices, Routes } from "./routes.js";
+import {
+  ANSWER_BY_MS,
+  GIVE_UP_MS,
+  GIVE_UP_ON_PROXY_MS,
+  HEDGE_MS,
+  HURRY_MS,
+  OUTAGE_RETRY_MS,
+  REQUEST_GAP_MS,
+  SILENCE_MS,
+} from "./timing.js";
 
 // The range of `within_ms` in the protocol.
 const USUAL_WITHIN_MS = 300;
@@ -27,24 +36,28 @@ export class Request {
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
   private attempts: Attempt[] = [];
+  /** Still to be asked. */
+  private edges: string[];
   private readonly route: string[];
+  private readonly fallbacks: string[];
   private readonly extras = new Set<string>();
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
   private readonly answerBy: number;
   private refuseAt: number;
-  /** When a handshake last ended, so that the next could begin. */
-  private turnBegan = -Infinity;
-  private shaking?: Attempt;
+  private readonly began: number;
 
   constructor(
     private readonly environment: Environment,
     readonly id: number,
     readonly play: Play,
-    private readonly edges: string[],
+    { edges, fallbacks }: Choices,
     private readonly urgent: boolean,
+    /** False if the last request reached no edge. */
+    private readonly hurries: boolean,
   ) {
-    this.route = [...edges];
+    [this.edges, this.route, this.fallbacks] = [[...edges], edges, fallbacks];
+    this.began = environment.now();
     this.answerBy = urgent ? environment.now() + ANSWER_BY_MS : Infinity;
     this.refuseAt = urgent ? this.answerBy : environment.now() + SILENCE_MS + USUAL_WITHIN_MS;
   }
@@ -78,26 +91,35 @@ export class Request {
       if (wait.exceeds(limit)) this.giveUpOn(link);
     }
     const now = this.environment.now();
-    if (this.environment.dialsInTurn) this.unblockDials(now, routes.handshake);
-    // Beats are no answer: an edge that cannot hear still sends them.
-    if (now < this.hedgeTime(routes)) return;
-    const edge = this.edges.shift();
+    const [edge] = this.edges;
     if (edge === undefined) return;
-    this.hedged = this.attempts.length > 0;
     const dialled = present?.edge !== edge;
+    const dialling = this.attempts.filter(({ link }) => !link.opened).at(-1);
+    const earlier = dialled && !kept.leadsTo(edge) ? dialling : undefined;
+    // Beats are no answer: an edge that cannot hear still sends them.
+    const hedge = this.hedgeTime(edge, routes);
+    if (now < (earlier ? this.dialTime(earlier, hedge, routes.handshake) : hedge)) return;
+    this.edges.shift();
+    this.hedged = this.attempts.length > 0;
+    const { dialsInTurn } = this.environment;
+    if (earlier && dialsInTurn) this.giveUpOn(earlier.link);
     const open = dialled ? kept.take(edge) : present;
     // A page that was busy as it loaded guesses a long handshake, which must not cost it the start.
     const handshake = started || routes.timed ? routes.handshake : 0;
     const way = open || this.environment.isOpen?.(edge) ? routes.roundTrip : handshake;
     const left = Math.max(Math.round(this.refuseAt - now - way), 0);
-    const within_ms = this.urgent && left < USUAL_WITHIN_MS ? left : undefined;
+    // Once the promise is lost, a hasty refusal would only cost another round.
+    const within_ms =
+      this.urgent && now < this.answerBy && left < USUAL_WITHIN_MS ? left : undefined;
     const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
     const first = this.timed ? ({ type: "beat" } as const) : message;
     const link = open ?? new Link(this.environment, edge, first, events);
     open?.send(message);
     // It has just failed, and the others may be back, or accept a new token, long before it is.
-    const lastResort = started && routes.suspicion(edge, now) > 0;
-    const limit = lastResort ? SILENCE_MS + routes.handshake : GIVE_UP_MS;
+    const lastResort =
+      started && !dialling && now < this.began + GIVE_UP_MS && routes.suspects(edge);
+    const usual = dialsInTurn ? GIVE_UP_ON_PROXY_MS : GIVE_UP_MS;
+    const limit = lastResort ? SILENCE_MS + routes.handshake : usual;
     this.attempts.push({ link, dialled, limit, asked: now, wait: new Wait(this.environment) });
   }
 
@@ -133,6 +155,7 @@ export class Request {
 
   onEdgeFull(refused: Message<"refused">, handshake: number): void {
     if (!this.edgeFull || this.edgeFull.retry_ms < refused.retry_ms) this.edgeFull = refused;
+    this.edges = this.edges.filter((edge) => !this.fallbacks.includes(edge));
     if (this.play.reason !== "recover") return;
     // Starting over costs a victim more than hearing out the next edge does.
     this.refuseAt = Math.max(this.refuseAt, this.environment.now() + handshake + HEDGE_MS);
@@ -154,21 +177,23 @@ export class Request {
     for (const { link } of this.attempts) this.giveUpOn(link);
   }
 
-  /** A frozen edge never ends its handshake, and would hold up the dial of its rival. */
-  private unblockDials(now: number, handshake: number): void {
-    const [older, newer] = this.attempts.filter(({ dialled, link }) => dialled && !link.opened);
-    if (older !== this.shaking) this.turnBegan = now;
-    this.shaking = older;
-    if (!older || !newer || now < this.turnBegan + (this.environment.handshakeTurn ?? 0)) return;
-    // An action's first dial has half of its time, so that the rival has as much.
-    const halfTime = this.answerBy - ANSWER_BY_MS / 2;
-    const rivalsDue = newer.asked + Math.max(handshake, HEDGE_MS);
-    const first = this.turnBegan < this.answerBy - ANSWER_BY_MS + HEDGE_MS;
-    if (now >= (first ? Math.min(halfTime, rivalsDue) : rivalsDue)) this.giveUpOn(older.link);
+  /** When another dial may join or replace a handshake that is under way. */
+  private dialTime(earlier: Attempt, hedge: number, handshake: number): number {
+    // A viewer who is too far away for the promise still has time for a second edge.
+    const promised = this.urgent ? Math.max(ANSWER_BY_MS, 3 * handshake) : HURRY_MS;
+    const hurry = this.hurries ? promised : 0;
+    const { dialsInTurn, handshakeTurn = 0 } = this.environment;
+    if (!dialsInTurn)
+      return hedge < this.began + hurry ? hedge : Math.max(hedge, earlier.asked + OUTAGE_RETRY_MS);
+    // Here the dial cancels that handshake. An action's time is enough for two.
+    if (earlier.asked >= this.began + hurry / 2) return Infinity;
+    const turn = this.urgent ? ANSWER_BY_MS / 2 : SILENCE_MS;
+    return Math.max(hedge, earlier.asked + Math.max(turn, handshakeTurn));
   }
 
-  private hedgeTime({ handshake, path }: Routes): number {
+  private hedgeTime(edge: string, { handshake, path }: Routes): number {
     const asked = this.attempts.at(-1)?.asked ?? -Infinity;
+    if (this.hedged && this.fallbacks.includes(edge)) return asked + REQUEST_GAP_MS;
     // No rival could answer in time, and its handshake would only crowd a slow link.
     const tooFar = HEDGE_MS + handshake + LEAST_WITHIN_MS > ANSWER_BY_MS;
     if (tooFar && this.urgent) return asked + HEDGE_MS + handshake + path.usualDelay;

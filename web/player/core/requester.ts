@@ -4,7 +4,7 @@ import type { Link, LinkEvents } from "./link.js";
 import { RateLimit } from "./pacing.js";
 import type { Cause, Message, Play, RefusalReason } from "./protocol.js";
 import { Request } from "./request.js";
-import type { Routes } from "./routes.js";
+import type { Choices, Routes } from "./routes.js";
 import {
   FIRST_RETRY_MS,
   GIVE_UP_MS,
@@ -28,7 +28,9 @@ export class Requester {
   request?: Request;
   /** The cluster's proof that this viewing is owed its frames. */
   pass = "";
-  private readonly kept = new KeptLinks();
+  private readonly kept: KeptLinks;
+  /** The last request reached no edge. */
+  private unheard = false;
   /** So long, an edge that needs no handshake goes first. */
   private clusterFullUntil = -Infinity;
   private readonly limit = new RateLimit(16, REQUEST_GAP_MS);
@@ -39,7 +41,9 @@ export class Requester {
     private readonly environment: Environment,
     private readonly routes: Routes,
     private readonly events: LinkEvents,
-  ) {}
+  ) {
+    this.kept = new KeptLinks(environment);
+  }
 
   /** For a request that the viewing waits for. A handover or a switch may fail unnoticed. */
   get asking(): boolean {
@@ -57,24 +61,39 @@ export class Requester {
 
   /** Replaces any request. The present connection is `trusted` or `doubted`, if there is one. */
   ask(play: Play, near: number, urgent: boolean, trusted?: Link, doubted?: Link): void {
-    const routed = this.routes.choose(near, play.speed, trusted?.edge);
-    const open = this.kept.newest ?? trusted;
+    const { edges: routed, fallbacks } = this.routes.choices(
+      near,
+      play.speed,
+      trusted?.edge,
+      this.unheard,
+    );
+    const open = this.kept.newestRefuser ?? trusted;
     if (this.environment.now() < this.clusterFullUntil && open) routed.unshift(open.edge);
     const edges = new Set(routed);
     // A doubted edge keeps the viewer's place, and a second handshake would only crowd a slow link.
     // With no other edge, a new connection is the one cure for a broken one.
     if (doubted && !doubted.silence.exceeds(GIVE_UP_MS) && edges.size > 1)
       edges.delete(doubted.edge);
-    this.begin(play, [...edges], urgent);
+    this.begin(play, { edges: [...edges], fallbacks }, urgent);
+  }
+
+  /** Keeps a connection to the edge that a recovery from `present` would ask first. */
+  standBy({ lecture, speed }: Play, near: number, present: Link): void {
+    const successor = this.routes.choose(near, speed).find((edge) => edge !== present.edge);
+    if (successor && !this.request) this.kept.standBy(successor, lecture, this.events);
   }
 
   askForSwitch(play: Play, present: Link): void {
-    this.begin({ ...play, switching: true }, [present.edge], false);
+    this.begin({ ...play, switching: true }, { edges: [present.edge], fallbacks: [] }, false);
   }
 
   askForHandover(play: Play, edge: string): void {
     this.kept.closeAll();
-    const request = this.begin({ ...play, reason: "handover" }, [edge], false);
+    const request = this.begin(
+      { ...play, reason: "handover" },
+      { edges: [edge], fallbacks: [] },
+      false,
+    );
     // Not held back by the rate limit: a late handover is no use.
     request.advance(undefined, this.kept, this.events, this.routes);
   }
@@ -90,7 +109,16 @@ export class Requester {
 
   /** The connections on which a request was refused stay open until this call, or an admission. */
   stopAskingAgain(): void {
+    this.kept.closeRefusers();
+  }
+
+  close(): void {
+    this.withdraw();
     this.kept.closeAll();
+  }
+
+  onHeard(): void {
+    this.unheard = false;
   }
 
   forgetFullCluster(): void {
@@ -105,8 +133,9 @@ export class Requester {
     // If the winner fails too, the victim has no time to wait for these again.
     for (const edge of this.request.silentEdges(SILENCE_MS)) this.routes.suspect(edge);
     this.withdraw();
+    this.onHeard();
     if (play.feed !== false) {
-      this.kept.closeAll();
+      this.kept.onAdmitted();
       this.forgetFullCluster();
     }
     this.pass = admitted.pass ?? this.pass;
@@ -120,9 +149,10 @@ export class Requester {
   onRefused(link: Link, refused: Message<"refused">, mustWait: boolean): Refused | undefined {
     if (this.request?.id !== refused.request) return undefined;
     this.forgetFullCluster();
+    this.onHeard();
     if (refused.everywhere) {
       this.clusterFullUntil = this.environment.now() + refused.retry_ms + QUIET_SPELL_MS;
-      this.kept.closeAll();
+      this.kept.closeRefusers();
       this.request.askNoOthers();
     }
     if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
@@ -139,6 +169,7 @@ export class Requester {
   giveUpIfExhausted(): Refused | undefined {
     if (!this.request?.exhausted) return undefined;
     for (const edge of this.request.silentEdges(0)) this.routes.suspect(edge);
+    if (this.asking) this.unheard = !this.request.edgeFull;
     return this.fail(this.request.edgeFull ?? { reason: "unreachable", retry_ms: FIRST_RETRY_MS });
   }
 
@@ -153,10 +184,17 @@ export class Requester {
     request.advance(trusted, this.kept, this.events, this.routes);
   }
 
-  private begin(play: Play, edges: string[], urgent: boolean): Request {
+  private begin(play: Play, choices: Choices, urgent: boolean): Request {
     this.withdraw();
     const whole = { ...play, reports: true, pass: this.pass || undefined };
-    return (this.request = new Request(this.environment, ++this.lastRequest, whole, edges, urgent));
+    return (this.request = new Request(
+      this.environment,
+      ++this.lastRequest,
+      whole,
+      choices,
+      urgent,
+      !this.unheard,
+    ));
   }
 
   private fail(refused: Refused): Refused | undefined {

@@ -14,6 +14,14 @@ export function edgesFor(route: Route, frame: number, age: number): string[] {
 }
 // A long route names fewer for each band, and two dead edges and a full one would use them up.
 const LEAST_CHOICES = 4;
+// A victim has time to try so many edges.
+const MOST_CHOICES = 12;
+
+export interface Choices {
+  edges: string[];
+  /** Those of them that are asked only while no edge has answered. */
+  fallbacks: string[];
+}
 
 /** What the player knows about one lecture's edges. */
 export class Routes {
@@ -70,21 +78,37 @@ export class Routes {
     return Math.max((this.suspectedAt.get(edge) ?? -Infinity) + SUSPICION_MS - now, 0);
   }
 
-  /**
-   * The owner, then the `present` edge, which is its quickest rival, the successors and former edges.
-   * Any edge serves, so another speed's route will do.
-   */
   choose(frame: number, speed: number, present?: string): string[] {
+    return this.choices(frame, speed, present).edges;
+  }
+
+  /**
+   * The owner, the `present` edge, which is its quickest rival, the successors, former edges and the
+   * fallbacks, with suspects last. Any edge serves, so another speed's route will do. A player that is
+   * `unheard` tries one fallback in each round.
+   */
+  choices(frame: number, speed: number, present?: string, unheard = false): Choices {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     const routed = edgesFor(route, frame, now - received);
-    const choices = [...new Set([...routed, ...this.all()])];
-    choices.splice(Math.max(routed.length, LEAST_CHOICES));
-    const edges = [...new Set(choices.slice(0, 1).concat(present ?? [], choices, this.former))];
-    return edges.sort((one, other) => this.suspicion(one, now) - this.suspicion(other, now));
+    const usual = [...new Set([...routed, ...this.all()])].slice(0, MOST_CHOICES);
+    let fallbacks = usual
+      .splice(Math.max(routed.length, LEAST_CHOICES))
+      .filter((edge) => edge !== present);
+    if (unheard)
+      fallbacks = fallbacks.splice(Math.floor(this.environment.random() * fallbacks.length), 1);
+    const edges = [
+      ...new Set(usual.slice(0, 1).concat(present ?? [], usual, this.former, fallbacks)),
+    ];
+    edges.sort((one, other) => this.suspicion(one, now) - this.suspicion(other, now));
+    return { edges, fallbacks };
   }
 
   all(): string[] {
-    return [...new Set(this.latest.bands.flatMap((band) => band.edges))];
+    return [
+      ...new Set(
+        this.latest.bands.flatMap((band) => band.edges).concat(this.latest.fallbacks ?? []),
+      ),
+    ];
   }
 }

@@ -19,19 +19,26 @@ export const SHOW_BY_MS = START_MS - 80;
 export const EDGE_BEAT_MS = 400;
 export const SILENCE_MS = 700;
 export const LONGEST_SILENCE_MS = RECOVERY_MS / 2;
+export const STANDBY_LEAD_MS = EDGE_BEAT_MS;
 export const SAVE_ANSWER_MS = RECOVERY_MS - 500;
+
+// Dialling
+export const HURRY_MS = RECOVERY_MS - EDGE_BEAT_MS - SILENCE_MS;
 export const GIVE_UP_MS = 4000;
+export const GIVE_UP_ON_PROXY_MS = 2 * RECOVERY_MS;
 
 // Upkeep
 export const BEAT_MS = SAVE_INTERVAL_MS;
 export const IDLE_SILENCE_MS = 2 * BEAT_MS + 1000;
 export const SUSPICION_MS = BEAT_MS;
+export const STANDBY_BEAT_MS = 4 * BEAT_MS;
 export const LAST_SAVE_MS = 6 * BEAT_MS;
 export const REQUEST_GAP_MS = 110;
 export const SAVE_GAP_MS = 25;
 
 // Back-off
 export const FIRST_RETRY_MS = 250;
+export const OUTAGE_RETRY_MS = GIVE_UP_MS / 2;
 export const QUORUM_RETRY_MS = 2 * FIRST_RETRY_MS;
 export const PROVEN_SERVICE_MS = 2 * FIRST_RETRY_MS;
 export const QUIET_SPELL_MS = 2 * BEAT_MS;

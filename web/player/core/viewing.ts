@@ -31,6 +31,7 @@ import {
   LAST_SAVE_MS,
   LEAST_VIDEO_IN_AN_OUTAGE_MS,
   PROVEN_SERVICE_MS,
+  RECOVERY_MS,
   REQUEST_GAP_MS,
   SAVE_INTERVAL_MS,
   SHOW_BY_MS,
@@ -202,6 +203,11 @@ export class Viewing implements FeedListener {
   /** A stream is arriving, or has been asked for. */
   get fed(): boolean {
     return this.feed.flowing || this.lost || this.patient;
+  }
+
+  get wouldStall(): boolean {
+    const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
+    return !this.paused && ahead <= RECOVERY_MS;
   }
 
   get ended(): boolean {
@@ -428,7 +434,12 @@ export class Viewing implements FeedListener {
     const resumes = jump && !jump.optional && this.awaitsAnswer && !this.paused && this.id !== 0;
     const slows = resumes && jump.speed > this.grantedSpeed;
     if (slows) jump.speed = this.grantedSpeed;
-    const retryAt = this.backoff.afterFailure(victimSince || slows ? REQUEST_GAP_MS : retry);
+    const outage =
+      reason === "unreachable" ? !this.environment.tokenRefused : cause === "no_stream_server";
+    const retryAt = this.backoff.afterFailure(
+      victimSince || slows ? REQUEST_GAP_MS : retry,
+      outage,
+    );
     // The old video is no better off with no edge in reach, so the student's wish stands.
     const stands = reason === "unreachable" && !this.booking;
     const retrying = !this.jump?.optional || this.paused || stands;
@@ -869,7 +880,7 @@ export class Viewing implements FeedListener {
   private sendSave(): void {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
-      if (save) this.feed.save(save);
+      if (save) this.feed.save({ ...save, awaited: this.place.gated || undefined });
     } else if (!this.feed.asking && (this.jump || !this.lost || this.connectAt < this.askAt)) {
       // A recovery would carry the save, unless it is far off. A jump may go on being refused.
       if (this.environment.now() >= this.connectAt) this.connectForSaving();
