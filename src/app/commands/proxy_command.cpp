@@ -31,7 +31,7 @@ struct Plan {
 constexpr const char* kNginx = R"(# Written by `convoy proxy nginx`, as a whole nginx.conf.
 user www-data;
 worker_processes auto;
-# Each viewer takes two connections.
+# Each viewer takes two connections, and their standby two more.
 worker_rlimit_nofile {files};
 events {{ worker_connections {connections}; }}
 
@@ -106,6 +106,7 @@ global
   user haproxy
   group haproxy
   ssl-default-bind-options ssl-min-ver TLSv1.2
+  ssl-default-bind-curves X25519:P-256:P-384
   # A token may have 8 KiB, and a launch more.
   tune.bufsize 32768
 
@@ -119,6 +120,15 @@ defaults
 
 frontend convoy
   bind {listen} ssl crt {certificate} alpn http/1.1
+  # HAProxy shares its time among all handshakes, so in a crowd none would end in time. A thread that
+  # has many under way turns more away, which costs little, and players ask again. It always takes
+  # 100 a second, so connections that never finish theirs lock nobody out.
+  stick-table type integer size 1k store conn_cur,conn_rate(1s)
+  tcp-request connection set-var(sess.greeted) thread,cpl,table_conn_cur
+  acl crowded thread,table_conn_cur,sub(sess.greeted) gt 64
+  tcp-request connection reject if crowded {{ thread,table_conn_rate gt 100 }}
+  tcp-request connection track-sc0 thread
+  tcp-request session track-sc1 thread,cpl
 {redirect}  # Players choose their edge, so that viewers of one lecture meet and share streams.
 {rules}  use_backend convoy_any_edge if {{ path_beg {prefix}/ }}
 

@@ -33,7 +33,10 @@ class Backoff {
     const Duration spread = std::clamp(at_least / 2, growing, timing::kGiveUp);
     ++failures_;
     Time retry = now + at_least + random_between(random, spread / 4, spread);
-    if (outage) retry = std::min(retry, now + std::max(at_least, timing::kOutageRetry));
+    if (outage) {
+      const Duration most = timing::kOutageRetry - random_between(random, 0s, timing::kFirstRetry);
+      retry = std::min(retry, now + std::max(at_least, most));
+    }
     calm_at_ = retry + timing::kQuietSpell;
     return retry;
   }

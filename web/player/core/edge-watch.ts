@@ -5,6 +5,7 @@ import { LEAST_WITHIN_MS } from "./request.js";
 import type { Routes } from "./routes.js";
 import {
   ANSWER_BY_MS,
+  BEAT_MS,
   HEDGE_MS,
   IDLE_SILENCE_MS,
   SAVE_ANSWER_MS,

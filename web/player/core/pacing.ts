@@ -39,7 +39,10 @@ export class Backoff {
     const growing = doublings < 0 ? 0 : Math.min(FIRST_RETRY_MS * 2 ** doublings, GIVE_UP_MS);
     const spread = Math.max(growing, Math.min(atLeast / 2, GIVE_UP_MS));
     let retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
-    if (outage) retry = Math.min(retry, now + Math.max(atLeast, OUTAGE_RETRY_MS));
+    if (outage) {
+      const most = OUTAGE_RETRY_MS - FIRST_RETRY_MS * this.environment.random();
+      retry = Math.min(retry, now + Math.max(atLeast, most));
+    }
     this.calmAt = retry + QUIET_SPELL_MS;
     return retry;
   }
