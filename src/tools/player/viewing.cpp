@@ -24,7 +24,7 @@ Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Fr
 }
 
 bool Viewing::finished(Time now) const {
-  return stopped_ && (!saver_.unsettled() || now >= *stopped_ + timing::kLastSave);
+  return !watching() && (!saver_.unsettled() || now >= last_save_by_);
 }
 
 std::optional<Frame> Viewing::unsaved_position() const {
@@ -32,18 +32,18 @@ std::optional<Frame> Viewing::unsaved_position() const {
 }
 
 void Viewing::pause(Time now) {
-  if (paused_) return;
+  if (paused()) return;
   context_.events.on_pause(now);
   connect_at_ = Time::min();
-  paused_ = true;
+  mode_ = Mode::kPaused;
   saver_.release();
   move(now, position(), speed(), true);
 }
 
 void Viewing::resume(Time now) {
-  if (!paused_) return;
+  if (!paused()) return;
   context_.events.on_resume(now);
-  paused_ = false;
+  mode_ = Mode::kPlaying;
   saver_.press(now);
   move(now, position(), speed(), false);
 }
@@ -54,7 +54,7 @@ void Viewing::seek(Time now, std::int64_t target) {
   early_skip_.reset();
   context_.events.on_seek(now, frame);
   connect_at_ = Time::min();
-  move(now, frame, speed(), !paused_);
+  move(now, frame, speed(), !paused());
 }
 
 void Viewing::skip(Time now, std::int64_t frames) {
@@ -65,7 +65,7 @@ void Viewing::skip(Time now, std::int64_t frames) {
 void Viewing::set_speed(Time now, SpeedPercent speed) {
   if (speed == this->speed()) return;
   context_.events.on_speed(now, speed);
-  move(now, position(), speed, !paused_);
+  move(now, position(), speed, !paused());
 }
 
 void Viewing::stop(Time now) {
@@ -75,12 +75,13 @@ void Viewing::stop(Time now) {
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
   end_meanwhile(now, speed);
-  const bool optional = was_playing && (!jump_ || jump_->optional);
+  const bool optional = was_playing && (!jump_ || jump_->optional());
   // With nothing to fall back on, this request is the victim's only way to go on.
-  const Jump jump{target, speed, optional, !optional && (lost_ || interrupted_)};
+  const Need need = supply_.victim() ? Need::kOwed : Need::kNeeded;
+  const Jump jump{target, speed, optional ? Need::kOptional : need};
   screen_.hold();
   if (!admitted() || !target) return ask_jump(now, jump);
-  if (!paused_ && *target >= feed_.lecture_frames()) {
+  if (!paused() && *target >= feed_.lecture_frames()) {
     context_.events.on_ended(now);
     return close(now, target);
   }
@@ -90,16 +91,16 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
 std::optional<Frame> Viewing::frame_to_book(const Jump& jump) const {
   const Frame target = *jump.target;
   const auto end = buffer_.end_from(target, frames_in(kLeastVideoWithNoStream, jump.speed));
-  if (paused_ || buffer_.capacity() == 0 || !end || *end >= feed_.lecture_frames()) {
+  if (paused() || buffer_.capacity() == 0 || !end || *end >= feed_.lecture_frames()) {
     return std::nullopt;
   }
   if (is_faster(jump.speed)) return end;
-  if (lost_ || interrupted_) return std::nullopt;  // A victim is owed a stream.
+  if (supply_.victim()) return std::nullopt;  // A victim is owed a stream.
   if (!feed_.flowing() || (jump_ && feed_.asked_present_edge())) return end;
   const bool same_video = buffer_.holds(target) && jump.speed == speed_;
   bool has_enough = jump.speed <= speed_;  // A stream of their own makes way for the next.
-  if (patient_) {
-    has_enough = same_video && jump.optional && target <= screen_.position();
+  if (supply_.patient()) {
+    has_enough = same_video && jump.optional() && target <= screen_.position();
   } else if (feed_.reception().shared()) {
     has_enough =
         same_video && after_action(buffer_state(target, speed_)).kind == FeedOrder::Kind::kKeep;
@@ -117,7 +118,7 @@ void Viewing::use_buffer(Time now, Jump jump) {
   const SpeedPercent speed = jump.speed;
   const bool had_stream = feed_.flowing();
   // The patience was reckoned from where the screen was before.
-  if (patient_) halt(now);
+  if (supply_.patient()) halt(now);
   if (buffer_.recall(target, frames_in(kLeastVideoWithNoStream, speed))) {
     halt(now);
     screen_.forget_arrival();
@@ -125,13 +126,12 @@ void Viewing::use_buffer(Time now, Jump jump) {
   BufferState state = buffer_state(target, speed);
   if (speed != speed_ || (jump_ && feed_.asked_present_edge())) state.fed = false;
   const Duration needed = state.fed ? timing::kLeastVideoInAnOutage : kLeastVideoWithNoStream;
-  const bool too_little = (!state.fed || lost_ || interrupted_) &&
-                          state.end < state.lecture_frames &&
+  const bool too_little = (!state.fed || supply_.victim()) && state.end < state.lecture_frames &&
                           state.end < target + frames_in(needed, speed);
   const FeedOrder order = after_action(state);
   // A frame that is only expected may never come, and silence takes longer to notice than a start
   // may last.
-  if (!paused_ &&
+  if (!paused() &&
       (order.kind == FeedOrder::Kind::kRestart || too_little || !buffer_.holds(target))) {
     return ask_jump(now, jump);
   }
@@ -139,35 +139,35 @@ void Viewing::use_buffer(Time now, Jump jump) {
   if (!state.fed || order.kind != FeedOrder::Kind::kKeep) halt(now);
   absorb(now, target, speed);
   // However full the buffer is, only a request keeps the slot that the stream has left.
-  if (had_stream && !feed_.flowing() && !paused_ && state.end < state.lecture_frames) {
+  if (had_stream && !feed_.flowing() && !paused() && state.end < state.lecture_frames) {
     extend(now, patience(state));
   }
 }
 
 // The old speed needs no leave, so it goes on while the answer about a faster one is late.
 void Viewing::play_meanwhile(Time now) {
-  jump_->books_until = kNever;
+  jump_->due = kNever;
   const Jump wish = *jump_;
   const Frame target = *wish.target;
-  const bool only_speed = wish.optional && target == screen_.position();
+  const bool only_speed = wish.optional() && target == screen_.position();
   if (!only_speed && !frame_to_book(wish)) return;
   context_.events.on_speed_deferred(now, only_speed ? speed_ : granted_speed_);
   if (only_speed) {
     context_.events.on_absorbed(now);
-    if (!gated_) run_screen(now);
+    if (!gated()) run_screen(now);
   } else {
     // The resume or the seek is made at the old speed, which leaves only a change of speed.
-    use_buffer(now, {target, granted_speed_, wish.optional});
+    use_buffer(now, {target, granted_speed_, wish.optional() ? Need::kOptional : Need::kNeeded});
     if (jump_) return;
-    const Jump faster{target, wish.speed, /*optional=*/true};
+    const Jump faster{target, wish.speed, Need::kOptional};
     ask_jump(now, faster, frame_to_book(faster));
-    jump_->books_until = kNever;
   }
-  jump_->played_on = true;
+  jump_->enter(Stage::kPlayingMeanwhile);
 }
 
 void Viewing::end_meanwhile(Time now, SpeedPercent speed) {
-  if (!jump_ || !std::exchange(jump_->played_on, false)) return;
+  if (!jump_ || holds_screen()) return;
+  jump_->enter(Stage::kBooking);
   jump_->target = screen_.position();
   screen_.hold();
   context_.events.on_speed(now, speed);
@@ -175,19 +175,18 @@ void Viewing::end_meanwhile(Time now, SpeedPercent speed) {
 
 void Viewing::absorb(Time now, Frame target, SpeedPercent speed) {
   jump_.reset();
-  gated_ = false;
+  run_ = Run::kStarting;
   speed_ = speed;
   granted_speed_ = std::min(granted_speed_, speed);
   screen_.move_to(target);
-  if (paused_) return save(now, target);
+  if (paused()) return save(now, target);
   context_.events.on_absorbed(now);
   run_screen(now);
 }
 
 void Viewing::on_booked(Time now, Frame from) {
-  patient_ = true;
-  interrupted_ = false;
-  if (jump_->played_on) {
+  supply_.begin_patience();
+  if (jump_->stage == Stage::kPlayingMeanwhile) {
     // The screen has used up video that the booking's patience was reckoned from.
     end_meanwhile(now, jump_->speed);
     return use_buffer(now, *jump_);
@@ -203,14 +202,13 @@ void Viewing::on_booked(Time now, Frame from) {
 
 void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from) {
   jump_ = jump;
-  jump_->retry_at = kNever;
-  jump_->books = book_from.has_value();
-  jump_->books_until = book_from ? now + timing::kShowBy : kNever;
+  jump_->enter(Stage::kAsking);
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
-  play.after_failure = jump.after_failure && !is_faster(jump.speed);
+  play.after_failure = jump.need == Need::kOwed && !is_faster(jump.speed);
   if (book_from) {
+    jump_->enter(Stage::kBooking, now + timing::kShowBy);
     play.frame = book_from;
     play.patience = patience({.end = *book_from, .screen = *jump.target, .speed = jump.speed});
     play.book = true;
@@ -219,7 +217,7 @@ void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_fro
 }
 
 void Viewing::retry_jump(Time now, const Jump& jump) {
-  if (jump.optional) return ask_jump(now, jump);
+  if (jump.optional()) return ask_jump(now, jump);
   if (!admitted()) {
     context_.events.on_play(now, lecture_, jump.target, jump.speed);
   } else {
@@ -228,25 +226,23 @@ void Viewing::retry_jump(Time now, const Jump& jump) {
     if (jump.target && jump.target != screen_.position())
       context_.events.on_seek(now, *jump.target);
   }
-  jump.books ? begin_jump(now, jump) : ask_jump(now, jump);
+  jump.books() ? begin_jump(now, jump) : ask_jump(now, jump);
 }
 
 void Viewing::halt(Time now) {
-  if (lost_) context_.events.on_feed_halted(now);
+  if (supply_.lost()) context_.events.on_feed_halted(now);
   feed_.halt(now);
-  patient_ = false;
-  lost_ = false;
-  interrupted_ = false;
+  supply_.reset();
 }
 
 void Viewing::run_screen(Time now) {
-  save_first_frame_ = true;
+  run_ = Run::kStarting;
   screen_.run(now, speed_);
 }
 
 void Viewing::save(Time now, Frame position) {
   // Someone who leaves before the first frame must not disturb the saved position.
-  if (shown_any_) saver_.want(now, position);
+  if (has_shown()) saver_.want(now, position);
 }
 
 void Viewing::close(Time now, std::optional<Frame> position) {
@@ -254,8 +250,9 @@ void Viewing::close(Time now, std::optional<Frame> position) {
   jump_.reset();
   screen_.hold();
   buffer_.clear();
-  gated_ = false;
-  stopped_ = now;
+  run_ = Run::kStarting;
+  mode_ = Mode::kStopped;
+  last_save_by_ = now + timing::kLastSave;
   connect_at_ = Time::min();
   saver_.release();
   if (position) save(now, *position);
@@ -271,7 +268,7 @@ wire::Play Viewing::identity() const {
 }
 
 bool Viewing::would_stall() const {
-  return !paused_ && buffer_.end() <= screen_.position() + frames_in(promise::kRecovery, speed_);
+  return !paused() && buffer_.end() <= screen_.position() + frames_in(promise::kRecovery, speed_);
 }
 
 BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
@@ -281,15 +278,15 @@ BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
           .screen = screen,
           .lecture_frames = feed_.lecture_frames(),
           .speed = speed,
-          .paused = paused_,
-          .fed = feed_.flowing() || lost_ || patient_,
+          .paused = paused(),
+          .fed = feed_.flowing() || supply_.lost() || supply_.patient(),
           .shared = feed_.reception().shared()};
 }
 
 Frame Viewing::standing_place() const {
   const Frame screen = screen_.position();
   const Frame missing = std::max(buffer_.end(), held_until_);
-  const bool about_to_stall = interrupted_ && !paused_ && screen <= missing &&
+  const bool about_to_stall = supply_.interrupted() && !paused() && screen <= missing &&
                               missing - screen <= frames_in(timing::kStandingReach, speed_);
   return about_to_stall ? missing : screen;
 }
@@ -306,9 +303,9 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   }
   const bool recovery = play.reason == wire::PlayReason::kRecover;
   // As after any action that the buffer absorbs, the lost stream is no longer awaited.
-  if (lost_ && play.book) context_.events.on_feed_halted(now);
+  if (supply_.lost() && play.book) context_.events.on_feed_halted(now);
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
-  lost_ = false;
+  supply_.regain();
   ask_at_ = Time::min();
   admitted_at_ = now;
   granted_speed_ = play.speed;
@@ -318,11 +315,12 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   if (!jump_) return;
   jump_.reset();
   jump_backoff_.reset();
-  patient_ = interrupted_ = gated_ = false;
+  supply_.reset();
+  run_ = Run::kStarting;
   speed_ = play.speed;
   screen_.move_to(admitted.frame);
   if (early_skip_) return skip(now, *early_skip_);
-  if (paused_ || admitted.frame >= admitted.frames) {
+  if (paused() || admitted.frame >= admitted.frames) {
     return move(now, admitted.frame, speed_, false);
   }
   run_screen(now);
@@ -333,9 +331,9 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
   const std::string_view name = reason ? wire::name_of(*reason, cause) : kUnreachable;
   const bool is_final =
       reason == wire::RefusalReason::kNotFound || reason == wire::RefusalReason::kForbidden;
-  if (jump_ && jump_->books && jump_->retry_at == kNever) {
+  if (awaits_answer() && jump_->books()) {
     // The booking took the place of any request that had no answer yet.
-    patient_ = patient_ && feed_.flowing();
+    if (!feed_.flowing()) supply_.end_patience();
     const bool full =
         reason == wire::RefusalReason::kNoSlot || reason == wire::RefusalReason::kEdgeFull;
     if (is_final || (!full && !is_faster(jump_->speed))) {
@@ -344,26 +342,26 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
     }
   }
   if (is_final) {
-    if (stopped_) return saver_.abandon();
+    if (!watching()) return saver_.abandon();
     context_.events.on_refused(now, name, retry);
     context_.events.on_stop(now);
     return close(now, screen_.position());
   }
   // A victim may use room that was refused to a request from before the failure showed.
-  if (jump_ && !jump_->optional && !jump_->after_failure && (lost_ || interrupted_)) {
-    jump_->after_failure = true;
+  if (jump_ && jump_->need == Need::kNeeded && supply_.victim()) {
+    jump_->need = Need::kOwed;
     retry = timing::kRequestGap;
-  } else if (!jump_ && patient_ && ask_at_ == Time::min() && feed_.lacks_sound_edge(now)) {
+  } else if (!jump_ && supply_.patient() && ask_at_ == Time::min() && feed_.lacks_sound_edge(now)) {
     retry = timing::kRequestGap;
   }
-  if (!jump_ || jump_->retry_at != kNever) {
-    patient_ = false;
+  if (!awaits_answer()) {
+    supply_.end_patience();
     back_off(now, retry, refusal.is_outage());
-    if (lost_ && reason && !feed_.may_revive(now)) save_alone(now);
+    if (supply_.lost() && reason && !feed_.may_revive(now)) save_alone(now);
     return;
   }
   // A faster speed is dropped from a resume too, as the viewer's place is booked at the old one.
-  if (admitted() && !paused_ && !jump_->optional && is_faster(jump_->speed)) {
+  if (admitted() && !paused() && !jump_->optional() && is_faster(jump_->speed)) {
     jump_->speed = granted_speed_;
     context_.events.on_speed(now, granted_speed_);
     retry = timing::kRequestGap;
@@ -371,34 +369,35 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
   const Time retry_at =
       jump_backoff_.after_failure(now, retry, context_.random, refusal.is_outage());
   // A viewer who has paused since is waiting for nothing, and the resume will ask again.
-  if (paused_) return;
+  if (paused()) return;
   // The old video is no better off with no edge in reach, so such a seek stands and goes on
   // waiting.
-  const bool stands = !reason && !jump_->books;
-  if (!stands || !jump_->optional) context_.events.on_refused(now, name, retry);
-  if (!stands && jump_->optional) {
+  const bool stands = !reason && !jump_->books();
+  if (!stands || !jump_->optional()) context_.events.on_refused(now, name, retry);
+  if (!stands && jump_->optional()) {
     jump_.reset();
-    if (!gated_ && !screen_.running()) run_screen(now);
+    if (!gated() && !screen_.running()) run_screen(now);
   } else {
-    jump_->retry_at = retry_at;
+    jump_->enter(jump_->books() ? Stage::kBookingRefused : Stage::kRefused, retry_at);
   }
 }
 
 bool Viewing::stalled_unsaved() const {
-  return shown_any_ && screen_.running() && screen_.position() >= buffer_.end() &&
+  return has_shown() && screen_.running() && screen_.position() >= buffer_.end() &&
          !saver_.superseded() && saver_.secured() < screen_.position();
 }
 
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
-  patient_ = false;
   if (now - admitted_at_ >= timing::kProvenService) backoff_.reset();
   // Whatever the edge has said meanwhile, a node may have failed and come back.
   const bool after_silence =
       std::exchange(frames_at_, now) < now - timing::kEdgeBeat - timing::kSilence;
-  const bool held = interrupted_ && frames.first + frames.payloads.size() <= held_until_;
-  if (((!held && std::exchange(interrupted_, false)) || after_silence) && stalled_unsaved()) {
+  const bool held = supply_.interrupted() && frames.first + frames.payloads.size() <= held_until_;
+  const bool after_failure = supply_.interrupted() && !held;
+  supply_.on_frames(held);
+  if ((after_failure || after_silence) && stalled_unsaved()) {
     if (saver_.lacks_quorum()) return go_back_alone(now);
-    gated_ = true;
+    run_ = Run::kGated;
     screen_.hold();
     // The place that an interruption has named lies beyond the held frames, and must stand.
     if (saver_.unsettled() <= screen_.position() || !held) save(now, screen_.position());
@@ -408,7 +407,7 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
   const auto lead = screen_.note_arrival(now, frames.first, frames.period, cushion);
   feed_.note_shortfall(now, lead ? cushion - *lead - context_.path.delay() : 0s);
   // A booking's answer comes too late to ask for a frame that has been pushed out meanwhile.
-  const bool booking = jump_ && jump_->books_until != kNever;
+  const bool booking = jump_ && jump_->books() && jump_->due != kNever;
   const Frame needed = booking ? std::min(screen_.position(), *jump_->target) : screen_.position();
   for (const std::string_view payload : frames.payloads) {
     if (!buffer_.append(payload, needed)) return halt(now);
@@ -416,16 +415,16 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
 }
 
 bool Viewing::on_revived(Time now) {
-  if (std::exchange(lost_, false)) {
+  if (supply_.lost()) {
+    supply_.regain();
     if (!jump_) feed_.withdraw(now);
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
     frames_at_ = Time::min();
     return true;
   }
-  const bool started_again = feed_.reception().owed_first_frame() && jump_ &&
-                             jump_->retry_at == kNever && jump_->target == buffer_.end() &&
-                             jump_->speed == speed_;
-  if (!started_again || paused_ || screen_.position() != buffer_.end()) return false;
+  const bool started_again = feed_.reception().owed_first_frame() && awaits_answer() &&
+                             jump_->target == buffer_.end() && jump_->speed == speed_;
+  if (!started_again || paused() || screen_.position() != buffer_.end()) return false;
   feed_.withdraw(now);
   jump_.reset();
   context_.events.on_feed_started(now, buffer_.end(), speed_, feed_.lecture_frames(), false);
@@ -443,13 +442,15 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
   // A viewer who was waiting for a stream to pass has no companions, and can simply ask again while
   // they have time to wait.
   const bool can_wait =
-      paused_ ||
+      paused() ||
       screen_.position() + frames_in(kLeastVideoWithNoStream + timing::kStandingReach, speed_) <
           buffer_.end();
-  lost_ = interrupted_ = !(std::exchange(patient_, false) && can_wait);
-  if (!lost_) {
+  if (supply_.patient() && can_wait) {
+    supply_.reset();
     context_.events.on_feed_halted(now);
     if (screen_.running()) save(now, screen_.position());
+  } else {
+    supply_.lose();
   }
   back_off(now, retry);
 }
@@ -467,7 +468,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
     // A recovery that is still to be admitted would wait as long again for the same answer.
-    if ((gated_ || (lost_ && !jump_ && stalled_unsaved())) && saver_.lacks_quorum())
+    if ((gated() || (supply_.lost() && !jump_ && stalled_unsaved())) && saver_.lacks_quorum())
       go_back_alone(now);
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
@@ -483,7 +484,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
       feed_.halt(now);
       return start_again(now, backoff_.after_failure(now, {}, context_.random));
     }
-    interrupted_ = true;
+    supply_.interrupt();
     interrupted_at_ = held_until_ = missing;
     save(now, standing_place());
     saver_.fall_out_of_step();
@@ -492,9 +493,9 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
 
 // A recovery is too slow for an action that has had no frame yet, and has no place to save.
 void Viewing::start_again(Time now, Time when) {
-  if (paused_ || jump_) return;
+  if (paused() || jump_) return;
   screen_.hold();
-  jump_ = {.target = screen_.position(), .speed = speed_, .after_failure = true, .retry_at = when};
+  jump_ = {screen_.position(), speed_, Need::kOwed, Stage::kRefused, when};
   if (when <= now) return ask_jump(now, *jump_);
   context_.events.on_refused(now, kUnreachable, when - now);
 }
@@ -502,7 +503,7 @@ void Viewing::start_again(Time now, Time when) {
 void Viewing::go_back_alone(Time now) {
   // A seek that is on its way must still get its answer.
   jump_ ? feed_.abandon_frames(now) : halt(now);
-  lost_ = true;
+  supply_.go_back();
   rewind(now, saver_.acknowledged().value_or(0));
 }
 
@@ -510,7 +511,7 @@ void Viewing::rewind(Time now, Frame frame) {
   context_.events.on_rewound(now, frame);
   held_until_ = 0;
   // A refused resume will be tried again from where the screen is.
-  if (jump_ && jump_->retry_at != kNever && jump_->target == screen_.position()) {
+  if (jump_ && jump_->refused() && jump_->target == screen_.position()) {
     jump_->target = std::min(screen_.position(), frame);
   }
   screen_.move_to(std::min(screen_.position(), frame));
@@ -521,58 +522,58 @@ void Viewing::rewind(Time now, Frame frame) {
 void Viewing::advance(Time now) {
   if (!feed_.flowing()) screen_.relax();
   if (!screen_.advance(now, buffer_, context_.events)) return;
-  shown_any_ = true;
   if (screen_.position() >= feed_.lecture_frames()) {
     context_.events.on_ended(screen_.last_shown());
     close(now, screen_.position());
-  } else if (std::exchange(save_first_frame_, false)) {
+  } else if (run_ == Run::kStarting) {
+    run_ = Run::kUnderWay;
     // An interruption may be over, though held frames are still coming.
-    save(now, lost_ ? standing_place() : screen_.position());
+    save(now, supply_.lost() ? standing_place() : screen_.position());
   }
 }
 
 Time Viewing::settle(Time now) {
-  if (gated_ && (saver_.superseded() || saver_.secured() >= screen_.position())) {
-    gated_ = false;
+  if (gated() && (saver_.superseded() || saver_.secured() >= screen_.position())) {
+    run_ = Run::kUnderWay;
     if (!holds_screen()) screen_.run(now, speed_);
   }
   advance(now);
   feed_.advance(now);
-  if (screen_.running() && shown_any_ && saver_.periodic_due() <= now) save(now, standing_place());
-  if (jump_ && jump_->retry_at == kNever && jump_->books_until <= now) {
+  if (screen_.running() && has_shown() && saver_.periodic_due() <= now) save(now, standing_place());
+  if (jump_ && jump_->stage == Stage::kBooking && jump_->due <= now) {
     is_faster(jump_->speed) ? play_meanwhile(now) : use_buffer(now, *jump_);
   }
   if (jump_) {
-    if (!paused_ && jump_->retry_at <= now) retry_jump(now, *jump_);
-  } else if (!stopped_) {
+    if (!paused() && jump_->refused() && jump_->due <= now) retry_jump(now, *jump_);
+  } else if (watching()) {
     keep_fed(now);
   }
   if (saver_.send_due() <= now) send_save(now);
   if (feed_.deadline() <= now) feed_.advance(now);
-  const bool asks_again = jump_ ? !paused_ : lost_ || ask_at_ > now;
+  const bool asks_again = jump_ ? !paused() : supply_.lost() || ask_at_ > now;
   if (!asks_again && !feed_.asking()) feed_.stop_asking_again();
   return deadline(now);
 }
 
 void Viewing::keep_fed(Time now) {
-  if (lost_) {
+  if (supply_.lost()) {
     if (!feed_.asking() && ask_at_ <= now) recover(now);
     return;
   }
   const BufferState state = buffer_state(screen_.position(), speed_);
   FeedOrder order = after_progress(state);
   // A player with no time-shift is left without a stream by a seek that was overtaken.
-  if (state.capacity == 0 && !state.fed && !paused_ && state.end < state.lecture_frames) {
+  if (state.capacity == 0 && !state.fed && !paused() && state.end < state.lecture_frames) {
     order = {FeedOrder::Kind::kExtend, kLeastPatience};
   }
   // A request that is waiting brings no frames, and keeps a slot.
-  if (order.kind == FeedOrder::Kind::kHalt && !patient_) halt(now);
+  if (order.kind == FeedOrder::Kind::kHalt && !supply_.patient()) halt(now);
   if (order.kind == FeedOrder::Kind::kExtend) extend(now, order.patience);
 }
 
 void Viewing::extend(Time now, Duration patience) {
   // The resume will ask for a speed that was chosen in the pause.
-  if (ask_at_ > now || (paused_ && is_faster(speed_))) return;
+  if (ask_at_ > now || (paused() && is_faster(speed_))) return;
   const bool urgent = patience == kLeastPatience;
   // Even a full edge takes a save, which would otherwise wait while one after another refuses.
   if (!urgent && !feed_.connected() && saver_.unsettled() && connect_at_ <= now) return;
@@ -582,7 +583,7 @@ void Viewing::extend(Time now, Duration patience) {
   play.patience = patience;
   // A crowded edge would otherwise leave it to the present one, which has just failed it.
   play.after_failure = ask_at_ != Time::min();
-  patient_ = true;
+  supply_.begin_patience();
   feed_.ask(now, play, buffer_.end(), urgent);
 }
 
@@ -605,7 +606,7 @@ void Viewing::send_save(Time now) {
   if (feed_.connected()) {
     wire::Save save = saver_.take(now);
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
-    save.awaited = gated_;
+    save.awaited = gated();
     return feed_.send(now, save);
   }
   if (needs_link_for_saving() && connect_at_ <= now) connect_for_saving(now);
@@ -629,7 +630,8 @@ void Viewing::connect_for_saving(Time now) {
 
 // A recovery would carry the save, unless it is far off. A jump may go on being refused.
 bool Viewing::needs_link_for_saving() const {
-  return !feed_.connected() && !feed_.asking() && (jump_ || !lost_ || connect_at_ < ask_at_);
+  return !feed_.connected() && !feed_.asking() &&
+         (jump_ || !supply_.lost() || connect_at_ < ask_at_);
 }
 
 Time Viewing::deadline(Time now) const {
@@ -639,15 +641,15 @@ Time Viewing::deadline(Time now) const {
   };
   consider(feed_.connected(), saver_.send_due());
   consider(needs_link_for_saving(), std::max(saver_.send_due(), connect_at_));
-  if (stopped_) return std::min(next, *stopped_ + timing::kLastSave);
+  if (!watching()) return std::min(next, last_save_by_);
   if (jump_) {
-    consider(!paused_, jump_->retry_at == kNever ? jump_->books_until : jump_->retry_at);
+    consider(!paused(), jump_->due);
   } else {
-    consider(ask_at_ > now || (lost_ && !feed_.asking()), ask_at_);
+    consider(ask_at_ > now || (supply_.lost() && !feed_.asking()), ask_at_);
   }
   if (!screen_.running()) return next;
-  consider(shown_any_, saver_.periodic_due());
-  consider(save_first_frame_ && buffer_.holds(screen_.position()), screen_.next_due());
+  consider(has_shown(), saver_.periodic_due());
+  consider(run_ == Run::kStarting && buffer_.holds(screen_.position()), screen_.next_due());
   consider(!feed_.flowing(), now + kUnfedCheck);
   return next;
 }

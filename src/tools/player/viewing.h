@@ -1,8 +1,10 @@
 #pragma once
 
 #include "tools/player/feed.h"
+#include "tools/player/jump.h"
 #include "tools/player/saver.h"
 #include "tools/player/screen.h"
+#include "tools/player/supply.h"
 
 namespace convoy::player {
 
@@ -13,13 +15,13 @@ class Viewing : private Feed::Listener {
   Viewing(Context& context, Time now, LectureId lecture, std::optional<Frame> frame, Frame near);
 
   LectureId lecture() const { return lecture_; }
-  bool watching() const { return !stopped_; }
+  bool watching() const { return mode_ != Mode::kStopped; }
   bool finished(Time now) const;
   std::size_t buffered_frames() const { return buffer_.end() - buffer_.oldest(); }
   // Where "continue" should start while the store may not have the last save yet.
   std::optional<Frame> unsaved_position() const;
   // Once it has, this viewing's saves supersede those of earlier ones.
-  bool has_shown() const { return shown_any_; }
+  bool has_shown() const { return screen_.last_shown() != Time{}; }
   Feed& feed() { return feed_; }
   void prefetch_parts() const {
     feed_.prefetch_parts();
@@ -40,19 +42,14 @@ class Viewing : private Feed::Listener {
   Time settle(Time now);
 
  private:
-  // An action that waits for the cluster. Until it is admitted the screen holds its old place,
-  // except in play_meanwhile.
-  struct Jump {
-    std::optional<Frame> target;  // Absent means the saved position.
-    SpeedPercent speed = kNormalSpeed;
-    // Video was playing before it, and goes on if it is refused. Otherwise it is tried again.
-    bool optional = false;
-    bool after_failure = false;
-    Time retry_at = kNever;
-    // The buffer has the video, and the request only books a slot for what follows it.
-    bool books = false;
-    Time books_until = kNever;  // With no answer by this time, the buffer plays.
-    bool played_on = false;     // It does so at the old speed, and a faster one still waits.
+  using Need = Jump::Need;
+  using Stage = Jump::Stage;
+  // What the student has asked for.
+  enum class Mode : std::uint8_t { kPlaying, kPaused, kStopped };
+  enum class Run : std::uint8_t {
+    kStarting,  // Its first frame is to be saved.
+    kUnderWay,
+    kGated,  // After a stall, the screen waits for its place to be acknowledged.
   };
 
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
@@ -66,7 +63,10 @@ class Viewing : private Feed::Listener {
   bool would_stall() const override;
 
   bool admitted() const { return id_ != 0; }
-  bool holds_screen() const { return jump_ && !jump_->played_on; }
+  bool paused() const { return mode_ == Mode::kPaused; }
+  bool gated() const { return run_ == Run::kGated; }
+  bool awaits_answer() const { return jump_ && !jump_->refused(); }
+  bool holds_screen() const { return jump_ && jump_->stage != Stage::kPlayingMeanwhile; }
   std::optional<Frame> position() const {
     return holds_screen() ? jump_->target : screen_.position();
   }
@@ -129,14 +129,10 @@ class Viewing : private Feed::Listener {
   Time save_alone_at_ = Time::min();
   Time admitted_at_;
   Time frames_at_ = kNever;  // The latest of this run.
-  std::optional<Time> stopped_;
-  bool paused_ = false;
-  bool shown_any_ = false;
-  bool save_first_frame_ = false;
-  bool patient_ = false;      // The edge may be holding the first frame back.
-  bool lost_ = false;         // The feed needs a `recover`.
-  bool interrupted_ = false;  // No frame has come since a failure.
-  bool gated_ = false;        // After a stall, the screen waits for its place to be acknowledged.
+  Time last_save_by_ = kNever;
+  Mode mode_ = Mode::kPlaying;
+  Run run_ = Run::kStarting;
+  Supply supply_;
 };
 
 }  // namespace convoy::player

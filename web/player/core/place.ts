@@ -25,8 +25,10 @@ export class Place {
   onScreen?: number;
   /** Where the present run of frames began. A new object marks each break. */
   cut = { frame: 0 };
-  /** After a stall, the screen waits for its place to be acknowledged. */
-  gated = false;
+  run:
+    | "starting" // Its first frame is to be saved.
+    | "under way"
+    | "gated" = "starting"; // After a stall, the screen waits for its place to be acknowledged.
   /** Where the viewer stood before a rewind. 0 once they have gone somewhere themselves. */
   private rewoundFrom = 0;
   private display?: Display;
@@ -37,6 +39,10 @@ export class Place {
     path: Path,
   ) {
     this.playhead = new Playhead(path);
+  }
+
+  get gated(): boolean {
+    return this.run === "gated";
   }
 
   get settled(): boolean {
@@ -117,7 +123,7 @@ export class Place {
   gateIfStalled(end: number, held = false): void {
     const { running, position } = this.playhead;
     if (!this.shownAny || !running || position < end || this.settled) return;
-    this.gated = true;
+    this.run = "gated";
     this.playhead.hold();
     // The place that an interruption has named lies beyond the held frames, and must stand.
     if ((this.saver.unsettled ?? 0) <= position || !held) this.save(position);

@@ -1,6 +1,7 @@
 import type { Environment } from "./environment.js";
 import { Feed, type FeedListener, type Notice } from "./feed.js";
 import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
+import { books, isRefused, type Jump, type Move, type Wish } from "./jump.js";
 import { Ladder, type Rendition } from "./ladder.js";
 import { Backoff } from "./pacing.js";
 import { Place, type PlaceTrouble } from "./place.js";
@@ -18,6 +19,7 @@ import {
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { type Device, Saver, type SaverOptions } from "./saver.js";
+import { Supply } from "./supply.js";
 import {
   afterAction,
   afterProgress,
@@ -67,36 +69,6 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
 }
 
 /**
- * An action that waits for the cluster. Until it is admitted the screen holds its old place, except
- * in `playMeanwhile`.
- */
-interface Jump {
-  target?: number;
-  speed: number;
-  /** Video was playing before it, and goes on if it is refused. Otherwise it is tried again. */
-  optional: boolean;
-  /** It may use the room that is kept for victims. */
-  afterFailure?: true;
-  /** It is only for a sharper picture. If it is refused, the buffer plays. */
-  refines?: true;
-  /** The frames before `target` that the player holds, and has not asked for. */
-  leadIn?: Uint8Array[];
-  /** It was asked for in a pause, in a larger rendition than a play has time for. */
-  slow?: boolean;
-  retryAt?: number;
-  /**
-   * The buffer has the video, and the request only books a slot for what follows it. With no answer
-   * by this time, the buffer plays.
-   */
-  booksUntil?: number;
-  /** The screen has used up video that the booking's patience was reckoned from. */
-  playedOn?: true;
-}
-
-/** A jump to a known frame. */
-type Move = Jump & { target: number };
-
-/**
  * One lecture, from play until its last save is settled. It decides what the feed asks for, what
  * the screen does and what is saved. Call `tick` often, and after every action and socket event.
  */
@@ -109,7 +81,6 @@ export class Viewing implements FeedListener {
   readonly ladder: Ladder;
   /** 0 until it is admitted. */
   id = 0;
-  paused = false;
   /** False hangs up while it is paused and has nothing to save. */
   mayStayConnected = true;
   /** The buffer is of a quality that the student no longer wants. */
@@ -130,14 +101,10 @@ export class Viewing implements FeedListener {
   private actedAt: number;
   /** A paused seek has had no picture, which is fetched once the place is saved. */
   private owedPicture = false;
-  private stoppedAt?: number;
-  private saveFirstFrame = false;
-  /** The edge may be holding the first frame back. */
-  private patient = false;
-  /** The feed needs a `recover`. */
-  private lost = false;
-  /** No frame has come since a failure. */
-  private interrupted = false;
+  /** What the student has asked for. */
+  private mode: "playing" | "paused" | "stopped" = "playing";
+  private lastSaveBy = Infinity;
+  private readonly supply = new Supply();
   /** While interrupted, the frames before this one still come. */
   private heldUntil = 0;
   /** An edge has not found the lecture, so no frames are asked for while the buffer plays. */
@@ -160,7 +127,7 @@ export class Viewing implements FeedListener {
     this.backoff = new Backoff(environment);
     this.playingSpeed = this.grantedSpeed = speed;
     this.actedAt = options.actedAt ?? environment.now();
-    this.askJump({ target: frame, speed, optional: false });
+    this.askJump({ target: frame, speed, need: "needed" });
   }
 
   get position(): number {
@@ -177,11 +144,11 @@ export class Viewing implements FeedListener {
   }
 
   get awaitsAnswer(): boolean {
-    return this.jumping && this.jump?.retryAt === undefined;
+    return this.jump !== undefined && !isRefused(this.jump);
   }
 
-  private get booking(): Move | undefined {
-    return this.jump?.booksUntil === undefined ? undefined : (this.jump as Move);
+  private get booking(): (Jump & Move) | undefined {
+    return this.jump && books(this.jump) ? (this.jump as Jump & Move) : undefined;
   }
 
   /** Absent for the saved position. */
@@ -202,7 +169,7 @@ export class Viewing implements FeedListener {
 
   /** A stream is arriving, or has been asked for. */
   get fed(): boolean {
-    return this.feed.flowing || this.lost || this.patient;
+    return this.feed.flowing || this.supply.lost || this.supply.patient;
   }
 
   get wouldStall(): boolean {
@@ -214,8 +181,13 @@ export class Viewing implements FeedListener {
     return this.position >= this.options.lecture.frames;
   }
 
+  /** Or stopped. */
+  get paused(): boolean {
+    return this.mode !== "playing";
+  }
+
   get stopped(): boolean {
-    return this.stoppedAt !== undefined;
+    return this.mode === "stopped";
   }
 
   get lecture(): number {
@@ -237,14 +209,14 @@ export class Viewing implements FeedListener {
 
   /** The next tick closes its connections, and is its last. */
   get finished(): boolean {
-    if (this.stoppedAt === undefined) return false;
-    const late = this.environment.now() >= this.stoppedAt + LAST_SAVE_MS;
+    if (!this.stopped) return false;
+    const late = this.environment.now() >= this.lastSaveBy;
     return late || this.saver.unsettled === undefined;
   }
 
   pause(): void {
     if (this.paused) return;
-    this.paused = true;
+    this.mode = "paused";
     this.connectAt = -Infinity;
     this.stopAtPicture();
     const waits = this.awaitsAnswer || (this.jump && this.id === 0);
@@ -253,14 +225,14 @@ export class Viewing implements FeedListener {
   }
 
   resume(): void {
-    if (!this.paused) return;
-    this.paused = false;
+    if (this.mode !== "paused") return;
+    this.mode = "playing";
     this.saver.press();
     this.actedAt = this.environment.now();
     const { jump, position: target, speed } = this;
-    if (jump) return jump.retryAt !== undefined || jump.slow ? this.askJump(jump) : undefined;
+    if (jump) return isRefused(jump) || jump.slow ? this.askJump(jump) : undefined;
     const sharper = this.options.still?.() && this.canShow(target) && this.goOn(target, speed);
-    if (sharper) this.askJump({ target, speed, optional: false, refines: true });
+    if (sharper) this.askJump({ target, speed, need: "sharper" });
     else this.move(target, speed, false);
   }
 
@@ -270,7 +242,7 @@ export class Viewing implements FeedListener {
     const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
     // A paused viewer still wants to see where they are.
     if (this.paused && target < this.options.lecture.frames && !this.canShow(target)) {
-      this.askJump({ target, speed: this.speed, optional: false });
+      this.askJump({ target, speed: this.speed, need: "needed" });
       return this.savePlace();
     }
     this.move(target, this.speed, !this.paused);
@@ -317,9 +289,9 @@ export class Viewing implements FeedListener {
     this.playhead.hold();
     this.halt();
     this.jump = undefined;
-    this.place.gated = false;
-    this.paused = true;
-    this.stoppedAt = this.environment.now();
+    this.place.run = "starting";
+    this.mode = "stopped";
+    this.lastSaveBy = this.environment.now() + LAST_SAVE_MS;
   }
 
   /** Gives up the last save too. */
@@ -341,18 +313,17 @@ export class Viewing implements FeedListener {
     if (this.paused && !this.jump && !this.ended) this.place.onScreen ??= this.position;
     this.feed.advance();
     if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
-    if (this.awaitsAnswer && now >= (this.booking?.booksUntil ?? Infinity))
-      this.useBuffer(this.booking!);
+    if (this.jump?.stage === "booking" && now >= this.jump.due) this.useBuffer(this.booking!);
     if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
-    } else if (!this.paused && now >= (this.jump.retryAt ?? Infinity)) {
+    } else if (!this.paused && isRefused(this.jump) && now >= this.jump.due) {
       if (this.booking) this.beginJump(this.booking);
       else this.askJump(this.jump);
     }
     if (this.saver.sendDue) this.sendSave();
     this.feed.advance();
-    const asksAgain = this.jump ? !this.paused : this.lost || this.askAt > now;
+    const asksAgain = this.jump ? !this.paused : this.supply.lost || this.askAt > now;
     if (!asksAgain && !this.feed.asking) this.feed.stopAskingAgain();
   }
 
@@ -377,7 +348,8 @@ export class Viewing implements FeedListener {
     if (this.id === 0) this.onBegun(play, admitted);
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
-    this.lost = this.missing = false;
+    this.supply.regain();
+    this.missing = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
@@ -391,10 +363,12 @@ export class Viewing implements FeedListener {
       this.buffer.append(this.jump.leadIn, admitted.frame);
     }
     this.jump = undefined;
-    this.patient = this.interrupted = this.outdated = this.place.gated = false;
+    this.outdated = false;
+    this.supply.reset();
+    this.place.run = "starting";
     this.playingSpeed = play.speed;
     this.place.moveTo(admitted.frame);
-    if (this.ended) this.paused = true;
+    if (this.ended) this.mode = "paused";
     if (!this.paused) return this.runScreen();
     this.place.save(admitted.frame);
   }
@@ -402,7 +376,7 @@ export class Viewing implements FeedListener {
   onRefused(reason: Refusal, retry: number, cause?: Cause): void {
     if (this.booking && this.awaitsAnswer) {
       // The booking took the place of any request that had no answer yet.
-      this.patient &&= this.feed.flowing;
+      if (!this.feed.flowing) this.supply.endPatience();
       const full = reason === "no_slot" || reason === "edge_full";
       if (isFinal(reason) || (!full && this.booking.speed <= this.grantedSpeed))
         return this.useBuffer(this.booking);
@@ -419,7 +393,7 @@ export class Viewing implements FeedListener {
       else this.abandon();
       return this.options.onTrouble({ kind: "refused", reason, retrying: false });
     }
-    if (this.jump?.refines) {
+    if (this.jump?.need === "sharper") {
       const { position, speed } = this;
       this.jump = undefined;
       return this.move(position, speed, false);
@@ -427,11 +401,12 @@ export class Viewing implements FeedListener {
     // A victim may use room that was refused to a request from before the failure showed.
     const { jump } = this;
     const victimSince = jump
-      ? !jump.optional && !jump.afterFailure && this.interrupted
-      : this.patient && this.askAt === -Infinity && this.feed.lacksSoundEdge;
-    if (jump && victimSince) jump.afterFailure = true;
+      ? jump.need === "needed" && this.supply.interrupted
+      : this.supply.patient && this.askAt === -Infinity && this.feed.lacksSoundEdge;
+    if (jump && victimSince) jump.need = "owed";
     // A faster speed is dropped from a resume too, as the viewer's place is booked at the old one.
-    const resumes = jump && !jump.optional && this.awaitsAnswer && !this.paused && this.id !== 0;
+    const resumes =
+      jump && jump.need !== "optional" && this.awaitsAnswer && !this.paused && this.id !== 0;
     const slows = resumes && jump.speed > this.grantedSpeed;
     if (slows) jump.speed = this.grantedSpeed;
     const outage =
@@ -442,19 +417,20 @@ export class Viewing implements FeedListener {
     );
     // The old video is no better off with no edge in reach, so the student's wish stands.
     const stands = reason === "unreachable" && !this.booking;
-    const retrying = !this.jump?.optional || this.paused || stands;
+    const retrying = this.jump?.need !== "optional" || this.paused || stands;
     if (!this.jump || !this.awaitsAnswer) {
-      this.patient = false;
+      this.supply.endPatience();
       this.waitUntil(retryAt);
-      if (this.lost && reason !== "unreachable" && !this.feed.mayRevive) this.saveAlone();
+      if (this.supply.lost && reason !== "unreachable" && !this.feed.mayRevive) this.saveAlone();
     } else if (this.paused && this.id !== 0) {
       // The place must still be saved. While slots are short, the picture can wait for the resume.
       this.waitUntil(retryAt);
       this.move(this.position, this.speed, false);
       this.owedPicture = reason !== "no_slot" && reason !== "no_media";
     } else if (retrying) {
-      this.jump.optional = false;
-      this.jump.retryAt = retryAt;
+      if (this.jump.need === "optional") this.jump.need = "needed";
+      this.jump.stage = books(this.jump) ? "booking refused" : "refused";
+      this.jump.due = retryAt;
       // The screen will not go back to whatever is still flowing.
       this.halt();
     } else {
@@ -480,16 +456,16 @@ export class Viewing implements FeedListener {
     // Whatever the edge has said meanwhile, a node may have failed and come back.
     const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
     this.framesAt = this.environment.now();
-    const held = this.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
-    if ((this.interrupted && !held) || afterSilence)
+    const held = this.supply.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
+    if ((this.supply.interrupted && !held) || afterSilence)
       this.place.gateIfStalled(this.buffer.end, held);
     const atOnce =
-      !this.patient && (leadIn ?? frames).first === this.buffer.keyBefore(frames.first);
-    this.patient = false;
-    this.interrupted = held;
+      !this.supply.patient && (leadIn ?? frames).first === this.buffer.keyBefore(frames.first);
+    this.supply.onFrames(held);
     playhead.noteArrival(this.environment.now(), frames.first, frames.period);
     // A booking's answer comes too late to ask for a frame that has been pushed out meanwhile.
-    const sought = this.booking && !this.booking.playedOn ? this.booking.target : Infinity;
+    const sought =
+      this.booking && this.booking.stage !== "playing meanwhile" ? this.booking.target : Infinity;
     this.buffer.append(frames.payloads, Math.min(this.place.unseen, sought));
     // A stream that was opened for a paused viewer's picture has done its job.
     const previewed = this.paused && !this.jump && frames.first === playhead.position;
@@ -507,8 +483,8 @@ export class Viewing implements FeedListener {
   onRevived(): void {
     const { jump, playhead } = this;
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
-    if (this.lost) this.framesAt = -Infinity;
-    this.lost = false;
+    if (this.supply.lost) this.framesAt = -Infinity;
+    this.supply.regain();
     if (jump && (jump.target !== playhead.position || jump.speed !== this.playingSpeed)) return;
     if (jump && this.outdated) return;
     this.feed.withdraw();
@@ -522,10 +498,10 @@ export class Viewing implements FeedListener {
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
-    const waits = this.patient && (this.paused || ahead > RESERVE_MS + STANDING_REACH_MS);
-    this.lost = this.interrupted = !waits;
+    const waits = this.supply.patient && (this.paused || ahead > RESERVE_MS + STANDING_REACH_MS);
+    if (waits) this.supply.reset();
+    else this.supply.lose();
     if (waits && this.playhead.running) this.saveAsVictim();
-    this.patient = false;
     this.waitUntil(this.backoff.afterFailure(retry));
   }
 
@@ -534,13 +510,13 @@ export class Viewing implements FeedListener {
       const { owesFirstFrame, next } = this.feed.reception;
       // A first frame that the edge holds still comes on time.
       if (owesFirstFrame && notice.frame <= next) return this.startAgain(0);
-      this.interrupted = true;
+      this.supply.interrupt();
       this.saver.interrupted = this.heldUntil = notice.frame;
       return this.saveAsVictim();
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     this.saver.onAnswer(notice);
-    if (!this.lost || this.jump || !this.saver.lacksQuorum) return;
+    if (!this.supply.lost || this.jump || !this.saver.lacksQuorum) return;
     // A recovery that is still to be admitted would wait as long again for the same answer.
     this.place.gateIfStalled(this.buffer.end);
     if (this.place.gated) this.feed.withdraw();
@@ -565,7 +541,7 @@ export class Viewing implements FeedListener {
       this.rewind(this.saver.acknowledged ?? 0);
       if (!this.canShow(this.playhead.position)) this.leaveStream();
     }
-    this.place.gated = false;
+    this.place.run = "starting";
     if (!this.jump) this.runScreen();
   }
 
@@ -582,7 +558,7 @@ export class Viewing implements FeedListener {
     const { position } = this.playhead;
     if (!this.canShow(position)) this.buffer.continueFrom(position);
     this.feed.abandonFrames();
-    this.lost = true;
+    this.supply.goBack();
   }
 
   private stopAtPicture(): void {
@@ -594,17 +570,21 @@ export class Viewing implements FeedListener {
   private playMeanwhile(): void {
     const { playhead } = this;
     if (!this.awaitsAnswer || this.paused || playhead.running) return;
-    const { target, speed, optional, refines } = this.jump!;
-    if (target === undefined || (!refines && this.booking?.booksUntil !== Infinity)) return;
-    if (!optional || target !== playhead.position) {
+    const { target, speed, need } = this.jump!;
+    if (target === undefined || (need !== "sharper" && this.booking?.due !== Infinity)) return;
+    if (need !== "optional" || target !== playhead.position) {
       // The resume or the seek is made at the old speed, which leaves only a change of speed.
-      const slower = { target, speed: Math.min(speed, this.grantedSpeed), optional };
+      const slower: Move = {
+        target,
+        speed: Math.min(speed, this.grantedSpeed),
+        need: need === "optional" ? need : "needed",
+      };
       if (this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed)) === undefined) return;
       this.useBuffer(slower);
       if (speed > slower.speed) this.move(target, speed, true);
     }
     if (!this.booking || this.place.gated) return;
-    this.booking.playedOn = true;
+    this.booking.stage = "playing meanwhile";
     this.runScreen();
   }
 
@@ -622,12 +602,13 @@ export class Viewing implements FeedListener {
   }
 
   private move(target: number, speed: number, wasPlaying: boolean): void {
-    const jump: Move = { target, speed, optional: wasPlaying && (this.jump?.optional ?? true) };
+    const optional = wasPlaying && (!this.jump || this.jump.need === "optional");
     // With nothing to fall back on, this request is the victim's only way to go on.
-    if (!jump.optional && this.interrupted) jump.afterFailure = true;
+    const need = this.supply.interrupted ? "owed" : "needed";
+    const jump: Move = { target, speed, need: optional ? "optional" : need };
     this.playhead.hold();
     this.owedPicture = false;
-    if (target >= this.options.lecture.frames) this.paused = true;
+    if (target >= this.options.lecture.frames) this.mode = "paused";
     if ((this.id === 0 || this.outdated) && !this.paused) return this.askJump(jump);
     this.beginJump(jump);
   }
@@ -636,8 +617,8 @@ export class Viewing implements FeedListener {
     const frame = this.frameToBook(jump);
     if (frame === undefined) return this.useBuffer(jump);
     const { target, speed } = jump;
-    const booksUntil = speed > this.grantedSpeed ? Infinity : this.environment.now() + SHOW_BY_MS;
-    this.jump = { ...jump, retryAt: undefined, booksUntil };
+    const due = speed > this.grantedSpeed ? Infinity : this.environment.now() + SHOW_BY_MS;
+    this.jump = { ...jump, stage: "booking", due };
     const patience_ms = Math.floor(patience({ ...this.bufferState(target, speed), end: frame }));
     const rendition = this.buffer.renditionEnding(target, frame);
     const play = { ...this.identity(), frame, speed, rendition, patience_ms, book: true };
@@ -648,30 +629,30 @@ export class Viewing implements FeedListener {
    * Where the buffer's video ends, if playing it would leave the viewer needing more of the stream
    * servers than they have been given.
    */
-  private frameToBook({ target, speed, optional }: Move): number | undefined {
+  private frameToBook({ target, speed, need }: Move): number | undefined {
     const end = this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed));
     if (this.paused || this.missing) return undefined;
     if (end === undefined || end >= this.options.lecture.frames) return undefined;
     if (speed > this.grantedSpeed) return end;
     // A victim is owed a stream.
-    if (this.lost || this.interrupted) return undefined;
+    if (this.supply.victim) return undefined;
     if (!this.feed.flowing || (this.jump && this.feed.askedPresentEdge)) return end;
     const sameVideo = this.canShow(target) && speed === this.playingSpeed;
     // A stream of their own makes way for the next.
     let hasEnough = speed <= this.playingSpeed;
-    if (this.patient) hasEnough = sameVideo && optional && target <= this.playhead.position;
+    if (this.supply.patient)
+      hasEnough = sameVideo && need === "optional" && target <= this.playhead.position;
     else if (this.feed.reception.shared)
       hasEnough = sameVideo && afterAction(this.bufferState(target)).kind === "keep";
     return hasEnough ? undefined : end;
   }
 
-  private onBooked(jump: Move, from: number): void {
-    this.patient = true;
-    this.interrupted = false;
+  private onBooked(jump: Jump & Move, from: number): void {
+    this.supply.beginPatience();
     this.buffer.recall(jump.target, from - jump.target);
     // Frames that came meanwhile may have pushed some of that video out.
     const pushedOut = !this.canShow(jump.target) || from > this.buffer.end;
-    if (pushedOut || jump.playedOn) return this.useBuffer(jump);
+    if (pushedOut || jump.stage === "playing meanwhile") return this.useBuffer(jump);
     this.buffer.continueFrom(from);
     this.absorb(jump);
   }
@@ -681,7 +662,7 @@ export class Viewing implements FeedListener {
     const { target, speed } = jump;
     const hadStream = this.feed.flowing;
     // The patience was reckoned from where the screen was before.
-    if (this.patient) this.halt();
+    if (this.supply.patient) this.halt();
     // Started from the buffer with less video, the screen would stall if no slot were free.
     const enough = RESERVE_MS / nominalPeriod(speed);
     if (this.buffer.recall(target, enough)) this.halt();
@@ -690,7 +671,7 @@ export class Viewing implements FeedListener {
     const needed = state.fed ? LEAST_VIDEO_IN_AN_OUTAGE_MS : RESERVE_MS;
     const useful = target + needed / nominalPeriod(speed);
     const tooLittle =
-      (!state.fed || this.interrupted) && state.end < Math.min(useful, state.lectureFrames);
+      (!state.fed || this.supply.interrupted) && state.end < Math.min(useful, state.lectureFrames);
     const order = afterAction(state);
     // A frame that is only expected may never come, and silence takes longer to notice than a
     // start may last.
@@ -706,7 +687,7 @@ export class Viewing implements FeedListener {
 
   private absorb({ target, speed }: Move): void {
     this.jump = undefined;
-    this.place.gated = false;
+    this.place.run = "starting";
     this.playingSpeed = speed;
     this.grantedSpeed = Math.min(this.grantedSpeed, speed);
     this.place.moveTo(target);
@@ -714,9 +695,9 @@ export class Viewing implements FeedListener {
     else this.runScreen();
   }
 
-  private askJump(jump: Jump): void {
+  private askJump(jump: Wish): void {
     const { target: frame, speed } = jump;
-    const after_failure = speed > this.grantedSpeed ? undefined : jump.afterFailure;
+    const after_failure = (jump.need === "owed" && speed <= this.grantedSpeed) || undefined;
     const [{ ladder }, now] = [this, this.environment.now()];
     const quick = ladder.forJump(now, frame, speed);
     const fresh = this.paused ? ladder.forStill(now, frame) : quick;
@@ -725,7 +706,7 @@ export class Viewing implements FeedListener {
       this.paused || this.outdated || frame === undefined ? undefined : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
     const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
-    this.jump = { ...jump, leadIn, slow, retryAt: undefined, booksUntil: undefined };
+    this.jump = { ...jump, leadIn, slow, stage: "asking", due: Infinity };
     const play = { ...this.identity(), frame, speed, rendition, after_failure };
     this.feed.ask({ ...play, lead_in: leadIn && false }, this.position, true);
   }
@@ -752,11 +733,11 @@ export class Viewing implements FeedListener {
 
   private halt(): void {
     this.feed.halt();
-    this.patient = this.lost = this.interrupted = false;
+    this.supply.reset();
   }
 
   private runScreen(): void {
-    this.saveFirstFrame = true;
+    this.place.run = "starting";
     this.ladder.noteRun();
     this.playhead.run(this.playingSpeed, this.actedAt);
   }
@@ -765,14 +746,14 @@ export class Viewing implements FeedListener {
     if (!this.feed.flowing) this.playhead.relax();
     const [now, { stalls }] = [this.environment.now(), this.playhead];
     const advanced = this.place.advance(now, this.buffer.end);
-    if (this.playhead.stalls > stalls && !this.interrupted) this.ladder.noteStall(now);
+    if (this.playhead.stalls > stalls && !this.supply.interrupted) this.ladder.noteStall(now);
     this.followScreen();
     if (!advanced) return;
     if (this.ended) return this.pause();
+    if (this.place.run !== "starting") return;
+    this.place.run = "under way";
     // An interruption may be over, though held frames are still coming.
-    if (this.saveFirstFrame)
-      this.place.save(this.lost ? this.standingPlace() : this.playhead.position);
-    this.saveFirstFrame = false;
+    this.place.save(this.supply.lost ? this.standingPlace() : this.playhead.position);
   }
 
   private saveAsVictim(): void {
@@ -784,7 +765,7 @@ export class Viewing implements FeedListener {
     const { position } = this.playhead;
     const missing = Math.max(this.buffer.end, this.heldUntil);
     const ahead = (missing - position) * nominalPeriod(this.playingSpeed);
-    const aboutToStall = this.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
+    const aboutToStall = this.supply.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
     return aboutToStall ? Math.max(missing, position) : position;
   }
 
@@ -804,7 +785,7 @@ export class Viewing implements FeedListener {
 
   private keepFed(): void {
     if (this.missing && this.playsFromBuffer()) return;
-    if (this.lost) return this.feed.asking ? undefined : this.recover();
+    if (this.supply.lost) return this.feed.asking ? undefined : this.recover();
     if (this.owedPicture && this.saver.unsettled === undefined) {
       this.owedPicture = false;
       return this.seek(this.position);
@@ -812,7 +793,7 @@ export class Viewing implements FeedListener {
     const order = afterProgress(this.bufferState(this.playhead.position));
     if (order.kind === "extend") this.extend(order.patience);
     // A request that is waiting brings no frames, and keeps a slot.
-    else if (order.kind !== "keep" && !this.patient) this.halt();
+    else if (order.kind !== "keep" && !this.supply.patient) this.halt();
   }
 
   private extend(patienceMs: number): void {
@@ -823,7 +804,7 @@ export class Viewing implements FeedListener {
     const savesFirst = this.feed.edge === undefined && this.saver.unsettled !== undefined;
     if (!urgent && savesFirst && this.environment.now() >= this.connectAt) return;
     this.halt();
-    this.patient = true;
+    this.supply.beginPatience();
     const { end } = this.buffer;
     const play = { ...this.identity(), frame: end, patience_ms: Math.floor(patienceMs) };
     // A crowded edge would otherwise leave it to the present one, which has just failed it.
@@ -835,12 +816,12 @@ export class Viewing implements FeedListener {
   private startAgain(retry: number): void {
     if (this.feed.flowing) this.feed.abandonFrames();
     this.playhead.hold();
-    this.interrupted = false;
+    this.supply.startAgain();
     const retryAt = this.backoff.afterFailure(retry);
     const { position: target, speed } = this;
-    if (this.jump) this.jump.optional = false;
+    if (this.jump) this.jump.need = this.jump.need === "optional" ? "needed" : this.jump.need;
     else if (this.paused) this.owedPicture = true;
-    else this.jump = { target, speed, optional: false, afterFailure: true, retryAt };
+    else this.jump = { target, speed, need: "owed", stage: "refused", due: retryAt };
     this.waitUntil(retryAt);
   }
 
@@ -881,7 +862,10 @@ export class Viewing implements FeedListener {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
       if (save) this.feed.save({ ...save, awaited: this.place.gated || undefined });
-    } else if (!this.feed.asking && (this.jump || !this.lost || this.connectAt < this.askAt)) {
+    } else if (
+      !this.feed.asking &&
+      (this.jump || !this.supply.lost || this.connectAt < this.askAt)
+    ) {
       // A recovery would carry the save, unless it is far off. A jump may go on being refused.
       if (this.environment.now() >= this.connectAt) this.connectForSaving();
     }
