@@ -32,6 +32,9 @@ struct Shape {
   bool tls = false;
   bool gauges = false;        // Edges and stream servers measure their hosts' machines.
   bool gathers_saves = true;  // Otherwise a save takes only the store's own time.
+  // An edge's processor time for a TLS handshake. It is spent even if the player has given up.
+  Duration handshake = 500us;
+  bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
 };
 
 class PromptStore final : public PositionStore {
@@ -44,10 +47,6 @@ class PromptStore final : public PositionStore {
 
  private:
   PositionStore& store_;
-  bool gauges = false;  // Edges and stream servers measure their hosts' machines.
-  // An edge's processor time for a TLS handshake. It is spent even if the player has given up.
-  Duration handshake = 500us;
-  bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
 };
 
 // Synthetic frames that need a lead-in, as real video does.
