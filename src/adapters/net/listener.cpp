@@ -101,7 +101,10 @@ Time Listener::poll(Time now) {
   if (now >= resume_at_) {
     resume_at_ = kNever;
     acceptor_.async_wait(asio::socket_base::wait_read, [this](boost::system::error_code error) {
-      if (error != asio::error::operation_aborted) accept_some();
+      if (error == asio::error::operation_aborted) return;
+      accept_some();
+      // With no crowd, their handshakes begin in this turn.
+      if (waiting_.size() <= kGreetingsPerTurn) greet_some(EventLoop::now());
     });
   }
   return std::min(resume_at_, next_greeting);
