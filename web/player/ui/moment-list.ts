@@ -3,6 +3,8 @@ import { formatTime } from "./time.js";
 
 // A student who scrolls the list is reading it, so it stays put for this long.
 const READING_MS = 5000;
+// Laying out a long lecture's all at once would freeze the picture.
+const LINES_AT_ONCE = 80;
 
 export interface Moment {
   frame: number;
@@ -12,6 +14,7 @@ export interface Moment {
 /** Chapters or captions in order, each a button that goes there. It follows the position. */
 export class MomentList {
   private moments: Moment[] = [];
+  private matches = new Matches("");
   private buttons: HTMLButtonElement[] = [];
   private current?: HTMLButtonElement;
   private scrolledTo?: HTMLButtonElement;
@@ -30,26 +33,18 @@ export class MomentList {
 
   show(moments: Moment[], matches = new Matches("")): void {
     this.moments = moments.filter(({ text }) => matches.allIn(text));
-    const items = document.createDocumentFragment();
-    this.buttons = this.moments.map(({ frame, text }) => {
-      const item = items.appendChild(document.createElement("li"));
-      const button = item.appendChild(document.createElement("button"));
-      button.appendChild(document.createElement("time")).append(formatTime(frame));
-      const words = button.appendChild(document.createElement("span"));
-      words.dir = "auto";
-      words.append(" ", ...matches.markedIn(text));
-      button.tabIndex = -1;
-      button.onclick = () => this.seek(frame);
-      return button;
-    });
-    this.list.replaceChildren(items);
+    this.matches = matches;
+    this.buttons = [];
+    this.list.replaceChildren();
+    this.grow();
     this.enterAt(this.buttons[0]);
   }
 
-  /** Call while it is in sight. */
+  /** Call at each refresh of the display, while it is in sight. */
   follow(position: number): void {
+    this.grow();
     const next = this.moments.findIndex(({ frame }) => frame > position);
-    const current = this.buttons[(next < 0 ? this.buttons.length : next) - 1];
+    const current = this.buttons[(next < 0 ? this.moments.length : next) - 1];
     const { list } = this;
     if (current !== this.current) {
       this.current?.removeAttribute("aria-current");
@@ -57,11 +52,26 @@ export class MomentList {
       this.current = current;
     }
     if (!current || current === this.scrolledTo) return;
-    if (performance.now() < this.readAt + READING_MS || list.matches(":focus-within")) return;
+    if (performance.now() < this.readAt + READING_MS || list.querySelector(":focus-visible")) return;
     this.scrolledTo = current;
     this.enterAt(current);
     // Not `scrollIntoView`, which would move the page too.
     list.scrollTop = current.offsetTop - list.clientHeight / 3;
+  }
+
+  private grow(): void {
+    const { length } = this.buttons;
+    for (const { frame, text } of this.moments.slice(length, length + LINES_AT_ONCE)) {
+      const item = this.list.appendChild(document.createElement("li"));
+      const button = item.appendChild(document.createElement("button"));
+      button.appendChild(document.createElement("time")).append(formatTime(frame));
+      const words = button.appendChild(document.createElement("span"));
+      words.dir = "auto";
+      words.append(" ", ...this.matches.markedIn(text));
+      button.tabIndex = -1;
+      button.onclick = () => this.seek(frame);
+      this.buttons.push(button);
+    }
   }
 
   private enterAt(button: HTMLButtonElement | undefined): void {

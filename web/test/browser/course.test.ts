@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Locator } from "playwright-core";
 import { Cluster, CONVOY } from "./cluster.js";
 import { assertAccessible, ingestAlgebra } from "./study.js";
-import { launchBrowser, type PageOptions, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, type PageOptions, Viewer } from "./viewer.js";
 
 const HEBREW = "מבוא ל-C++!";
 
@@ -74,12 +74,15 @@ async function open(
   return viewer;
 }
 
-/** As a hand does it: the page has changed by the second click. */
+/** As slowly as a hand does it, so that the page has changed by the second click. */
 async function doubleClick(target: Locator, changed: () => Promise<unknown>): Promise<void> {
+  const page = target.page();
+  await page.evaluate(`addEventListener("mouseup", ({ detail }) => (window.clicks = detail), true)`);
   await target.click();
   await changed();
-  await target.page().mouse.down({ clickCount: 2 });
-  await target.page().mouse.up({ clickCount: 2 });
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.equal(await page.evaluate("clicks"), 2, "the browser saw no double click");
 }
 
 test("it shows how far the student is, on another device too, and offers to continue", async (t) => {
@@ -136,7 +139,7 @@ test("a search finds what is spoken in the course, opens it there, and is there 
   await page.getByText("Nothing matches.").waitFor();
 });
 
-test("a double click on a card or on Play just plays, and one on the picture fills the screen", async (t) => {
+test("a double click on a card or on Play just plays, and one on the picture fills the screen", chromiumOnly("a slow double click"), async (t) => {
   const [card, play] = [await open(t), await open(t, { query: `?lecture=${algebra}` })];
   for (const [viewer, target] of [
     [card, "#lectures .poster"],
@@ -150,7 +153,7 @@ test("a double click on a card or on Play just plays, and one on the picture fil
   await play.until(() => document.fullscreenElement && !player.paused);
 });
 
-test("Show more leads the keyboard to the new cards, and a double click on it opens none", async (t) => {
+test("Show more leads the keyboard to the new cards, and a double click on it opens none", chromiumOnly("a slow double click"), async (t) => {
   const { page } = await open(t, { course: "long" });
   await page.locator("#more").press("Enter");
   await page.locator("#lectures li:nth-child(49) a[href$='100048']:focus").waitFor();

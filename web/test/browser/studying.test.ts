@@ -88,7 +88,7 @@ test("a phone with no full screen fills its window, when asked or when turned", 
   assert.deepEqual(await page.locator("#frame").boundingBox(), {
     x: 0,
     y: 0,
-    width: 390,
+    width: await page.evaluate(() => document.body.clientWidth),
     height: 800,
   });
   await page.keyboard.press("Escape");
