@@ -23,13 +23,10 @@ class PlaceListsTest : public ::testing::Test, private PositionStore {
   std::size_t reads = 0;
 
  private:
-  void read(Time /*now*/, const PositionKey& key, Time /*deadline*/, Callback done) override {
+  void submit(Time /*now*/, Request request, Callback done) override {
+    EXPECT_FALSE(request.written.has_value());
     ++reads;
-    asked_.emplace_back(key.lecture, std::move(done));
-  }
-  void write(Time /*now*/, const PositionKey& /*key*/, const store::Written& /*written*/,
-             Callback /*done*/) override {
-    ADD_FAILURE() << "looking changes nothing";
+    asked_.emplace_back(request.key.lecture, std::move(done));
   }
 
   std::vector<std::pair<LectureId, Callback>> asked_;

@@ -52,7 +52,8 @@ export class MomentList {
       this.current = current;
     }
     if (!current || current === this.scrolledTo) return;
-    if (performance.now() < this.readAt + READING_MS || list.querySelector(":focus-visible")) return;
+    if (performance.now() < this.readAt + READING_MS || list.querySelector(":focus-visible"))
+      return;
     this.scrolledTo = current;
     this.enterAt(current);
     // Not `scrollIntoView`, which would move the page too.

@@ -77,7 +77,9 @@ async function open(
 /** As slowly as a hand does it, so that the page has changed by the second click. */
 async function doubleClick(target: Locator, changed: () => Promise<unknown>): Promise<void> {
   const page = target.page();
-  await page.evaluate(`addEventListener("mouseup", ({ detail }) => (window.clicks = detail), true)`);
+  await page.evaluate(
+    `addEventListener("mouseup", ({ detail }) => (window.clicks = detail), true)`,
+  );
   await target.click();
   await changed();
   await page.mouse.down({ clickCount: 2 });
@@ -139,28 +141,39 @@ test("a search finds what is spoken in the course, opens it there, and is there 
   await page.getByText("Nothing matches.").waitFor();
 });
 
-test("a double click on a card or on Play just plays, and one on the picture fills the screen", chromiumOnly("a slow double click"), async (t) => {
-  const [card, play] = [await open(t), await open(t, { query: `?lecture=${algebra}` })];
-  for (const [viewer, target] of [
-    [card, "#lectures .poster"],
-    [play, "#start"],
-  ] as const) {
-    await doubleClick(viewer.page.locator(target).first(), () => viewer.watch(1));
-    await sleep(300);
-    assert(await viewer.page.evaluate(() => !player.paused && !document.fullscreenElement), target);
-  }
-  await play.page.locator("#picture").dblclick();
-  await play.until(() => document.fullscreenElement && !player.paused);
-});
+test(
+  "a double click on a card or on Play just plays, and one on the picture fills the screen",
+  chromiumOnly("a slow double click"),
+  async (t) => {
+    const [card, play] = [await open(t), await open(t, { query: `?lecture=${algebra}` })];
+    for (const [viewer, target] of [
+      [card, "#lectures .poster"],
+      [play, "#start"],
+    ] as const) {
+      await doubleClick(viewer.page.locator(target).first(), () => viewer.watch(1));
+      await sleep(300);
+      assert(
+        await viewer.page.evaluate(() => !player.paused && !document.fullscreenElement),
+        target,
+      );
+    }
+    await play.page.locator("#picture").dblclick();
+    await play.until(() => document.fullscreenElement && !player.paused);
+  },
+);
 
-test("Show more leads the keyboard to the new cards, and a double click on it opens none", chromiumOnly("a slow double click"), async (t) => {
-  const { page } = await open(t, { course: "long" });
-  await page.locator("#more").press("Enter");
-  await page.locator("#lectures li:nth-child(49) a[href$='100048']:focus").waitFor();
-  await page.reload();
-  await doubleClick(page.locator("#more"), () => page.locator("#lectures li").nth(59).waitFor());
-  assert.equal(await page.evaluate(() => location.search), "");
-});
+test(
+  "Show more leads the keyboard to the new cards, and a double click on it opens none",
+  chromiumOnly("a slow double click"),
+  async (t) => {
+    const { page } = await open(t, { course: "long" });
+    await page.locator("#more").press("Enter");
+    await page.locator("#lectures li:nth-child(49) a[href$='100048']:focus").waitFor();
+    await page.reload();
+    await doubleClick(page.locator("#more"), () => page.locator("#lectures li").nth(59).waitFor());
+    assert.equal(await page.evaluate(() => location.search), "");
+  },
+);
 
 test("a title runs in its own direction", async (t) => {
   const { page } = await open(t);
