@@ -207,7 +207,7 @@ class Race {
       growth_.reset();
     }
     if (growing_ && !growth_) {
-      growth_ = std::make_unique<Operator<store::LayoutChange>>(
+      growth_ = std::make_unique<Operator<store::change_layout>>(
           world_.host("operator"), kFirstThree, store::Growth{"r0", {"r3", "r4"}}, random_());
     }
     return !growing_;
@@ -324,7 +324,7 @@ class Race {
   std::vector<SimulatedStoreNode*> lost_;  // The last to lose their disks.
   std::deque<Site> sites_;
   std::deque<Device> devices_;
-  std::unique_ptr<Operator<store::LayoutChange>> growth_;
+  std::unique_ptr<Operator<store::change_layout>> growth_;
   Frame last_position_ = 0;
   Time healed_;
   bool reloaded_ = false;

@@ -12,29 +12,24 @@
 namespace convoy::store {
 namespace {
 
-std::string show_status(Console& console, bool json) {
-  Session& session = console.session();
-  session.survey(net::EventLoop::now(), {}, [&](Time, const Caller::Replies& replies) {
-    if (replies.empty()) {
-      return session.end(false,
-                         "no node of store.shards answers: check that they run, and that "
-                         "keys.folder has their cluster secret");
-    }
-    const auto status = describe_status(session.layout(), replies);
-    std::cout << (json ? status.dump() + '\n' : format_status(status));
-    session.end(status["available"], status["available"] ? "" : "the store lacks a quorum");
-  });
-  return console.run();
+Session::Command show_status(Session& session, bool json) {
+  const Caller::Replies replies = co_await session.survey();
+  if (replies.empty()) {
+    throw std::runtime_error(
+        "no node of store.shards answers: check that they run, and that "
+        "keys.folder has their cluster secret");
+  }
+  const auto status = describe_status(session.layout(), replies);
+  std::cout << (json ? status.dump() + '\n' : format_status(status));
+  if (!status["available"]) throw std::runtime_error("the store lacks a quorum");
+  co_return "";
 }
 
-template <typename Change>
-std::string carry_out(Console& console, const Change& change) {
-  const LayoutChange job(console.session(), change, std::random_device()());
-  return console.run();
+std::string carry_out(Console& console, const LayoutChange& change) {
+  return console.run(change_layout(console.session(), change, std::random_device()()));
 }
 
-template <typename Change>
-std::string change_layout(Console& console, const Change& change) {
+std::string reshape(Console& console, const LayoutChange& change) {
   const std::string message = carry_out(console, change);
   std::vector<std::string> shards;
   for (const Shard& shard : console.session().layout().shards) {
@@ -82,10 +77,10 @@ LayoutAction add_layout_commands(CLI::App& app) {
   app.add_subcommand("accept-loss", "Let a shard that has lost most of its disks serve again");
 
   return [=](Console& console) {
-    return *status    ? show_status(console, options->json)
-           : *replace ? change_layout(console, options->replacement)
-           : *grow    ? change_layout(console, options->growth)
-           : *add     ? change_layout(console, options->shard)
+    return *status    ? console.run(show_status(console.session(), options->json))
+           : *replace ? reshape(console, options->replacement)
+           : *grow    ? reshape(console, options->growth)
+           : *add     ? reshape(console, options->shard)
                       : carry_out(console, AcceptLoss());
   };
 }

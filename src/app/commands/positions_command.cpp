@@ -23,27 +23,16 @@ namespace {
 
 using net::EventLoop;
 
-struct Student {
-  StudentId stored_id;
-  StudentData::Options options;
-};
-
 // Nothing if the store has not chosen, and there is no `candidate`.
 std::optional<FirstIssuer> first_issuer(const Config& config,
                                         std::optional<FirstIssuer> candidate) {
   std::optional<FirstIssuer> first;
   Console console(config);
-  Session& session = console.session();
-  session.set_activity("asking the shards which issuer was the first");
-  const Session::Task ask = [&](Time now) {
-    find_first_issuer(now, session.client(), candidate, [&](Time then, const IssuerAnswer& answer) {
-      if (!answer.known) return session.at(then + 100ms, ask);
-      first = answer.first;
-      session.end(true, "");
-    });
+  const auto ask = [&]() -> Session::Command {
+    first = co_await await_first_issuer(console.session(), candidate);
+    co_return "";
   };
-  session.await_layout(ask);
-  console.run();
+  console.run(ask());
   return first;
 }
 
@@ -64,17 +53,17 @@ Student find_student(const Config& config, const std::string& named, const Stude
       first_issuer(config, will_write && sure ? std::optional(likely) : std::nullopt);
   const FirstIssuer first = chosen.value_or(likely);
   const IssuerId id = id_of_issuer(issuer);
-  Student found{first.stored_id(id, student), {.naming = chosen}};
+  Student found{first.stored_id(id, student), chosen};
   if (will_write && !chosen && named.empty()) {
-    found.options.if_unknown = fmt::format(
+    found.if_unknown = fmt::format(
         "nothing is stored about {}, and neither the store nor the config names a "
         "platform. Use the edges' config, or --issuer none if that has no issuer",
         student);
   } else if (issuer == present && !present.empty()) {
     // What was saved before `former_issuer` was set has this.
-    found.options.unused_id = first.stored_id(id_of_issuer(config.platform.issuer), student);
+    found.unused_id = first.stored_id(id_of_issuer(config.platform.issuer), student);
   } else if (!first.gives_plain_ids_to(id)) {
-    found.options.if_unknown = fmt::format(
+    found.if_unknown = fmt::format(
         "nothing is stored about {} under the issuer \"{}\", which is not the store's "
         "first, nor in [platform]. Check it, or name another with --issuer",
         student, issuer.empty() ? kNoIssuer : issuer);
@@ -82,31 +71,16 @@ Student find_student(const Config& config, const std::string& named, const Stude
   return found;
 }
 
-std::string show_position(Console& console, const PositionKey& key) {
-  Session& session = console.session();
+Session::Command show_position(Session& session, PositionKey key) {
   session.set_activity("waiting for a quorum of the position's shard");
-  const auto report = [&](Time /*now*/, const PositionStore::Result& result) {
-    std::vector<std::string> places;
-    for (const Place& place : result.record.value_or(PositionRecord()).shown()) {
-      places.push_back(
-          fmt::format("frame {} ({:.2f} s)", place.frame, place.frame / double{kFramesPerSecond}));
-    }
-    session.end(true, places.empty() ? "no saved position"
-                                     : fmt::to_string(fmt::join(places, "\nalso kept: ")));
-  };
-  session.read(EventLoop::now(), key, kNever, report);
-  return console.run();
-}
-
-std::string export_student(Console& console, Student student) {
-  std::optional<StudentData> job;
-  share_sign_outs(console.session(), {}, [&](Time /*now*/, const SignInRecords::SignOuts& all) {
-    const auto own = all.find(auth::name_of_student(without_prefix(student.stored_id)));
-    if (own != all.end()) student.options.signed_out = own->second;
-    job.emplace(console.session(), StudentData::Action::kExport, student.stored_id,
-                student.options);
-  });
-  return console.run();
+  const PositionStore::Result result = co_await session.ask(key);
+  std::vector<std::string> places;
+  for (const Place& place : result.record.value_or(PositionRecord()).shown()) {
+    places.push_back(
+        fmt::format("frame {} ({:.2f} s)", place.frame, place.frame / double{kFramesPerSecond}));
+  }
+  co_return places.empty() ? "no saved position"
+                           : fmt::to_string(fmt::join(places, "\nalso kept: "));
 }
 
 struct LedgerOptions {
@@ -114,13 +88,14 @@ struct LedgerOptions {
   bool lost = false;
 };
 
-std::string erase_student(Console& console, Student student, const LedgerOptions& options) {
+std::string export_data(Console& console, const Student& student) {
+  const std::uint64_t name = auth::name_of_student(without_prefix(student.stored_id));
+  return console.run(export_student(console.session(), student, name));
+}
+
+std::string erase_data(Console& console, const Student& student, const LedgerOptions& options) {
   Ledger ledger = open_ledger(options.path);
-  student.options.ledger = &ledger;
-  student.options.new_ledger = options.lost;
-  const StudentData job(console.session(), StudentData::Action::kErase, student.stored_id,
-                        student.options);
-  return console.run();
+  return console.run(erase_student(console.session(), student, ledger, options.lost));
 }
 
 // Trouble with the ledger stops no backup.
@@ -134,11 +109,11 @@ Ledger ledger_for_backup(const std::filesystem::path& path) try {
 std::string write_backup(Console& console, const std::string& path, const LedgerOptions& options) {
   Ledger ledger = ledger_for_backup(options.path);
   BackupFileWriter file(path);
-  const Backup job(console.session(), ledger, [&](const std::string& entries) {
-    console.guard([&] { file.append(entries); });
-    console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
-  });
-  std::string message = console.run();
+  std::string message =
+      console.run(back_up(console.session(), ledger, [&](const std::string& entries) {
+        file.append(entries);
+        console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
+      }));
   file.finish();
   if (path != kStandardStream) return message;
   std::cerr << message << '\n';
@@ -201,14 +176,9 @@ std::string restore(Console& console, const Config& config, const std::string& p
   }
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
-  const auto next = [&] {
-    std::optional<std::string> entries;
-    console.guard([&] { entries = file.next(); });
-    return entries;
-  };
-  const Restore job(console.session(), ledger, std::move(summary), next, std::random_device()(),
-                    options.lost);
-  return console.run();
+  return console.run(restore(
+      console.session(), ledger, std::move(summary), [&] { return file.next(); },
+      std::random_device()(), options.lost));
 }
 
 std::filesystem::path ledger_path(const Config& config) {
@@ -276,9 +246,10 @@ Command::Action define(CLI::App& app) {
             : find_student(config, options->issuer, options->key.student, erase->parsed());
     Console console(config);
     const std::string message =
-        *get        ? show_position(console, {student.stored_id, options->key.lecture})
-        : *show     ? export_student(console, student)
-        : *erase    ? erase_student(console, student, options->ledger)
+        *get ? console.run(
+                   show_position(console.session(), {student.stored_id, options->key.lecture}))
+        : *show     ? export_data(console, student)
+        : *erase    ? erase_data(console, student, options->ledger)
         : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
                     : reshape(console);

@@ -16,8 +16,8 @@ Command::Action define(CLI::App& app) {
   return [student, config = add_config_option(app)] {
     auth::check_name(*student);
     Console console(config());
-    sign_out(console.session(), auth::name_of_student(*student), auth::kLongestLifetime);
-    console.run();
+    console.run(
+        sign_out(console.session(), auth::name_of_student(*student), auth::kLongestLifetime));
     std::cout << fmt::format(
         "Every token that \"{}\" has been given so far is void, and edges close its connections.\n"
         "A new one works if it has an `iat`, as those of launches and `convoy token` do.\n",

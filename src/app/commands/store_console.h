@@ -26,21 +26,13 @@ class Console final : public Actor {
 
   Session& session() { return session_; }
 
-  // Returns the session's message, or throws it if the session failed.
-  std::string run() {
+  // Returns the command's report, or throws why it failed.
+  std::string run(Session::Command command) {
+    const Task<> running = session_.run(std::move(command));
     loop_.run();
     const auto [success, message] = session_.outcome().value_or(Session::Outcome());
     if (!success) throw std::runtime_error(message);
     return message;
-  }
-
-  // For calls inside the loop: an exception ends the session.
-  void guard(const std::function<void()>& work) {
-    try {
-      work();
-    } catch (const std::exception& error) {
-      session_.end(false, error.what());
-    }
   }
 
   Time poll(Time now) override {

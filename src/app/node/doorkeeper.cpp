@@ -21,9 +21,9 @@ net::HttpResponse cannot_exchange() {
 
 Doorkeeper::Doorkeeper(const Context& context, PositionStore& store, Edge& edge)
     : tokens_(context.tokens),
-      records_(store),
+      store_(store),
       edge_(edge),
-      sign_outs_(context, records_, [this] { reviewed_.reset(); }) {}
+      sign_outs_(context, store_, [this] { reviewed_.reset(); }) {}
 
 void Doorkeeper::serve(const net::HttpRequest& request, const net::HttpReply& reply,
                        const net::HttpHandler& next) {
@@ -62,8 +62,8 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
   const std::uint64_t link = grant->proof.link;
   // Two that reach the store together could both lose.
   if (!exchanging_.insert(link).second) return reply(cannot_exchange());
-  records_.use_link(
-      net::EventLoop::now(), link, grant->proof.expiry_s, *attempt,
+  store::use_link(
+      net::EventLoop::now(), store_, link, grant->proof.expiry_s, *attempt,
       [this, reply, link, token = std::string(request.bearer_token())](std::optional<bool> first) {
         exchanging_.erase(link);
         if (!first) return reply(cannot_exchange());
@@ -81,7 +81,7 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
 // The question leaves before any that the request itself puts to the store.
 void Doorkeeper::look_up(Time now, const Proof& proof) {
   if (proof.link == 0 || !looking_up_.try_emplace(proof.link).second) return;
-  records_.find_link(now, proof.link, [this, link = proof.link](Time then, bool used) {
+  store::find_link(now, store_, proof.link, [this, link = proof.link](Time then, bool used) {
     if (used) {
       tokens_.note_used_link(link);
       close_withdrawn(then);

@@ -37,7 +37,7 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
   void close_withdrawn(Time now);
 
   auth::TokenKeyFile tokens_;
-  store::SignInRecords records_;
+  PositionStore& store_;
   Edge& edge_;
   SignOutFollower sign_outs_;
   // By link: what waits for the store's answer.

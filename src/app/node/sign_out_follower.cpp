@@ -9,10 +9,10 @@
 
 namespace convoy::node {
 
-SignOutFollower::SignOutFollower(const Context& context, store::SignInRecords& records,
+SignOutFollower::SignOutFollower(const Context& context, PositionStore& store,
                                  std::function<void()> on_news)
     : tokens_(context.tokens),
-      records_(records),
+      store_(store),
       on_news_(std::move(on_news)),
       file_(context.addresses.data, "sign-outs", "who was signed out") {
   const auth::KeyFolder keys{context.config.keys.folder};
@@ -37,11 +37,11 @@ void SignOutFollower::learn(auth::SignOuts sign_outs) {
 Time SignOutFollower::poll(Time now) {
   if (now < next_look_) return next_look_;
   if (!std::exchange(asking_, true)) {
-    records_.share_sign_outs(now, sign_outs_,
-                             [this](Time /*now*/, std::optional<auth::SignOuts> all) {
-                               asking_ = false;
-                               if (all) learn(*std::move(all));
-                             });
+    store::share_sign_outs(now, store_, sign_outs_,
+                           [this](Time /*now*/, std::optional<auth::SignOuts> all) {
+                             asking_ = false;
+                             if (all) learn(*std::move(all));
+                           });
   }
   return next_look_ = now + 1s;
 }

@@ -10,7 +10,7 @@ namespace convoy::node {
 class SignOutFollower final : public Actor {
  public:
   SignOutFollower(
-      const Context& context, store::SignInRecords& records, std::function<void()> on_news = [] {});
+      const Context& context, PositionStore& store, std::function<void()> on_news = [] {});
 
   Time poll(Time now) override;
 
@@ -18,7 +18,7 @@ class SignOutFollower final : public Actor {
   void learn(auth::SignOuts sign_outs);
 
   auth::TokenKeyFile tokens_;
-  store::SignInRecords& records_;
+  PositionStore& store_;
   std::function<void()> on_news_;
   KeptFile file_;
   auth::SignOuts sign_outs_;

@@ -20,7 +20,7 @@ class StudioService final : public Service {
       : loop_(context.loop),
         tokens_(context.tokens),
         store_(loop_, context.store_seeds()),
-        sign_outs_(context, records_),
+        sign_outs_(context, store_),
         platform_keys_(loop_, context.config.platform, tokens_),
         studio_(
             context.name, context.config,
@@ -55,8 +55,8 @@ class StudioService final : public Service {
     const auto answer = std::make_shared<std::promise<bool>>();
     std::future<bool> used = answer->get_future();
     loop_.post([this, answer, link = grant->proof.link] {
-      records_.find_link(net::EventLoop::now(), link,
-                         [answer](Time /*now*/, bool found) { answer->set_value(found); });
+      store::find_link(net::EventLoop::now(), store_, link,
+                       [answer](Time /*now*/, bool found) { answer->set_value(found); });
     });
     if (used.wait_for(kLongestLookUp) != std::future_status::ready)
       throw std::runtime_error("the studio is stopping");
@@ -66,7 +66,6 @@ class StudioService final : public Service {
   net::EventLoop& loop_;
   auth::TokenKeyFile tokens_;
   store::StoreClient store_;
-  store::SignInRecords records_{store_};
   SignOutFollower sign_outs_;
   PlatformKeyFollower platform_keys_;
   studio::Studio studio_;

@@ -38,7 +38,7 @@ class PositionStore {
     PositionKey key;
     std::optional<store::Written> written;  // Nothing for a read.
     Urgency urgency = Urgency::kPrompt;
-    Time read_by = kNever;  // Without a quorum, a read's callback comes by then.
+    std::optional<Time> read_by;  // For a read that cannot wait as long as a write.
   };
 
   virtual ~PositionStore() = default;

@@ -8,24 +8,18 @@
 
 namespace convoy::store {
 
-// Reads ranges page by page, each from a quorum of serving replicas, so it sees every write that
-// was acknowledged before it began. It leaves out what was erased by then.
-struct Reading {
-  std::vector<KeyRange> ranges;
-  std::string activity;  // The session's, with the share that is done.
-  // Takes packed entries, and calls `go_on` when it is ready for more.
-  std::function<void(Time, const std::string& entries, const Session::Task& go_on)> take;
-  // The day is the latest that any replica gave.
-  std::function<void(Time, Day first_day_kept)> done;
-};
-void read_ranges(Time now, Session& session, Reading reading);
+// Gives `take` the ranges page by page, each from a quorum of serving replicas, so it sees every
+// write that was acknowledged before it began. It leaves out what was erased by then. The session
+// shows `activity` with the share that is done. Returns the latest first day kept that any replica
+// gave.
+Task<Day> read_ranges(Session& session, std::vector<KeyRange> ranges, std::string activity,
+                      std::function<Task<>(const std::string& entries)> take);
 
-// It calls `done` later, and the entry lasts until then.
-using EntryStep = std::function<void(Time, const Entry&, const Session::Task& done)>;
 // Few steps are under way at once, which leaves the replicas free for players.
-void for_each_entry(Time now, Session& session, std::string entries, EntryStep step,
-                    Session::Task done);
-// Writes them as they are, so a newer position is never displaced.
-void write_entries(Time now, Session& session, std::string entries, Session::Task done);
+Task<> for_each_entry(Session& session, std::string packed,
+                      std::function<Task<>(const Entry&)> step);
+// These write them as they are, so a newer position is never displaced.
+Task<> write_entry(Session& session, const Entry& entry);
+Task<> write_entries(Session& session, std::string packed);
 
 }  // namespace convoy::store

@@ -16,7 +16,6 @@ constexpr Duration kSharePause = 100ms;
 constexpr Duration kScoutPause = 100ms;
 // In an outage of the store every edge tries this often, and the relays pay for the handshakes.
 constexpr Duration kDetourPause = 1s;
-constexpr std::size_t kMaxScouts = 8;
 constexpr std::size_t kMaxWaiting = 8192;
 constexpr std::size_t kMaxBacklogBytes = 8 << 20;
 
@@ -51,39 +50,41 @@ bool Caller::call(Time now, const Address& address, const Message& message, Done
   return true;
 }
 
-void Caller::ask(Time now, const Address& address, pb::Request request, const Done& done) {
-  if (!call(now, address, encode(std::move(request)), done)) done(now, nullptr);
+void Caller::tell(Time now, const Address& address, pb::Request request) {
+  call(now, address, encode(std::move(request)), [](Time, const pb::Reply*) {});
 }
 
-void Caller::call_all(Time now, const std::vector<Address>& addresses, const Message& message,
-                      std::function<void(Time, const Replies&)> done,
-                      std::function<bool(const Replies&)> enough) {
-  struct Gathering {
-    Replies replies;
-    std::size_t outstanding = 0;
-    std::function<void(Time, const Replies&)> done;  // Empty once called.
-    std::function<bool(const Replies&)> enough;
-  };
-  auto gathering =
-      std::make_shared<Gathering>(Gathering{.done = std::move(done), .enough = std::move(enough)});
-  for (const Address& address : addresses) {
-    const auto gather = [gathering, address](Time then, const pb::Reply* reply) {
-      if (!gathering->done) return;
-      if (reply != nullptr) gathering->replies.emplace(address, *reply);
-      if (--gathering->outstanding == 0 ||
-          (gathering->enough && gathering->enough(gathering->replies))) {
-        std::exchange(gathering->done, nullptr)(then, gathering->replies);
-      }
-    };
-    if (call(now, address, message, gather)) ++gathering->outstanding;
-  }
-  if (gathering->outstanding == 0) {
-    deferred_.emplace_back([gathering](Time then) { gathering->done(then, {}); });
-  }
+Task<pb::Reply> Caller::ask(Time& now, Address address, pb::Request request) {
+  Replies replies = co_await ask_all(now, std::vector(1, address), std::move(request));
+  co_return std::move(replies[address]);
+}
+
+Task<Caller::Replies> Caller::ask_all(Time& now, const std::vector<Address>& addresses,
+                                      pb::Request request,
+                                      const std::function<bool(const Replies&)>& enough) {
+  const Message message = encode(std::move(request));
+  const auto replies = std::make_shared<Replies>();
+  const auto outstanding = std::make_shared<std::size_t>();
+  return called_back<Replies>(now, [&](auto done) {
+    for (const Address& address : addresses) {
+      const auto gather = [=](Time then, const pb::Reply* reply) {
+        if (*outstanding == 0) return;
+        if (reply != nullptr) replies->emplace(address, *reply);
+        *outstanding = enough && enough(*replies) ? 0 : *outstanding - 1;
+        if (*outstanding == 0) done(then, *replies);
+      };
+      if (call(now, address, message, gather)) ++*outstanding;
+    }
+    if (*outstanding == 0) timers_.emplace(now, done);
+  });
+}
+
+Task<std::monostate> Caller::pause(Time& now, Duration length) {
+  return called_back<std::monostate>(now, [&](auto done) { timers_.emplace(now + length, done); });
 }
 
 void Caller::greet(Time now, const Address& address) {
-  if (lines_[address].waiting.empty()) ask(now, address, {});
+  if (lines_[address].waiting.empty()) tell(now, address, {});
 }
 
 void Caller::probe(Time now, const Address& address, Serving serving) {
@@ -122,7 +123,7 @@ void Caller::insist(Time now, const Address& address) {
     silence = std::min(silence, path->since_last_acknowledgement);
     if (path->undelivered_bytes == 0 || silence < kScoutPause + 2 * path->round_trip) return;
   }
-  send_scout(address, line, kMaxScouts);
+  send_scout(now, address);
 }
 
 void Caller::try_detours(Time now, const std::vector<Address>& replicas,
@@ -144,20 +145,17 @@ void Caller::try_detours(Time now, const std::vector<Address>& replicas,
     std::vector<Address> in_turn = relays;
     std::ranges::rotate(in_turn, in_turn.begin() + static_cast<int>(detours_ % relays.size()));
     const Address best = std::ranges::min(in_turn, {}, cost);
+    recall_scouts(line, [](const Scout& scout) { return !scout.relay.empty(); });
     if (!silent &&
         load_of(best, line, replicas).carried >= load_of(line.relay, line, replicas).carried) {
       line.relays_tried = {line.relay};
-      recall_detour(line);
       continue;
     }
     ++detours_;
     line.next_detour = now + kDetourPause;
-    recall_detour(line);
-    line.relays_tried.insert(line.relay_asked = best);
+    line.relays_tried.insert(best);
     relays_asked_.insert(best);
-    line.detour = network_.dial_node(best, *this);
-    addresses_.emplace(line.detour, address);
-    network_.send(line.detour, Encoding::kBinary, relay_request(address));
+    send_scout(now, address, best);
   }
 }
 
@@ -168,7 +166,8 @@ Caller::RelayLoad Caller::load_of(const Address& relay, const Line& line,
   for (const Address& address : replicas) {
     const Line& other = lines_[address];
     if (&other == &line) continue;
-    const bool asked = other.detour != 0 && other.relay_asked == relay;
+    const bool asked = std::ranges::any_of(
+        other.scouts, [&](const auto& scout) { return scout.second.relay == relay; });
     if (other.relay == relay || asked) ++(other.relayed() ? load.carried : load.asked);
   }
   return load;
@@ -178,51 +177,49 @@ void Caller::end_detours(Time now) {
   for (auto& [address, line] : lines_) {
     if (!line.relayed() || now < line.next_scout) continue;
     line.next_scout = now + kDetourPause / 2;
-    send_scout(address, line, 2);
+    send_scout(now, address);
   }
 }
 
-void Caller::recall_detour(Line& line) {
-  if (line.detour == 0) return;
-  network_.close(line.detour);
-  addresses_.erase(std::exchange(line.detour, 0));
+void Caller::send_scout(Time now, const Address& address, const Address& relay) {
+  Line& line = lines_.at(address);
+  recall_scouts(line, [&](const Scout& scout) { return now >= scout.sent + kDetourPause; });
+  const LinkId link = network_.dial_node(relay.empty() ? address : relay, *this);
+  line.scouts[link] = {relay, now};
+  addresses_.emplace(link, address);
+  if (!relay.empty()) network_.send(link, Encoding::kBinary, relay_request(address));
 }
 
-void Caller::send_scout(const Address& address, Line& line, std::size_t most) {
-  recall_scouts(line, most - 1);
-  addresses_.emplace(line.scouts.emplace_back(network_.dial_node(address, *this)), address);
-}
-
-void Caller::recall_scouts(Line& line, std::size_t keep) {
-  for (; line.scouts.size() > keep; line.scouts.pop_front()) {
-    network_.close(line.scouts.front());
-    addresses_.erase(line.scouts.front());
-  }
+void Caller::recall_scouts(Line& line, const std::function<bool(const Scout&)>& which) {
+  std::erase_if(line.scouts, [&](const auto& scout) {
+    if (which && !which(scout.second)) return false;
+    network_.close(scout.first);
+    return addresses_.erase(scout.first) > 0;
+  });
 }
 
 void Caller::on_open(Time now, LinkId link) {
   const Address address = addresses_.at(link);
   Line& line = lines_.at(address);
-  if (link == line.detour) return;
-  std::erase(line.scouts, link);
-  recall_scouts(line);
-  if (link != line.link) take_over(now, address, link, /*relay=*/{});
+  if (link == line.link) return recall_scouts(line);
+  if (line.scouts.at(link).relay.empty()) take_over(now, address, link);
 }
 
-void Caller::take_over(Time now, const Address& address, LinkId link, const Address& relay) {
+void Caller::take_over(Time now, const Address& address, LinkId scout) {
   Line& line = lines_.at(address);
+  const Address relay = line.scouts.extract(scout).mapped().relay;
+  recall_scouts(line);
   if (!relay.empty() && !line.relayed())
     spdlog::warn("store: {} is in reach only through a relay", address);
   line.relay = relay;
   line.relays_tried = {relay};
   if (line.link != 0) network_.reset(line.link);
-  addresses_.erase(std::exchange(line.link, link));
+  addresses_.erase(std::exchange(line.link, scout));
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
   probe(now, address);
 }
 
 Time Caller::poll(Time now) {
-  for (const auto& task : std::exchange(deferred_, {})) task(now);
   if (now >= next_check_) {
     next_check_ = kNever;
     for (auto& [address, line] : lines_) {
@@ -235,17 +232,16 @@ Time Caller::poll(Time now) {
       }
     }
   }
-  return deferred_.empty() ? next_check_ : now;
+  // If one is due, the owner needs another poll after it.
+  const Time next = timers_.empty() ? kNever : std::max(timers_.begin()->first, now);
+  if (next == now) timers_.extract(timers_.begin()).mapped()(now);
+  return std::min(next, next_check_);
 }
 
 void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   const Address address = addresses_.at(link);
   Line& line = lines_.at(address);
-  if (link == line.detour) {
-    if (is_relay_opened(message))
-      take_over(now, address, std::exchange(line.detour, 0), line.relay_asked);
-    return;
-  }
+  if (link != line.link) return is_relay_opened(message) ? take_over(now, address, link) : void();
   pb::Reply reply;
   bool parsed = reply.ParseFromArray(message.data(), message.size());
   if (parsed && std::exchange(line.version, reply.version()) != reply.version() &&
@@ -266,10 +262,7 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
   }
   line.heard = now;
   line.silent_at = now + kDetourPause;
-  if (!line.relayed()) {
-    recall_detour(line);
-    recall_scouts(line);
-  }
+  if (!line.relayed()) recall_scouts(line);
   const auto call = line.waiting.extract(reply.id());
   if (reply.layout_number() < layout_.number &&
       (reply.layout_number() == 0 ? recruits_ : reply.store() == layout_.store)) {
@@ -280,12 +273,7 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 
 void Caller::on_close(Time now, LinkId link) {
   Line& line = lines_.at(addresses_.extract(link).mapped());
-  if (link == line.detour) {
-    line.detour = 0;
-    return;
-  }
-  if (std::erase(line.scouts, link) > 0) return;
-  recall_scouts(line);
+  if (line.scouts.erase(link) > 0) return;
   // The direct way is known to be shut, so another relay is asked at once.
   if (line.relayed()) line.silent_at = line.next_detour = Time{};
   line.relay.clear();
@@ -300,7 +288,7 @@ void Caller::share_layout(Time now, const Address& address, Line& line) {
   line.next_share = now + kSharePause;
   pb::Request request;
   to_message(layout_, *request.mutable_share());
-  ask(now, address, std::move(request));
+  tell(now, address, std::move(request));
 }
 
 }  // namespace convoy::store

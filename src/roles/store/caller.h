@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 
 #include "base/core/network.h"
 #include "roles/store/layout.h"
+#include "roles/store/task.h"
 
 namespace convoy::store {
 
@@ -62,12 +62,13 @@ class Caller final : public LinkHandler, public Actor {
   Message encode(pb::Request request);
   // False, with no callback, if the link failed a moment ago or is full.
   bool call(Time now, const Address& address, const Message& message, Done done);
-  // The same, but it then calls back at once.
-  void ask(Time now, const Address& address, pb::Request request, const Done& done = ignore);
-  // Calls back once, later, when each has answered or failed, or the replies are `enough`.
-  void call_all(Time now, const std::vector<Address>& addresses, const Message& message,
-                std::function<void(Time, const Replies&)> done,
-                std::function<bool(const Replies&)> enough = nullptr);
+  void tell(Time now, const Address& address, pb::Request request);
+  // The reply is empty if the call failed.
+  Task<pb::Reply> ask(Time& now, Address address, pb::Request request);
+  // Ends, later, when each has answered or failed, or the replies are `enough`.
+  Task<Replies> ask_all(Time& now, const std::vector<Address>& addresses, pb::Request request,
+                        const std::function<bool(const Replies&)>& enough = nullptr);
+  Task<std::monostate> pause(Time& now, Duration length);
   // Trades layouts, unless a call to that replica is under way and will do so.
   void greet(Time now, const Address& address);
   // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
@@ -92,6 +93,11 @@ class Caller final : public LinkHandler, public Actor {
   void on_close(Time now, LinkId link) override;
 
  private:
+  // A link that is dialled to take the place of a line's.
+  struct Scout {
+    Address relay;  // Or empty.
+    Time sent;
+  };
   struct Line : Sighting {
     std::map<std::uint64_t, Done> waiting;
     Time heard{};  // Or when the wait began.
@@ -99,11 +105,9 @@ class Caller final : public LinkHandler, public Actor {
     Time next_share{};
     int probes = 0;                         // Under way.
     std::uint32_t version = kStoreVersion;  // As it last answered.
-    std::deque<LinkId> scouts;              // Dialled to take the place of `link`, oldest first.
+    std::map<LinkId, Scout> scouts;
     Time next_scout{};
-    Address relay;      // Where `link` goes, or empty if that is the replica.
-    LinkId detour = 0;  // To `relay_asked`, which has yet to reach the replica.
-    Address relay_asked;
+    Address relay;                   // Where `link` goes, or empty if that is the replica.
     std::set<Address> relays_tried;  // Each has its turn before any has a second.
     std::optional<Time> silent_at;
     Time next_detour{};
@@ -117,13 +121,11 @@ class Caller final : public LinkHandler, public Actor {
     int asked = 0;
   };
 
-  static void ignore(Time /*now*/, const pb::Reply* /*reply*/) {}
   void share_layout(Time now, const Address& address, Line& line);
-  void send_scout(const Address& address, Line& line, std::size_t most);
-  void recall_scouts(Line& line, std::size_t keep = 0);
+  void send_scout(Time now, const Address& address, const Address& relay = {});
+  void recall_scouts(Line& line, const std::function<bool(const Scout&)>& which = nullptr);
   RelayLoad load_of(const Address& relay, const Line& line, const std::vector<Address>& replicas);
-  void recall_detour(Line& line);
-  void take_over(Time now, const Address& address, LinkId link, const Address& relay);
+  void take_over(Time now, const Address& address, LinkId scout);
 
   Network& network_;
   const Layout& layout_;
@@ -132,7 +134,7 @@ class Caller final : public LinkHandler, public Actor {
   Duration patience_;
   std::map<Address, Line> lines_;
   std::map<LinkId, Address> addresses_;
-  std::vector<std::function<void(Time)>> deferred_;
+  std::multimap<Time, std::function<void(Time)>> timers_;
   std::uint64_t last_id_ = 0;
   std::size_t detours_ = 0;
   std::set<Address> relays_asked_;

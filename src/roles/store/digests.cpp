@@ -9,6 +9,8 @@ std::uint64_t hash_key(const Entry& entry) {
   return XXH3_64bits(entry.key.data(), entry.key.size());
 }
 
+}  // namespace
+
 std::vector<std::uint64_t> digest(const std::vector<Entry>& entries, std::size_t buckets) {
   std::vector<std::uint64_t> digests(buckets);
   if (buckets == 0) return digests;
@@ -18,13 +20,6 @@ std::vector<std::uint64_t> digest(const std::vector<Entry>& entries, std::size_t
         XXH3_64bits_withSeed(entry.value.data(), entry.value.size(), key_hash);
   }
   return digests;
-}
-
-}  // namespace
-
-std::vector<std::uint64_t> digest_buckets(const std::vector<Entry>& entries,
-                                          std::size_t entries_per_bucket) {
-  return digest(entries, (entries.size() + entries_per_bucket - 1) / entries_per_bucket);
 }
 
 std::string pack_differing(const std::vector<Entry>& entries,

@@ -12,9 +12,7 @@
 
 namespace convoy::store {
 
-// None for no entries.
-std::vector<std::uint64_t> digest_buckets(const std::vector<Entry>& entries,
-                                          std::size_t entries_per_bucket);
+std::vector<std::uint64_t> digest(const std::vector<Entry>& entries, std::size_t buckets);
 
 // Packs the entries of every bucket whose digest is not the one given. With no digests, packs all.
 std::string pack_differing(const std::vector<Entry>& entries,

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <memory>
-#include <utility>
-
 namespace convoy::store {
 namespace {
 
@@ -41,94 +38,21 @@ std::vector<PositionKey> keys_in(const Layout& layout) {
   return keys;
 }
 
-// The choice is single-decree Paxos on kFirstIssuer: a proposal is chosen if no replica of
-// its quorum has promised a higher ballot.
-class Search : public std::enable_shared_from_this<Search> {
- public:
-  Search(StoreClient& client, std::optional<FirstIssuer> candidate, IssuerCallback done)
-      : client_(client), candidate_(candidate), done_(std::move(done)) {}
-
-  void begin(Time now) {
-    if (client_.layout().known()) return read_all(now);
-    // A read waits for the layout.
-    client_.read(now, kFirstIssuer, now + promise::kLongestAnswer,
-                 [self = shared_from_this()](Time then, const Result&) {
-                   self->client_.layout().known() ? self->read_all(then) : self->end(then, {});
-                 });
-  }
-
- private:
-  void read_all(Time now) {
-    store_ = client_.layout().store;
-    const std::vector<PositionKey> keys = keys_in(client_.layout());
-    awaited_ = keys.size();
-    for (const PositionKey& key : keys) {
-      client_.read(now, key, now + PositionStore::kWriteDeadline,
-                   std::bind_front(&Search::on_read, shared_from_this()));
-    }
-  }
-
-  void on_read(Time now, const Result& result) {
-    all_answered_ = all_answered_ && result.quorum;
-    if (const auto chosen = issuer_in(result.fact, kChosenRound)) return end(now, {true, chosen});
-    if (result.fact) ballots_ = *result.fact;
-    if (--awaited_ > 0) return;
-    if (!all_answered_) return end(now, {});
-    if (const auto proposed = issuer_in(ballots_, 1)) candidate_ = proposed;
-    if (!candidate_) return end(now, {.known = true});
-    propose(now, *candidate_);
-  }
-
-  void propose(Time now, const FirstIssuer& first) {
-    const std::uint64_t ballot = ballot_for(first, round_of(ballots_.entries[kPromisedBallot]) + 1);
-    const auto stands = [=, this] {
-      return ballots_.entries[kPromisedBallot] == ballot &&
-             issuer_in(ballots_, 1).value_or(first) == first;
-    };
-    write(now, {{{kPromisedBallot, ballot}}}, [=, this](Time then) {
-      if (!stands()) return end(then, {});
-      write(then, {{{ballot, first.id}}},
-            [=, this](Time later) { stands() ? spread(later, first) : end(later, {}); });
-    });
-  }
-
-  // No student is stored under a choice that one shard's loss could undo.
-  void spread(Time now, const FirstIssuer& first) {
-    const std::vector<PositionKey> keys = keys_in(client_.layout());
-    awaited_ = keys.size();
-    for (const PositionKey& key : keys) {
-      client_.write(now, key, choice_of(first),
-                    [self = shared_from_this(), first](Time then, const Result& result) {
-                      if (!result.quorum) return self->end(then, {});
-                      if (--self->awaited_ == 0) self->end(then, {true, first});
-                    });
-    }
-  }
-
-  void write(Time now, const Fact& fact, std::function<void(Time)> next) {
-    client_.write(
-        now, kFirstIssuer, fact,
-        [self = shared_from_this(), next = std::move(next)](Time then, const Result& result) {
-          if (!result.fact || !self->in_same_store()) return self->end(then, {});
-          self->ballots_ = *result.fact;
-          next(then);
-        });
-  }
-
-  bool in_same_store() const { return client_.layout().store == store_; }
-
-  void end(Time now, const IssuerAnswer& answer) {
-    if (done_) std::exchange(done_, nullptr)(now, in_same_store() ? answer : IssuerAnswer());
-  }
-
-  StoreClient& client_;
-  std::optional<FirstIssuer> candidate_;
-  IssuerCallback done_;  // Empty once called.
-  std::uint64_t store_ = 0;
-  std::size_t awaited_ = 0;
-  bool all_answered_ = true;
-  Fact ballots_;
-};
+// Reads or writes all those keys. It answers with a choice as soon as it reads one, and otherwise
+// has a quorum only if all had.
+void ask_every_shard(Time now, StoreClient& client, const std::optional<Written>& written,
+                     const PositionStore::Callback& done) {
+  const std::vector<PositionKey> keys = keys_in(client.layout());
+  const auto awaited = std::make_shared<std::size_t>(keys.size());
+  const auto all = std::make_shared<Result>(Result{.quorum = true});
+  const auto gather = [=](Time then, const Result& result) {
+    if (!written && issuer_in(result.fact, kChosenRound)) return done(then, result);
+    all->quorum = all->quorum && result.quorum;
+    if (result.fact) all->fact = result.fact;
+    if (--*awaited == 0) done(then, *all);
+  };
+  for (const PositionKey& key : keys) client.submit(now, {key, written}, gather);
+}
 
 }  // namespace
 
@@ -163,15 +87,53 @@ void note_first_issuer(std::optional<FirstIssuer>& first, const Entry& entry) {
   if (const auto chosen = issuer_in(decode_fact(entry.value), kChosenRound)) first = chosen;
 }
 
-void find_first_issuer(Time now, StoreClient& client, std::optional<FirstIssuer> candidate,
-                       IssuerCallback done) {
-  std::make_shared<Search>(client, candidate, std::move(done))->begin(now);
+// The choice is single-decree Paxos on kFirstIssuer: a proposal is chosen if no replica of
+// its quorum has promised a higher ballot.
+Task<IssuerAnswer> find_first_issuer(Time& now, StoreClient& client,
+                                     std::optional<FirstIssuer> candidate) {
+  const std::uint64_t store = client.layout().store;
+  const auto counts = [&](const Result& result) {
+    return result.quorum && client.layout().store == store;
+  };
+  Result held =
+      co_await called_back<Result>(now, [&](auto done) { ask_every_shard(now, client, {}, done); });
+  if (!counts(held)) co_return IssuerAnswer();
+  if (const auto proposed = issuer_in(held.fact, 1)) candidate = proposed;
+  if (!candidate || issuer_in(held.fact, kChosenRound)) co_return IssuerAnswer{true, candidate};
+
+  const FirstIssuer first = *candidate;
+  const std::uint64_t ballot =
+      ballot_for(first, round_of(held.fact.value_or(Fact()).entries[kPromisedBallot]) + 1);
+  const std::array promise_and_proposal{Fact{{{kPromisedBallot, ballot}}},
+                                        Fact{{{ballot, first.id}}}};
+  for (const Fact& fact : promise_and_proposal) {
+    held = co_await called_back<Result>(
+        now, [&](auto done) { client.write(now, kFirstIssuer, fact, done); });
+    const bool stands = counts(held) && held.fact &&
+                        held.fact->entries[kPromisedBallot] == ballot &&
+                        issuer_in(held.fact, 1).value_or(first) == first;
+    if (!stands) co_return IssuerAnswer();
+  }
+  // No student is stored under a choice that one shard's loss could undo.
+  held = co_await called_back<Result>(
+      now, [&](auto done) { ask_every_shard(now, client, choice_of(first), done); });
+  co_return counts(held) ? IssuerAnswer{true, first} : IssuerAnswer();
+}
+
+Task<std::optional<FirstIssuer>> await_first_issuer(Session& session,
+                                                    std::optional<FirstIssuer> candidate) {
+  co_await session.find_layout();
+  session.set_activity("asking the shards which issuer was the first");
+  while (true) {
+    const IssuerAnswer answer =
+        co_await find_first_issuer(session.now, session.client(), candidate);
+    if (answer.known) co_return answer.first;
+    co_await session.pause(100ms);
+  }
 }
 
 void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first) {
-  for (const PositionKey& key : keys_in(client.layout())) {
-    client.write(now, key, choice_of(first), [](Time, const Result&) {});
-  }
+  ask_every_shard(now, client, choice_of(first), [](Time, const Result&) {});
 }
 
 }  // namespace convoy::store

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "protocol/positions/own_facts.h"
-#include "roles/store/store_client.h"
+#include "roles/store/session.h"
 
 // Keeps each course platform's students apart, since two platforms give the same id to different
 // people (docs/backups.md, "Course platforms"). The first issuer that a store meets keeps its ids
@@ -42,12 +42,15 @@ struct IssuerAnswer {
   bool known = false;
   std::optional<FirstIssuer> first;  // Nothing if the store has not chosen.
 };
-using IssuerCallback = std::function<void(Time, const IssuerAnswer&)>;
 
 // One shard can tell the choice, but only all together that there is none. The store then chooses
-// `candidate`, if there is one, or a rival's. The answer is of the store that `client` then uses.
-void find_first_issuer(Time now, StoreClient& client, std::optional<FirstIssuer> candidate,
-                       IssuerCallback done);
+// `candidate`, if there is one, or a rival's. The answer is of the store whose layout `client` must
+// know.
+Task<IssuerAnswer> find_first_issuer(Time& now, StoreClient& client,
+                                     std::optional<FirstIssuer> candidate);
+// For commands. It tries until the answer is known.
+Task<std::optional<FirstIssuer>> await_first_issuer(Session& session,
+                                                    std::optional<FirstIssuer> candidate);
 // Gives a copy to each shard that is new or has lost its disks.
 void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first);
 

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/core/invariant.h"
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "roles/store/planted_bugs.h"
 
 namespace convoy::store {
@@ -16,7 +17,23 @@ constexpr std::size_t kMaxGatheredPages = 256;
 // limit.
 constexpr std::size_t kPagesAtOnce = 4;
 
+KeyName name_of_entry(const Entry& entry) {
+  return name_of(std::string(entry.key).append(bytes_of(entry.value)));
+}
+
 }  // namespace
+
+Task<> OwnChanges::load(Time now, const Pull::Surroundings& surroundings) {
+  for (std::optional<Mark> after;;) {
+    const auto changes = co_await called_back<std::optional<Changes>>(now, [&](auto done) {
+      surroundings.disk.read_changes(after, surroundings.settings.log_page_bytes(), done);
+    });
+    if (!changes) co_return surroundings.on_disk_error(now);
+    for (const Entry& entry : unpack_trusted(changes->entries)) names.insert(name_of_entry(entry));
+    if (changes->reached == changes->head) co_return;
+    after = changes->reached;
+  }
+}
 
 Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
                    const Peer& peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
@@ -39,11 +56,10 @@ void Follower::hear(const pb::Hello& hello) {
 
 Time Follower::advance(Time now, bool serving) {
   serving_ = serving;
-  if (comparison_) comparison_->advance(now);
   // Pages from another run of the peer may be from another disk, which the cursor is not about.
-  if (comparison_ && next_ask_ != kNever && !comparison_->is_all_from(compared_with_)) {
+  if (comparison_ && round_.await_ready() && !comparison_->is_all_from(compared_with_)) {
     comparison_.reset();
-    cursor_ = read_to_ = std::nullopt;
+    cursor_.reset();
     reached_head_ = false;
     next_ask_ = now;
   }
@@ -53,115 +69,97 @@ Time Follower::advance(Time now, bool serving) {
   level_ = level_ || (reached_head_ && !comparison_);
   level_with_serving_ = level_with_serving_ || (reached_head_ && !comparison_ && head_was_served_);
   if (level_ || comparison_) own_changes_.reset();
-  if (known_as_ == self_.incarnation && own_changes_ && !own_changes_->load())
-    return now + kRetryPause;
-  if (now >= next_ask_) ask(now);
-  return comparison_ ? std::min(next_ask_, now + kRetryPause) : next_ask_;
+  const bool known = known_as_ == self_.incarnation;
+  if (!round_.await_ready() || (known && own_changes_ && !own_changes_->loading.await_ready()))
+    return kNever;
+  if (now < next_ask_) return next_ask_;
+  round_ = known ? follow(now) : introduce(now);
+  return kNever;
 }
 
-void Follower::ask(Time now) {
-  next_ask_ = kNever;
+Task<> Follower::introduce(Time now) {
   pb::Request request;
-  if (known_as_ != self_.incarnation) {
-    pb::Hello& hello = *request.mutable_hello();
-    hello.set_seat(self_.seat);
-    hello.set_incarnation(self_.incarnation);
-    hello.set_replaces(known_as_);
-    return surroundings_.caller.ask(now, peer_.member.address, std::move(request),
-                                    while_alive(this, &Follower::take_greeting));
-  }
-  pb::Follow& follow = *request.mutable_follow();
-  if (read_to_) *follow.mutable_after() = to_message(*read_to_);
-  follow.set_seat(self_.seat);
-  follow.set_keep_from(std::min(keep_from_, cursor_.value_or(Mark()).offset));
-  follow.set_only_if_serving(serving_);
-  surroundings_.caller.ask(now, peer_.member.address, std::move(request),
-                           while_alive(this, &Follower::take));
-}
-
-void Follower::take_greeting(Time now, const pb::Reply* reply) {
-  const auto own_seat = static_cast<int>(self_.seat);
-  const auto its_seat = static_cast<int>(peer_.seat);
-  refused_ = reply == nullptr || !reply->ok() ||
-             reply->crash_vector_size() <= std::max(own_seat, its_seat);
-  if (refused_) return rest(now + kRetryPause);
+  pb::Hello& hello = *request.mutable_hello();
+  hello.set_seat(self_.seat);
+  hello.set_incarnation(self_.incarnation);
+  hello.set_replaces(known_as_);
+  const pb::Reply reply = co_await surroundings_.caller.ask(now, peer_.member.address, request);
+  const std::optional<Vote> vote = vote_in(reply);
+  refused_ =
+      !vote || std::cmp_less_equal(reply.crash_vector_size(), std::max(self_.seat, peer_.seat));
+  next_ask_ = refused_ ? now + kRetryPause : now;
+  if (refused_) co_return;
   // A hello of the peer's that overtook this answer may come from a later incarnation.
-  if (!std::exchange(knows_peer_, true)) peer_.incarnation = reply->crash_vector(its_seat);
-  known_as_ = reply->crash_vector(own_seat);
-  rest(now);
+  if (!std::exchange(knows_peer_, true)) peer_.incarnation = vote->crash_vector[peer_.seat];
+  known_as_ = vote->crash_vector[self_.seat];
 }
 
-void Follower::take(Time now, const pb::Reply* reply) {
-  const Duration pause = serving_ ? kFollowPeriod : kRetryPause;
-  if (reply != nullptr) surroundings_.on_answer(*reply);
-  peer_never_served_ = reply != nullptr && reply->never_served();
-  refused_ = reply == nullptr || !reply->ok();
-  if (refused_) return rest(now + pause);
-  peer_serves_ = reply->crash_vector_size() > 0;
-  const bool gap = reply->changes().gap() && !planted(Bug::kIgnoreGaps);
-  if (gap || !cursor_) return compare(now, *reply);
-  const auto entries = unpack_entries(pages_.emplace_back(reply->entries()));
-  if (!entries) return rest(now + pause);
-  // A key's later value in a log includes its earlier ones.
-  for (const Entry& entry : *entries) {
-    const auto [place, added] = gathered_.try_emplace(name_of(entry.key), unmerged_.size());
-    (added ? unmerged_.emplace_back() : unmerged_[place->second]) = entry;
+// It gathers changes first, since a viewer's key is in the log once for every save.
+Task<> Follower::follow(Time now) {
+  const std::size_t page_bytes = surroundings_.settings.page_bytes;
+  std::deque<pb::Reply> replies;
+  std::vector<Entry> unmerged;                               // Their keys are in the replies.
+  boost::unordered_flat_map<KeyName, std::size_t> gathered;  // Indices into `unmerged`.
+  std::optional<Mark> read_to = cursor_;
+  bool read_all = false;
+  for (std::size_t bytes = 0; !read_all && bytes < kMaxGatheredPages * page_bytes;) {
+    pb::Request request;
+    pb::Follow& follow = *request.mutable_follow();
+    if (read_to) *follow.mutable_after() = to_message(*read_to);
+    follow.set_seat(self_.seat);
+    follow.set_keep_from(std::min(keep_from_, cursor_.value_or(Mark()).offset));
+    follow.set_only_if_serving(serving_);
+    replies.push_back(co_await surroundings_.caller.ask(now, peer_.member.address, request));
+    const pb::Reply& reply = replies.back();
+    next_ask_ = now + (serving_ ? kFollowPeriod : kRetryPause);
+    surroundings_.on_answer(now, peer_.seat, reply);
+    peer_never_served_ = reply.never_served();
+    refused_ = !reply.ok();
+    const auto entries = unpack_entries(reply.entries());
+    if (refused_ || !entries) co_return;
+    const bool gap = reply.changes().gap() && !planted(Bug::kIgnoreGaps);
+    if (gap || !cursor_) co_return compare(now, reply);
+    // A key's later value in a log includes its earlier ones.
+    for (const Entry& entry : *entries) {
+      const auto [place, added] = gathered.try_emplace(name_of(entry.key), unmerged.size());
+      (added ? unmerged.emplace_back() : unmerged[place->second]) = entry;
+    }
+    bytes += reply.entries().size();
+    read_to = from_message(reply.changes().reached());
+    read_all = read_to == from_message(reply.changes().head());
   }
-  gathered_bytes_ += reply->entries().size();
-  read_to_ = from_message(reply->changes().reached());
-  read_all_ = read_to_ == from_message(reply->changes().head());
-  if (!read_all_ && gathered_bytes_ < kMaxGatheredPages * surroundings_.settings.page_bytes) {
-    return ask(now);
+  // In portions, between which players' saves get their turn.
+  while (true) {
+    std::string page;
+    for (; !unmerged.empty() && page.size() < kPagesAtOnce * page_bytes; unmerged.pop_back()) {
+      const Entry& entry = unmerged.back();
+      if (own_changes_ && own_changes_->names.contains(name_of_entry(entry))) continue;
+      if (keeper_.holds(slot_of(entry.key))) append_entry(page, entry.key, entry.value);
+    }
+    if (page.empty()) break;
+    const auto values = co_await called_back<std::optional<std::string>>(
+        now, [&](auto done) { surroundings_.disk.merge(std::move(page), done); });
+    if (!values) co_return surroundings_.on_disk_error(now);
+    if (!level_) surroundings_.stats.positions_fetched += count_values(*values);
   }
-  merge_gathered(now);
+  cursor_ = read_to;
+  if (comparison_) keep_from_ = read_to.value().offset;
+  reached_head_ = reached_head_ || read_all;
+  if (read_all) head_was_served_ = replies.back().crash_vector_size() > 0;
+  next_ask_ = read_all ? now + kFollowPeriod : now;
 }
 
 // The comparison sees at least what the peer held at its head, and the log goes on from there.
 void Follower::compare(Time now, const pb::Reply& reply) {
   spdlog::info("store: comparing every position with {}", peer_.member.address);
   ++surroundings_.stats.comparisons;
-  comparison_ = std::make_shared<Pull>(surroundings_, peer_.member.address, ranges_);
+  comparison_.emplace(now, surroundings_, peer_.member.address, ranges_);
   compared_with_ = reply.incarnation();
   cursor_ = from_message(reply.changes().head());
   keep_from_ = cursor_->offset;
   reached_head_ = true;
-  head_was_served_ = peer_serves_;
-  rest(now + kFollowPeriod);
-}
-
-// In portions, between which players' saves get their turn.
-void Follower::merge_gathered(Time now) {
-  std::string page;
-  for (; !unmerged_.empty() && page.size() < kPagesAtOnce * surroundings_.settings.page_bytes;
-       unmerged_.pop_back()) {
-    const Entry& entry = unmerged_.back();
-    if (!keeper_.holds(slot_of(entry.key)) || (own_changes_ && own_changes_->has(entry))) continue;
-    append_entry(page, entry.key, entry.value);
-  }
-  if (page.empty()) {
-    invariant(read_to_.has_value(), "a round that ends has read from a mark");
-    cursor_ = read_to_;
-    if (comparison_) keep_from_ = read_to_.value_or(Mark()).offset;
-    reached_head_ = reached_head_ || read_all_;
-    if (read_all_) head_was_served_ = peer_serves_;
-    return rest(read_all_ ? now + kFollowPeriod : now);
-  }
-  surroundings_.disk.merge(std::move(page), while_alive(this, &Follower::on_merged));
-}
-
-void Follower::on_merged(Time now, const std::optional<std::string>& values) {
-  if (!values) return surroundings_.on_disk_error(now);
-  if (!level_) surroundings_.stats.positions_fetched += count_values(*values);
-  merge_gathered(now);
-}
-
-void Follower::rest(Time until) {
-  gathered_ = {};
-  unmerged_ = {};
-  pages_.clear();
-  gathered_bytes_ = 0;
-  read_to_ = cursor_;
-  next_ask_ = until;
+  head_was_served_ = reply.crash_vector_size() > 0;
+  next_ask_ = now + kFollowPeriod;
 }
 
 }  // namespace convoy::store

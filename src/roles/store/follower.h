@@ -1,14 +1,22 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 
 #include "roles/store/layout_keeper.h"
-#include "roles/store/own_changes.h"
 #include "roles/store/pull.h"
 
 namespace convoy::store {
+
+// The entries in the local disk's own log. Saves reach all the replicas, so what a replica had
+// not yet read of its peers' logs when it stopped is mostly here, and need not be merged. Reading a
+// log in order costs far less than looking each key up.
+struct OwnChanges {
+  Task<> load(Time now, const Pull::Surroundings& surroundings);
+
+  boost::unordered_flat_set<KeyName> names;
+  Task<> loading;
+};
 
 // Keeps the local disk level with one peer's by reading the peer's log of changes. It first
 // registers our incarnation with the peer. A write that the peer takes after the copy is then never
@@ -18,7 +26,7 @@ namespace convoy::store {
 // cursor is saved on the disk that it describes, after the changes, so an old disk has an old
 // cursor that is still true. With no cursor, or one from which the peer's log does not go on, it
 // compares the two disks in full.
-class Follower : public std::enable_shared_from_this<Follower> {
+class Follower {
  public:
   struct Self {
     std::size_t seat = 0;
@@ -59,13 +67,9 @@ class Follower : public std::enable_shared_from_this<Follower> {
   std::uint64_t needs_changes_from = 0;
 
  private:
-  void take_greeting(Time now, const pb::Reply* reply);
-  void ask(Time now);
-  void take(Time now, const pb::Reply* reply);
+  Task<> introduce(Time now);
+  Task<> follow(Time now);
   void compare(Time now, const pb::Reply& reply);
-  void merge_gathered(Time now);
-  void on_merged(Time now, const std::optional<std::string>& values);
-  void rest(Time until);
 
   const Pull::Surroundings& surroundings_;
   const LayoutKeeper& keeper_;
@@ -77,25 +81,17 @@ class Follower : public std::enable_shared_from_this<Follower> {
   std::optional<Mark> cursor_;
   std::uint64_t keep_from_ = 0;
   std::shared_ptr<OwnChanges> own_changes_;  // Only while it catches up from a saved cursor.
-  std::shared_ptr<Pull> comparison_;
+  std::optional<Pull> comparison_;
   Incarnation compared_with_ = 0;
   bool serving_ = false;
   bool reached_head_ = false;
   bool level_ = false;
-  bool peer_serves_ = false;
   bool head_was_served_ = false;  // The last head that it reached was a serving peer's.
   bool level_with_serving_ = false;
   bool refused_ = false;
   bool peer_never_served_ = false;
-  Time next_ask_{};  // kNever during a round.
-
-  // A round gathers changes first, since a viewer's key is in the log once for every save.
-  std::deque<std::string> pages_;
-  std::size_t gathered_bytes_ = 0;
-  std::vector<Entry> unmerged_;                               // Their keys are in pages_.
-  boost::unordered_flat_map<KeyName, std::size_t> gathered_;  // Indices into unmerged_.
-  std::optional<Mark> read_to_;
-  bool read_all_ = false;
+  Time next_ask_{};
+  Task<> round_;
 };
 
 }  // namespace convoy::store

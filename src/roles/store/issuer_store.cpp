@@ -17,20 +17,16 @@ constexpr Duration kCopyEvery = promise::kSaveInterval;
 IssuerStore::IssuerStore(StoreClient& client, const std::string& issuer)
     : client_(client), issuer_(id_of_issuer(issuer)), first_{issuer_} {}
 
-void IssuerStore::look(Time now) {
-  looking_ = true;
+Task<> IssuerStore::look(Time now) {
   next_look_ = now + kLookAgainAfter;
-  find_first_issuer(now, client_, first_, [this](Time then, const IssuerAnswer& answer) {
-    looking_ = false;
-    if (!answer.first) return;
-    first_ = *answer.first;
-    known_in_ = client_.layout().store;
-    if (!first_.gives_plain_ids_to(issuer_)) {
-      spdlog::info(
-          "the store began under another issuer: this one's students have their own places");
-    }
-    for (Waiting& each : std::exchange(waiting_, {})) submit(then, each.request, each.done);
-  });
+  const IssuerAnswer answer = co_await find_first_issuer(now, client_, first_);
+  if (!answer.first) co_return;
+  first_ = *answer.first;
+  known_in_ = client_.layout().store;
+  if (!first_.gives_plain_ids_to(issuer_)) {
+    spdlog::info("the store began under another issuer: this one's students have their own places");
+  }
+  for (Waiting& each : std::exchange(waiting_, {})) submit(now, each.request, each.done);
 }
 
 // An answer from another store may be about another platform's student.
@@ -39,7 +35,7 @@ void IssuerStore::submit(Time now, Request request, Callback done) {
     const bool victim = request.urgency == Urgency::kVictim;
     const Time write_by = now + (victim ? promise::kLongestAnswer : kWriteDeadline);
     request.urgency = std::max(request.urgency, Urgency::kPrompt);  // It is gathered here.
-    return waiting_.push_back({request.written ? write_by : request.read_by, request, done});
+    return waiting_.push_back({request.read_by.value_or(write_by), request, done});
   }
   request.key.student = first_.stored_id(issuer_, request.key.student);
   client_.submit(
@@ -62,7 +58,7 @@ Time IssuerStore::poll(Time now) {
     }
     return next_copy_;
   }
-  if (!looking_ && now >= next_look_) look(now);
+  if (client_.layout().known() && looking_.await_ready() && now >= next_look_) looking_ = look(now);
   Time next = now + kLookAgainAfter;
   for (Waiting& each : std::exchange(waiting_, {})) {
     // The actors that are called back need another poll.

@@ -26,13 +26,13 @@ class IssuerStore final : public PositionStore, public Actor {
   };
 
   bool knows_first() const { return known_in_ == client_.layout().store; }
-  void look(Time now);
+  Task<> look(Time now);
 
   StoreClient& client_;
   IssuerId issuer_;
   FirstIssuer first_;                      // It is also what this would have a new store choose.
   std::optional<std::uint64_t> known_in_;  // The store that chose it.
-  bool looking_ = false;
+  Task<> looking_;
   Time next_look_{};
   Time next_copy_{};
   std::deque<Waiting> waiting_;

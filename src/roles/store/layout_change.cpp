@@ -2,138 +2,82 @@
 
 #include <fmt/format.h>
 
+#include "base/core/random.h"
+#include "roles/store/bulk.h"
+#include "roles/store/layout_vote.h"
+
 namespace convoy::store {
+namespace {
 
-LayoutChange::LayoutChange(Session& session, const Replacement& replacement, std::uint32_t seed)
-    : LayoutChange(session, {replacement.joining, replacement.leaving}, seed,
-                   replacement.accept_loss, [this, replacement](const auto& replies) {
-                     begun_ = begun_ || session_.layout().seat_of(replacement.leaving);
-                     // It may be silent, and would hold up each survey.
-                     if (begun_) std::erase(others_, replacement.leaving);
-                     return plan_replacement(session_.layout(), replies, replacement, begun_);
-                   }) {}
+using enum Step::Kind;
 
-LayoutChange::LayoutChange(Session& session, const std::vector<Address>& new_shard,
-                           std::uint32_t seed)
-    : LayoutChange(session, new_shard, seed, /*accept_loss=*/false,
-                   std::bind_front(&LayoutChange::plan_move, this)) {}
-
-LayoutChange::LayoutChange(Session& session, const Growth& growth, std::uint32_t seed)
-    : LayoutChange(session, growth.joining, seed, /*accept_loss=*/false,
-                   [&session, growth](const auto& replies) {
-                     return plan_growth(session.layout(), replies, growth);
-                   }) {}
-
-LayoutChange::LayoutChange(Session& session, AcceptLoss /*word*/, std::uint32_t seed)
-    : LayoutChange(session, {}, seed, /*accept_loss=*/true, [&session](const auto& replies) {
-        return plan_accepting_loss(session.layout(), replies);
-      }) {}
-
-LayoutChange::LayoutChange(Session& session, std::vector<Address> others, std::uint32_t seed,
-                           bool accept_loss, Plan plan)
-    : session_(session),
-      others_(std::move(others)),
-      plan_(std::move(plan)),
-      random_(seed),
-      vote_(session.caller(), session.layout(), seed, accept_loss) {
-  session_.at({}, [this](Time now) { look(now); });
-}
-
-// The old shards delete their copies when the move ends. So a quorum of the new one must have run
-// since before the copy, as any that has restarted may have lost what it was given.
-Step LayoutChange::plan_move(const Caller::Replies& replies) {
-  const Layout& layout = session_.layout();
-  if (!layout.moving) return plan_new_shard(layout, replies, others_, copied_);
-  const Shard& shard = layout.shards.back();
-  const Seats silent = seats_where(shard, [&](const Member& member) {
-    return before_copy_.contains(member.address) && !replies.contains(member.address);
-  });
-  const Seats unbroken = seats_where(shard, [&](const Member& member) {
-    return before_copy_.contains(member.address) && replies.contains(member.address) &&
-           before_copy_.at(member.address).incarnation() ==
-               replies.at(member.address).incarnation();
-  });
-  copied_ = copied_ && is_quorum(shard, unbroken | silent);
-  if (copied_ && !is_quorum(shard, unbroken)) {
-    return {Step::Kind::kWait, "waiting for a quorum of the new shard"};
+// Whether a layout was agreed, be it an earlier command's.
+Task<bool> propose(Session& session, LayoutVote& vote, Layout wanted) {
+  const LayoutVote::Result result = co_await vote.hold(session.now, wanted);
+  if (!result.agreed) {
+    session.set_activity(
+        result.proposed == wanted
+            ? "waiting for a quorum of every shard to agree on the new layout"
+            : fmt::format("finishing an earlier command, whose layout ({}) would leave a shard "
+                          "with no quorum now. Bring its replicas back, or run replace with "
+                          "--accept-loss",
+                          fmt::join(result.proposed.addresses(), " ")));
+    co_return false;
   }
-  if (!copied_) before_copy_ = replies;
-  return plan_new_shard(layout, replies, others_, copied_);
-}
-
-void LayoutChange::look(Time now) {
-  session_.survey(now, others_, [this](Time then, const Caller::Replies& replies) {
-    if (!session_.layout().known()) return look_again(then);
-    take(then, plan_(replies), replies);
-  });
-}
-
-// The pause is random, so that rival operators stop outbidding each other.
-void LayoutChange::look_again(Time now) {
-  session_.at(now + random_between(random_, 20ms, 200ms), [this](Time then) { look(then); });
-}
-
-void LayoutChange::take(Time now, const Step& step, const Caller::Replies& replies) {
-  const bool first_time = steps_seen_.insert(step.text).second;
-  if (first_time) session_.note_progress(now);
-  // A vote that fails says why.
-  if (step.kind != Step::Kind::kPropose || first_time) session_.set_activity(step.text);
-  switch (step.kind) {
-    case Step::Kind::kWait:
-      return look_again(now);
-    case Step::Kind::kPropose:
-      return propose(now, step.next);
-    case Step::Kind::kCopy:
-      return copy(now);
-    case Step::Kind::kVouch:
-      for (const Address& address : step.vouched) {
-        pb::Request request;
-        request.set_vouch(replies.at(address).incarnation());
-        session_.caller().ask(now, address, std::move(request));
-      }
-      return look_again(now);
-    case Step::Kind::kDone:
-      return session_.end(true, step.text);
-    case Step::Kind::kRefuse:
-      return session_.end(false, step.text);
+  const Layout before = session.layout();
+  session.adopt(result.proposed);
+  // No survey would tell a node that leaves.
+  for (const Address& address : before.addresses()) {
+    if (!result.proposed.seat_of(address)) session.caller().probe(session.now, address);
   }
+  co_return true;
 }
 
-void LayoutChange::propose(Time now, const Layout& wanted) {
-  vote_.hold(now, wanted, [this, wanted](Time then, const LayoutVote::Result& result) {
-    if (!result.agreed) {
-      session_.set_activity(
-          result.proposed == wanted
-              ? "waiting for a quorum of every shard to agree on the new layout"
-              : fmt::format("finishing an earlier command, whose layout ({}) would leave a shard "
-                            "with no quorum now. Bring its replicas back, or run replace with "
-                            "--accept-loss",
-                            fmt::join(result.proposed.addresses(), " ")));
-      return look_again(then);
-    }
-    const Layout before = session_.layout();
-    session_.adopt(result.proposed);
-    // No survey would tell a node that leaves.
-    for (const Address& address : before.addresses()) {
-      if (!result.proposed.seat_of(address)) session_.caller().probe(then, address);
-    }
-    look(then);
-  });
-}
+}  // namespace
 
-// Writes since the move began reach both shards by themselves. This brings the earlier ones.
-void LayoutChange::copy(Time now) {
-  const auto write = [this](Time then, const std::string& entries, const Session::Task& go_on) {
-    write_entries(then, session_, entries, go_on);
-  };
-  const auto finish = [this](Time then, Day) {
-    copied_ = true;
-    look(then);
-  };
-  const Layout& layout = session_.layout();
-  read_ranges(now, session_,
-              {layout.ranges_held(layout.shards.size() - 1), "copying positions to the new shard",
-               write, finish});
+Session::Command change_layout(Session& session, LayoutChange change, std::uint32_t seed) {
+  const Layout& layout = session.layout();
+  Planner run{layout};
+  std::vector<Address> others;  // The nodes that the command names.
+  const auto* replacement = std::get_if<Replacement>(&change);
+  if (replacement != nullptr) others = {replacement->joining, replacement->leaving};
+  if (const auto* growth = std::get_if<Growth>(&change)) others = growth->joining;
+  if (const auto* shard = std::get_if<std::vector<Address>>(&change)) others = *shard;
+  const bool accept_loss = replacement != nullptr ? replacement->accept_loss
+                                                  : std::holds_alternative<AcceptLoss>(change);
+  LayoutVote vote(session.caller(), layout, seed, accept_loss);
+  Random random(seed);
+  std::set<std::string> steps_seen;
+  co_await session.find_layout();
+  while (true) {
+    run.replies = co_await session.survey(others);
+    const Step step = std::visit(run, change);
+    // It may be silent, and would hold up each survey.
+    if (run.begun) std::erase(others, replacement->leaving);
+    if (step.kind == kDone) co_return step.text;
+    if (step.kind == kRefuse) throw std::runtime_error(step.text);
+    const bool first_time = steps_seen.insert(step.text).second;
+    if (first_time) session.note_progress(session.now);
+    // A vote that fails says why.
+    if (step.kind != kPropose || first_time) session.set_activity(step.text);
+    for (const Address& address : step.vouched) {
+      pb::Request request;
+      request.set_vouch(run.replies.at(address).incarnation());
+      session.caller().tell(session.now, address, std::move(request));
+    }
+    bool advanced = false;
+    if (step.kind == kPropose) advanced = co_await propose(session, vote, step.next);
+    if (step.kind == kCopy) {
+      // Writes since the move began reach both shards by themselves. This brings the earlier ones.
+      co_await read_ranges(session, layout.ranges_held(layout.shards.size() - 1),
+                           "copying positions to the new shard",
+                           std::bind_front(write_entries, std::ref(session)));
+      run.before_copy = run.replies;
+      advanced = run.copied = true;
+    }
+    // The pause is random, so that rival operators stop outbidding each other.
+    if (!advanced) co_await session.pause(random_between(random, 20ms, 200ms));
+  }
 }
 
 }  // namespace convoy::store

@@ -57,8 +57,7 @@ std::optional<Step> vouch(const Shard& shard, const Roll& roll) {
   if (!roll.stuck || empty.empty() || !is_enough_to_copy(shard, roll.present, roll.serving)) {
     return std::nullopt;
   }
-  return Step{.kind = kVouch,
-              .text = fmt::format("accepting the loss of what {} held", fmt::join(empty, ", ")),
+  return Step{.text = fmt::format("accepting the loss of what {} held", fmt::join(empty, ", ")),
               .vouched = empty};
 }
 
@@ -207,9 +206,9 @@ const pb::Status* status_under(const Layout& layout, const Caller::Replies& repl
                                                                                  : nullptr;
 }
 
-Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
-                      const Replacement& replacement, bool begun) {
+Step Planner::operator()(const Replacement& replacement) {
   const std::optional<Seat> seat = layout.seat_of(replacement.leaving);
+  begun = begun || seat;
   if (seat && replacement.leaving == replacement.joining) {
     return {kRefuse, "to keep the address, just start the node with an empty data folder"};
   }
@@ -244,7 +243,7 @@ Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
   return {kPropose, "agreeing on a layout with the new replica", next};
 }
 
-Step plan_growth(const Layout& layout, const Caller::Replies& replies, const Growth& growth) {
+Step Planner::operator()(const Growth& growth) const {
   const std::optional<Seat> seat = layout.seat_of(growth.member);
   if (!seat || layout.is_joining(*seat)) {
     return {kRefuse, fmt::format("{} is not a replica: name first a member of the shard that grows",
@@ -280,7 +279,7 @@ Step plan_growth(const Layout& layout, const Caller::Replies& replies, const Gro
           next};
 }
 
-Step plan_accepting_loss(const Layout& layout, const Caller::Replies& replies) {
+Step Planner::operator()(AcceptLoss /*word*/) const {
   std::optional<Step> unfinished;
   for (const Shard& shard : layout.shards) {
     const Roll roll(layout, shard, replies);
@@ -297,8 +296,7 @@ Step plan_accepting_loss(const Layout& layout, const Caller::Replies& replies) {
   return unfinished.value_or(Step{kDone, "every shard has a quorum"});
 }
 
-Step plan_new_shard(const Layout& layout, const Caller::Replies& replies,
-                    const std::vector<Address>& addresses, bool copied) {
+Step Planner::operator()(const std::vector<Address>& addresses) {
   if (!is_shard_size(addresses.size()) || !are_different(addresses)) {
     return {kRefuse, "a shard needs five or three different addresses"};
   }
@@ -315,8 +313,21 @@ Step plan_new_shard(const Layout& layout, const Caller::Replies& replies,
   if (!moving && !copied && seated.count(shard) != addresses.size()) {
     return {kRefuse, "one of these nodes is a replica already"};
   }
-  if (moving && !copied) return {kCopy};
   if (moving) {
+    // The old shards delete their copies when the move ends. So a quorum of the new one must have
+    // run since before the copy, as any that has restarted may have lost what it was given.
+    const Shard& members = layout.shards.back();
+    const Seats answering = seats_where(
+        members, [&](const Member& member) { return replies.contains(member.address); });
+    const Seats unbroken_or_silent = seats_where(members, [&](const Member& member) {
+      const Address& at = member.address;
+      return before_copy.contains(at) &&
+             (!replies.contains(at) ||
+              before_copy.at(at).incarnation() == replies.at(at).incarnation());
+    });
+    if (!copied || !is_quorum(members, unbroken_or_silent)) return {kCopy};
+    if (!is_quorum(members, unbroken_or_silent & answering))
+      return {kWait, "waiting for a quorum of the new shard"};
     Layout next = successor(layout);
     next.moving = false;
     return {kPropose, "agreeing that the move is over", next};

@@ -12,11 +12,11 @@
 namespace convoy::store {
 
 struct Step {
-  enum class Kind : std::uint8_t { kWait, kPropose, kCopy, kVouch, kDone, kRefuse };
+  enum class Kind : std::uint8_t { kWait, kPropose, kCopy, kDone, kRefuse };
   Kind kind = Kind::kWait;
   std::string text;              // For the operator.
   Layout next;                   // For kPropose.
-  std::vector<Address> vouched;  // For kVouch.
+  std::vector<Address> vouched;  // For kWait: peers may copy these, whatever they lack.
 };
 
 struct Replacement {
@@ -46,15 +46,19 @@ struct Roll {
   bool stuck = false;  // It has no quorum, and the members that are present cannot make one.
 };
 
-// `begun` says that this run of the command has seen the leaving node in its seat.
-Step plan_replacement(const Layout& layout, const Caller::Replies& replies,
-                      const Replacement& replacement, bool begun);
-Step plan_growth(const Layout& layout, const Caller::Replies& replies, const Growth& growth);
-Step plan_accepting_loss(const Layout& layout, const Caller::Replies& replies);
+// One run of a command. It is called with the change, after each survey.
+struct Planner {
+  Step operator()(const Replacement& replacement);
+  Step operator()(const Growth& growth) const;
+  Step operator()(AcceptLoss word) const;
+  Step operator()(const std::vector<Address>& addresses);  // Of a new shard.
 
-// `copied` says that this run of the command has copied all the new shard's keys.
-Step plan_new_shard(const Layout& layout, const Caller::Replies& replies,
-                    const std::vector<Address>& addresses, bool copied);
+  const Layout& layout;
+  Caller::Replies replies;
+  bool begun = false;   // It has seen the leaving node in its seat.
+  bool copied = false;  // It has copied all the new shard's keys.
+  Caller::Replies before_copy;
+};
 
 // Null unless the node answered and has this layout.
 const pb::Status* status_under(const Layout& layout, const Caller::Replies& replies,

@@ -5,36 +5,26 @@
 
 namespace convoy::store {
 
-void LayoutVote::hold(Time now, const Layout& wanted, const Done& done) {
-  highest_ballot_ = ((highest_ballot_ >> 32) + 1) << 32 | seed_;
-  pb::Request prepare;
-  prepare.set_prepare(highest_ballot_);
-  put(now, std::move(prepare), wanted, done,
-      [this, wanted, done, ballot = highest_ballot_](Time then, const Caller::Replies& replies) {
-        pb::Request accept;
-        pb::Proposal& proposal = *accept.mutable_accept();
-        to_message(wanted, *proposal.mutable_layout());
-        for (const auto& [address, reply] : replies) {
-          if (planted(Bug::kIgnoreRivalProposals)) break;
-          if (reply.accepted().ballot() > proposal.ballot()) proposal = reply.accepted();
-        }
-        proposal.set_ballot(ballot);
-        const Layout next = from_message(proposal.layout());
-        put(then, std::move(accept), next, done, [next, done](Time later, const auto&) {
-          done(later, {next, true});
-        });
-      });
-}
+Task<LayoutVote::Result> LayoutVote::hold(Time& now, Layout next) {
+  const std::uint64_t ballot = highest_ballot_ = ((highest_ballot_ >> 32) + 1) << 32 | seed_;
+  const auto carried = [&](const Caller::Replies& replies) { return is_carried(next, replies); };
+  pb::Request request;
+  request.set_prepare(ballot);
+  Caller::Replies replies = co_await caller_.ask_all(now, current_.addresses(), request, carried);
+  for (const auto& [address, reply] : replies) outbid(reply.promised_ballot());
+  if (!carried(replies)) co_return Result{next};
 
-void LayoutVote::put(Time now, pb::Request request, const Layout& next, Done failed,
-                     Carried carried) {
-  const auto enough = [this, next](const auto& replies) { return is_carried(next, replies); };
-  const auto count = [=, this, failed = std::move(failed), carried = std::move(carried)](
-                         Time then, const Caller::Replies& replies) {
-    for (const auto& [address, reply] : replies) outbid(reply.promised_ballot());
-    enough(replies) ? carried(then, replies) : failed(then, {next});
-  };
-  caller_.call_all(now, current_.addresses(), caller_.encode(std::move(request)), count, enough);
+  pb::Proposal& proposal = *request.mutable_accept();
+  to_message(next, *proposal.mutable_layout());
+  for (const auto& [address, reply] : replies) {
+    if (planted(Bug::kIgnoreRivalProposals)) break;
+    if (reply.accepted().ballot() > proposal.ballot()) proposal = reply.accepted();
+  }
+  proposal.set_ballot(ballot);
+  next = from_message(proposal.layout());
+  replies = co_await caller_.ask_all(now, current_.addresses(), request, carried);
+  for (const auto& [address, reply] : replies) outbid(reply.promised_ballot());
+  co_return Result{next, carried(replies)};
 }
 
 // A replica that is catching up may have forgotten a vote, so it has none. Those that vote must be

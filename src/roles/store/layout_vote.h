@@ -13,7 +13,6 @@ class LayoutVote {
     Layout proposed;  // The wanted one, or the earlier.
     bool agreed = false;
   };
-  using Done = std::function<void(Time, const Result&)>;
 
   // `current` is the caller's layout. `seed` must differ between proposers. With `accept_loss` any
   // majority of a shard will do, whatever becomes of its quorum.
@@ -22,12 +21,9 @@ class LayoutVote {
 
   void outbid(std::uint64_t ballot) { highest_ballot_ = std::max(highest_ballot_, ballot); }
   // Tries once. It tells nobody the result: the owner adopts it, and its caller then does.
-  void hold(Time now, const Layout& wanted, const Done& done);
+  Task<Result> hold(Time& now, Layout next);
 
  private:
-  using Carried = std::function<void(Time, const Caller::Replies&)>;
-
-  void put(Time now, pb::Request request, const Layout& next, Done failed, Carried carried);
   bool is_carried(const Layout& next, const Caller::Replies& replies) const;
 
   Caller& caller_;

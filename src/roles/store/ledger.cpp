@@ -150,31 +150,28 @@ WallTime Ledger::cover(std::uint64_t store, WallTime stored, WallTime clock) {
   return since;
 }
 
-void scan_store(Time now, Session& session, Ledger& ledger,
-                const std::function<void(const std::string&)>& take,
-                const std::function<void(Time, const Scan&)>& done, bool replace_ledger) {
-  const auto found = std::make_shared<Scan>();
-  const auto note = [found, take](Time then, const std::string& entries, const auto& go_on) {
-    for (const Entry& entry : unpack_trusted(entries)) found->add(entry);
+Task<Scan> scan_store(Session& session, Ledger& ledger,
+                      std::function<void(const std::string&)> take, bool replace_ledger) {
+  Scan found;
+  const auto note = [&](const std::string& entries) {
+    for (const Entry& entry : unpack_trusted(entries)) found.add(entry);
     take(entries);
-    go_on(then);
+    return Task<>();
   };
-  const auto finish = [=, &session, &ledger](Time then, Day first_day_kept) {
-    found->first_day_kept = first_day_kept;
-    const std::uint64_t store = session.layout().store;
-    WallTime& since = found->ledger_since;
-    if (since != 0 && !ledger.covers(store, since) && !replace_ledger) return done(then, *found);
-    try {
-      ledger.add_missing(found->for_ledger, found->first_issuer);
-      since = ledger.cover(store, since, session.clock(then, kLedgerOfStore));
-    } catch (const std::exception& error) {
-      found->trouble = error.what();
-      return done(then, *found);
-    }
-    session.write(then, kLedgerOfStore, Fact{{{0, since}}},
-                  [=](Time later, const PositionStore::Result&) { done(later, *found); });
-  };
-  read_ranges(now, session, {{all_keys()}, "reading from a quorum of each shard", note, finish});
+  found.first_day_kept = co_await read_ranges(session, std::vector(1, all_keys()),
+                                              "reading from a quorum of each shard", note);
+  const std::uint64_t store = session.layout().store;
+  WallTime& since = found.ledger_since;
+  if (since != 0 && !ledger.covers(store, since) && !replace_ledger) co_return found;
+  try {
+    ledger.add_missing(found.for_ledger, found.first_issuer);
+    since = ledger.cover(store, since, session.clock(session.now, kLedgerOfStore));
+    const Fact covered{{{0, since}}};
+    co_await session.ask(kLedgerOfStore, covered);
+  } catch (const std::exception& error) {
+    found.trouble = error.what();
+  }
+  co_return found;
 }
 
 }  // namespace convoy::store

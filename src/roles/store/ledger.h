@@ -72,9 +72,9 @@ struct Scan : Findings {
   Day first_day_kept = 0;
   std::string trouble;  // Why the ledger was not written.
 };
-void scan_store(Time now, Session& session, Ledger& ledger,
-                const std::function<void(const std::string& entries)>& take,
-                const std::function<void(Time, const Scan&)>& done, bool replace_ledger = false);
+Task<Scan> scan_store(Session& session, Ledger& ledger,
+                      std::function<void(const std::string& entries)> take,
+                      bool replace_ledger = false);
 
 // Entry 0 of a fact, or 0.
 WallTime ledger_since_in(const std::optional<Fact>& fact);

@@ -6,8 +6,6 @@
 namespace convoy::store {
 namespace {
 
-// One piece is scanned here while another is scanned at the peer.
-constexpr std::size_t kPiecesAtOnce = 2;
 constexpr Duration kRetryPause = 50ms;
 
 }  // namespace
@@ -24,50 +22,43 @@ Slot count_slots(const std::vector<KeyRange>& ranges) {
   return slots;
 }
 
-Pull::Pull(const Surroundings& surroundings, Address peer, const std::vector<KeyRange>& ranges)
-    : surroundings_(surroundings), peer_(std::move(peer)), left_(ranges) {}
+Pull::Pull(Time now, const Surroundings& surroundings, Address peer,
+           const std::vector<KeyRange>& ranges)
+    : surroundings_(surroundings), peer_(std::move(peer)), left_(ranges) {
+  for (Task<>& task : pulling_) task = pull_pieces(now);
+}
 
-void Pull::advance(Time now) {
-  std::size_t under_way = 0;
-  for (std::size_t piece = 0; piece < left_.size() && under_way < kPiecesAtOnce; ++piece) {
-    if (left_[piece].empty()) continue;
-    ++under_way;
-    if (now < next_try_[piece]) continue;
-    next_try_[piece] = kNever;
-    surroundings_.disk.scan(left_[piece], surroundings_.settings.page_bytes,
-                            while_alive(this, &Pull::fetch, piece));
+Task<> Pull::pull_pieces(Time now) {
+  Disk& disk = surroundings_.disk;
+  const PullSettings& settings = surroundings_.settings;
+  while (pieces_begun_ < left_.size()) {
+    for (KeyRange& left = left_[pieces_begun_++]; !left.empty();) {
+      const auto local = co_await called_back<std::optional<Page>>(
+          now, [&](auto done) { disk.scan(left, settings.page_bytes, done); });
+      if (!local) co_return surroundings_.on_disk_error(now);
+      pb::Request request;
+      pb::Fetch& fetch = *request.mutable_fetch();
+      fetch.set_from(left.from);
+      fetch.set_to(local->end);
+      const std::vector<Entry> held = unpack_trusted(local->entries);
+      const std::size_t buckets =
+          (held.size() + settings.entries_per_bucket - 1) / settings.entries_per_bucket;
+      for (const std::uint64_t each : digest(held, buckets)) fetch.add_digests(each);
+      const pb::Reply reply = co_await surroundings_.caller.ask(now, peer_, std::move(request));
+      if (!is_page(reply, left.from)) {
+        co_await surroundings_.caller.pause(now, kRetryPause);
+        continue;
+      }
+      sources_.insert(reply.incarnation());
+      if (!reply.entries().empty()) {
+        const auto merged = co_await called_back<std::optional<std::string>>(
+            now, [&](auto done) { disk.merge(reply.entries(), done); });
+        if (!merged) co_return surroundings_.on_disk_error(now);
+        surroundings_.stats.positions_fetched += count_values(*merged);
+      }
+      left.from = reply.end();
+    }
   }
-}
-
-void Pull::fetch(std::size_t piece, Time now, const std::optional<Page>& local) {
-  if (!local) return surroundings_.on_disk_error(now);
-  pb::Request request;
-  pb::Fetch& fetch = *request.mutable_fetch();
-  fetch.set_from(left_[piece].from);
-  fetch.set_to(local->end);
-  const auto digests =
-      digest_buckets(unpack_trusted(local->entries), surroundings_.settings.entries_per_bucket);
-  fetch.mutable_digests()->Add(digests.begin(), digests.end());
-  surroundings_.caller.ask(now, peer_, std::move(request), while_alive(this, &Pull::apply, piece));
-}
-
-void Pull::apply(std::size_t piece, Time now, const pb::Reply* reply) {
-  if (reply == nullptr || !is_page(*reply, left_[piece].from)) {
-    next_try_[piece] = now + kRetryPause;
-    return;
-  }
-  sources_.insert(reply->incarnation());
-  if (reply->entries().empty()) return pass(piece, reply->end(), now, std::string());
-  surroundings_.disk.merge(reply->entries(), while_alive(this, &Pull::pass, piece, reply->end()));
-}
-
-void Pull::pass(std::size_t piece, const std::string& end, Time now,
-                const std::optional<std::string>& merged) {
-  if (!merged) return surroundings_.on_disk_error(now);
-  surroundings_.stats.positions_fetched += count_values(*merged);
-  left_[piece].from = end;
-  next_try_[piece] = now;
-  advance(now);
 }
 
 }  // namespace convoy::store

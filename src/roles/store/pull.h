@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <set>
 #include <vector>
 
@@ -21,16 +20,9 @@ struct PullSettings {
 
 Slot count_slots(const std::vector<KeyRange>& ranges);
 
-// A callback to `method`, which does nothing once the object has been dropped.
-auto while_alive(auto* object, auto method, auto... bound) {
-  return [=, weak = object->weak_from_this()](const auto&... arguments) {
-    if (const auto self = weak.lock()) std::invoke(method, *self, bound..., arguments...);
-  };
-}
-
 // Raises the local disk to at least what one peer held when this began. It compares the contents
 // themselves, so it assumes nothing about the history of either disk.
-class Pull : public std::enable_shared_from_this<Pull> {
+class Pull {
  public:
   struct Surroundings {
     Caller& caller;
@@ -39,30 +31,27 @@ class Pull : public std::enable_shared_from_this<Pull> {
     std::function<void(Time)> on_disk_error;
     ReplicaStats& stats;
     // Each answer of a peer to a follower, before any of it is merged.
-    std::function<void(const pb::Reply&)> on_answer;
+    std::function<void(Time, std::size_t seat, const pb::Reply&)> on_answer;
   };
 
   // Dropping it ends it.
-  Pull(const Surroundings& surroundings, Address peer, const std::vector<KeyRange>& ranges);
+  Pull(Time now, const Surroundings& surroundings, Address peer,
+       const std::vector<KeyRange>& ranges);
 
-  // Starts what can start, and retries what has failed.
-  void advance(Time now);
   bool done() const { return count_slots(left_) == 0; }
   bool is_all_from(Incarnation peer) const { return sources_.size() == sources_.count(peer); }
   double share_done() const { return 1 - static_cast<double>(count_slots(left_)) / slots_; }
 
  private:
-  void fetch(std::size_t piece, Time now, const std::optional<Page>& local);
-  void apply(std::size_t piece, Time now, const pb::Reply* reply);
-  void pass(std::size_t piece, const std::string& end, Time now,
-            const std::optional<std::string>& merged);
+  Task<> pull_pieces(Time now);
 
   const Surroundings& surroundings_;
   Address peer_;
-  std::vector<KeyRange> left_;                // Of each piece.
-  std::vector<Time> next_try_{left_.size()};  // kNever while it is under way.
+  std::vector<KeyRange> left_;  // Of each piece.
+  std::size_t pieces_begun_ = 0;
   Slot slots_ = count_slots(left_);
   std::set<Incarnation> sources_;
+  std::array<Task<>, 2> pulling_;  // One piece is scanned here while another is at the peer.
 };
 
 // Whether a reply to a fetch from `from` is a well-formed page that makes progress.

@@ -20,14 +20,10 @@ int beyond_majority(Seats group, Seats seats) {
 }
 
 bool are_acquainted(const Votes& votes, Seats seats) {
-  CrashVector agreed{};
-  bool first = true;
   for (std::size_t voter = 0; voter < votes.size(); ++voter) {
-    const std::optional<Vote>& vote = votes[voter];
-    if (!seats[voter] || !vote) continue;
-    if (std::exchange(first, false)) agreed = vote->crash_vector;
-    for (std::size_t seat = 0; seat < votes.size(); ++seat) {
-      if (seats[seat] && vote->crash_vector[seat] != agreed[seat]) return false;
+    for (std::size_t seat = 0; seats[voter] && seat < votes.size(); ++seat) {
+      if (seats[seat] && votes[voter]->crash_vector[seat] != votes[seat]->crash_vector[seat])
+        return false;
     }
   }
   return true;

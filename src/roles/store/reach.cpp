@@ -29,12 +29,10 @@ bool Reach::reaches(Time now, std::size_t shard) const {
 }
 
 Seats Reach::lately_serving(Time now, std::size_t shard) const {
-  Seats serving;
-  for (std::size_t seat = 0; seat < layout_.shards[shard].size(); ++seat) {
-    const Caller::Sighting& seen = caller_.seen(layout_.at({shard, seat}).address);
-    serving[seat] = seen.store_served == layout_.store && seen.last_serving >= now - kOutOfReach;
-  }
-  return serving;
+  return seats_where(layout_.shards[shard], [&](const Member& member) {
+    const Caller::Sighting& seen = caller_.seen(member.address);
+    return seen.store_served == layout_.store && seen.last_serving >= now - kOutOfReach;
+  });
 }
 
 void Reach::call_roll(Time now, std::size_t shard) {

@@ -35,16 +35,9 @@ Replica::Replica(Network& network, Disk& disk, ReplicaSettings settings, std::ui
       caller_(
           network, keeper_.layout(), [this](Time now, const Layout& newer) { hear_of(now, newer); },
           kPatience),
-      surroundings_{caller_,
-                    disk,
-                    settings_.pull,
-                    [this](Time now) { on_disk_error(now); },
-                    stats_,
-                    [this](const pb::Reply& reply) {
-                      hear_retention(reply);
-                      if (!caught_up_) keeper_.recover_votes(reply);
-                      check_incarnation(reply);
-                    }},
+      surroundings_{caller_,        disk,
+                    settings_.pull, [this](Time now) { on_disk_error(now); },
+                    stats_,         std::bind_front(&Replica::hear_peer, this)},
       vote_(caller_, keeper_.layout(), static_cast<std::uint32_t>(random_())) {}
 
 ReplicaStats Replica::stats() const {
@@ -75,6 +68,7 @@ Phase Replica::reported_phase() const {
 }
 
 Time Replica::poll(Time now) {
+  if (!seat_ && !peers_.empty()) leave_seat();
   if (keeper_.is_new()) join_store(now);
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
@@ -93,7 +87,7 @@ void Replica::on_disk_error(Time now) {
   if (disk_failed_) return;
   spdlog::error("store: the disk failed; this replica is out of quorums until it takes writes");
   disk_failed_ = true;
-  leave_seat();
+  seat_.reset();
   next_contact_ = now + kContactPeriod;
 }
 
@@ -101,6 +95,7 @@ void Replica::leave_seat() {
   seat_.reset();
   peers_.clear();
   scrub_.reset();
+  checking_ = {};
   layout_seen_ = 0;
 }
 
@@ -132,10 +127,11 @@ void Replica::take_seat(Time now) {
     next_complaint_ = now + kComplaintPeriod;
     first_hello_ = now + kTimeToCheckAddress;
     check_address(now);
-    check_files(all_keys());
+    checking_ = check_files(now);
   }
   member_ = layout().at(*seat);
-  const auto own_changes = std::make_shared<OwnChanges>(surroundings_);
+  const auto own_changes = std::make_shared<OwnChanges>();
+  own_changes->loading = own_changes->load(now, surroundings_);
   peers_.resize(layout().shard_of(*seat).size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Member& member = layout().at({seat->shard, index});
@@ -148,18 +144,15 @@ void Replica::take_seat(Time now) {
 }
 
 // Following a log reads no table, so only this shows that the disk still has what it acknowledged.
-void Replica::check_files(KeyRange range) {
-  const auto go_on = [this, range, asked_as = incarnation_](Time now, const auto& page) {
-    if (!seat_ || asked_as != incarnation_) return;
-    if (!page) return on_disk_error(now);
-    if (page->end < range.to) return check_files({page->end, range.to});
-    disk_.verify([this, asked_as](Time then, bool sound) {
-      if (!seat_ || asked_as != incarnation_) return;
-      if (!sound) return on_disk_error(then);
-      files_checked_ = true;
-    });
-  };
-  disk_.scan(std::move(range), settings_.pull.log_page_bytes(), go_on);
+Task<> Replica::check_files(Time now) {
+  for (KeyRange left = all_keys(); !left.empty();) {
+    const auto page = co_await called_back<std::optional<Page>>(
+        now, [&](auto done) { disk_.scan(left, settings_.pull.log_page_bytes(), done); });
+    if (!page) co_return on_disk_error(now);
+    left.from = page->end;
+  }
+  files_checked_ = co_await called_back<bool>(now, [&](auto done) { disk_.verify(done); });
+  if (!files_checked_) on_disk_error(now);
 }
 
 // A machine whose address has gone to another can still dial out, and would displace its successor.
@@ -175,14 +168,16 @@ void Replica::check_address(Time now) {
   caller_.call(now, settings_.self, caller_.encode({}), done);
 }
 
-// If it was displaced all the same, the other process may have voted. So this is a new start.
-void Replica::check_incarnation(const pb::Reply& reply) {
-  if (!seat_ || std::cmp_less_equal(reply.crash_vector_size(), seat_->index) ||
-      reply.crash_vector(static_cast<int>(seat_->index)) == incarnation_) {
-    return;
-  }
+void Replica::hear_peer(Time now, std::size_t index, const pb::Reply& reply) {
+  if (!seat_ || reply.address().empty()) return;
+  keeper_.note_first_day_kept(retention_.hear(now, layout().shard_of(*seat_), seat_->index, index,
+                                              reply, keeper_.first_day_kept()));
+  if (!caught_up_) keeper_.recover_votes(reply);
+  // If it was displaced all the same, the other process may have voted. So this is a new start.
+  const auto own = static_cast<int>(seat_->index);
+  if (reply.crash_vector_size() <= own || reply.crash_vector(own) == incarnation_) return;
   spdlog::warn("store: another process has told {} that it is {}", reply.address(), settings_.self);
-  leave_seat();
+  seat_.reset();
 }
 
 std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) const {
@@ -196,7 +191,8 @@ std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) co
 
 Time Replica::advance_peers(Time now, Seat own) {
   if (now < first_hello_) return first_hello_;
-  Time next = caught_up_ ? scrub(now, own) : kNever;
+  if (caught_up_ && now >= next_scrub_) scrub(now, own);
+  Time next = kNever;
   for (const auto& peer : peers_) {
     if (peer) next = std::min(next, peer->advance(now, caught_up_));
   }
@@ -204,17 +200,12 @@ Time Replica::advance_peers(Time now, Seat own) {
   return next;
 }
 
-Time Replica::scrub(Time now, Seat own) {
-  if (now >= next_scrub_) {
-    next_scrub_ = now + settings_.scrub_period;
-    check_files(all_keys());
-    const std::size_t index = (own.index + 1 + random_() % (peers_.size() - 1)) % peers_.size();
-    scrub_ = std::make_shared<Pull>(surroundings_, peers_[index]->peer().member.address,
-                                    ranges_to_compare(own, index));
-  }
-  if (scrub_) scrub_->advance(now);
-  if (scrub_ && scrub_->done()) scrub_.reset();
-  return scrub_ ? now + kSeekPeriod : kNever;
+void Replica::scrub(Time now, Seat own) {
+  next_scrub_ = now + settings_.scrub_period;
+  if (checking_.await_ready()) checking_ = check_files(now);
+  const std::size_t index = (own.index + 1 + random_() % (peers_.size() - 1)) % peers_.size();
+  scrub_.emplace(now, surroundings_, peers_[index]->peer().member.address,
+                 ranges_to_compare(own, index));
 }
 
 Seats Replica::peers_where(bool (Follower::*holds)() const) const {
@@ -296,14 +287,6 @@ void Replica::tidy_disk() {
   disk_.sweep(next_sweep_++ % kSlots, done);
 }
 
-void Replica::hear_retention(const pb::Reply& reply) {
-  const std::optional<Seat> peer = layout().seat_of(reply.address());
-  if (seat_ && peer && peer->shard == seat_->shard && peer->index != seat_->index) {
-    keeper_.note_first_day_kept(retention_.hear(layout().shard_of(*seat_), seat_->index,
-                                                peer->index, reply, keeper_.first_day_kept()));
-  }
-}
-
 void Replica::keep_in_touch(Time now) {
   next_contact_ = now + kContactPeriod;
   if (disk_failed_) {
@@ -314,12 +297,17 @@ void Replica::keep_in_touch(Time now) {
       if (saved) spdlog::info("store: the disk takes writes again");
     });
   }
-  if (!layout().known()) return seek_layout(now);
+  if (!layout().known()) {
+    next_contact_ = now + kSeekPeriod;
+    if (seeking_.await_ready()) seeking_ = seek_layout(now);
+    return;
+  }
   rounds_of_chores_ = chores_ > 0 ? rounds_of_chores_ + 1 : 0;
   if (rounds_of_chores_ == kRoundsOfAHungDisk) spdlog::error("store: the disk does not answer");
   if (first_hello_ == kNever) check_address(now);
-  finish_vote(now);
-  if (phase() == Phase::kSpare && may_hold_positions_) empty_once_succeeded(now);
+  if (voting_.await_ready()) voting_ = finish_vote(now);
+  if (phase() == Phase::kSpare && may_hold_positions_ && seeking_.await_ready())
+    seeking_ = empty_once_succeeded(now);
   if (phase() == Phase::kServing && !keeper_.saving()) save_cursors();
   if (layout_seen_ == layout().number) tidy_disk();
   for (const Address& address : layout().addresses()) {
@@ -341,16 +329,14 @@ void Replica::look_for_members(Time now) {
 
 // An interrupted command's proposal may have been agreed, so it cannot be dropped. Left alone, it
 // would take effect with the next command, when the shard may no longer be able to afford it.
-void Replica::finish_vote(Time now) {
+Task<> Replica::finish_vote(Time now) {
   const Layout accepted = keeper_.accepted();
   rounds_undecided_ = accepted.known() && phase() == Phase::kServing ? rounds_undecided_ + 1 : 0;
-  if (rounds_undecided_ < kRoundsOfAnAbandonedVote || std::exchange(voting_, true)) return;
+  if (rounds_undecided_ < kRoundsOfAnAbandonedVote) co_return;
   vote_.outbid(keeper_.promised_ballot());
-  vote_.hold(now, accepted, [this](Time, const LayoutVote::Result& result) {
-    voting_ = false;
-    rounds_undecided_ = 0;
-    if (result.agreed) keeper_.adopt(result.proposed);
-  });
+  const LayoutVote::Result result = co_await vote_.hold(now, accepted);
+  rounds_undecided_ = 0;
+  if (result.agreed) keeper_.adopt(result.proposed);
 }
 
 }  // namespace convoy::store

@@ -54,7 +54,7 @@ class Replica final : public LinkHandler, public Actor {
 
   // Answering: replica_requests.cpp.
   void refuse_version(Time now, LinkId link, std::uint32_t version);
-  void merge(const Ticket& ticket, const std::string& entries);
+  void merge(Time now, const Ticket& ticket, const std::string& entries);
   void fetch(const Ticket& ticket, pb::Fetch request);
   void follow(const Ticket& ticket, const pb::Follow& request);
   void hear(const Ticket& ticket, const pb::Hello& hello);
@@ -75,26 +75,25 @@ class Replica final : public LinkHandler, public Actor {
   void on_disk_error(Time now);
   void leave_seat();
   void take_seat(Time now);
-  void check_files(KeyRange range);
+  Task<> check_files(Time now);
   void check_address(Time now);
-  void check_incarnation(const pb::Reply& reply);
+  void hear_peer(Time now, std::size_t index, const pb::Reply& reply);
   std::vector<KeyRange> ranges_to_compare(Seat own, std::size_t index) const;
   void save_cursors();
   void tidy_disk();
-  void hear_retention(const pb::Reply& reply);
   void keep_in_touch(Time now);
   void look_for_members(Time now);
-  void finish_vote(Time now);
+  Task<> finish_vote(Time now);
   Time advance_peers(Time now, Seat own);
-  Time scrub(Time now, Seat own);
+  void scrub(Time now, Seat own);
   void catch_up(Time now, Seat own);
   Seats peers_where(bool (Follower::*holds)() const) const;
 
   // Finding a store with a new disk, and leaving one: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
-  void seek_layout(Time now);
+  Task<> seek_layout(Time now);
   void join_store(Time now);
-  void empty_once_succeeded(Time now);
+  Task<> empty_once_succeeded(Time now);
 
   Network& network_;
   Disk& disk_;
@@ -108,12 +107,14 @@ class Replica final : public LinkHandler, public Actor {
   StoreChoice offers_{caller_};  // While its disk is new.
   LayoutVote vote_;
 
-  // Set while it is a member with a working disk.
+  // Set while it is a member with a working disk. A task that ends that cannot drop itself, so the
+  // next poll leaves the seat.
   std::optional<Seat> seat_;
   Member member_;
   Incarnation incarnation_ = 0;
   std::vector<std::shared_ptr<Follower>> peers_;  // Null at its own seat.
-  std::shared_ptr<Pull> scrub_;
+  std::optional<Pull> scrub_;
+  Task<> checking_;
   bool files_checked_ = false;  // Since it took the seat.
   bool caught_up_ = false;
   Time seated_at_{};
@@ -126,9 +127,9 @@ class Replica final : public LinkHandler, public Actor {
   int chores_ = 0;
   int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
   int rounds_undecided_ = 0;
-  bool voting_ = false;
+  Task<> voting_;
   Slot next_sweep_ = 0;
-  bool seeking_ = false;
+  Task<> seeking_;  // A layout, or its successor.
   int rounds_all_new_ = 0;
   std::size_t merging_bytes_ = 0;
   std::size_t scans_ = 0;

@@ -43,52 +43,47 @@ void Replica::join_store(Time now) {
 // A node that has a layout sends it with its answer. If every node of the config is new and has the
 // same config, the first of them founds a store. Its name is random, so that nothing which is left
 // of an earlier store at these addresses is taken for part of it.
-void Replica::seek_layout(Time now) {
-  next_contact_ = now + kSeekPeriod;
-  if (std::exchange(seeking_, true)) return;
+Task<> Replica::seek_layout(Time now) {
   if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
-  std::vector<Address> others = others_in_config(settings_);
+  std::vector<Address> missing = others_in_config(settings_);
   const bool founder = settings_.first_layout.at({}).address == settings_.self;
-  caller_.call_all(now, others, caller_.encode({}), [=, this](Time then, const auto& replies) {
-    seeking_ = false;
-    if (!keeper_.is_new()) return;
-    std::vector<Address> missing = others;
-    std::erase_if(missing, [&](const Address& address) {
-      const auto reply = replies.find(address);
-      return reply != replies.end() && reply->second.layout_number() == 0 &&
-             reply->second.status().configured_shards() == settings_.first_layout.store;
-    });
-    rounds_all_new_ = missing.empty() && !offers_.heard_of_any() ? rounds_all_new_ + 1 : 0;
-    if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
-      Layout founded = settings_.first_layout;
-      founded.store = random_();
-      return keeper_.adopt(founded);
-    }
-    if (missing.empty() || then < next_complaint_) return;
-    next_complaint_ = then + kComplaintPeriod;
-    spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
-                 fmt::join(missing, ", "));
+  const Caller::Replies replies = co_await caller_.ask_all(now, missing, pb::Request());
+  if (!keeper_.is_new()) co_return;
+  std::erase_if(missing, [&](const Address& address) {
+    const auto reply = replies.find(address);
+    return reply != replies.end() && reply->second.layout_number() == 0 &&
+           reply->second.status().configured_shards() == settings_.first_layout.store;
   });
+  rounds_all_new_ = missing.empty() && !offers_.heard_of_any() ? rounds_all_new_ + 1 : 0;
+  if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
+    Layout founded = settings_.first_layout;
+    founded.store = random_();
+    keeper_.adopt(founded);
+  }
+  if (missing.empty() || now < next_complaint_) co_return;
+  next_complaint_ = now + kComplaintPeriod;
+  spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
+               fmt::join(missing, ", "));
 }
 
 // No erasure reaches a node that was replaced, so it keeps no student. If its successor has gone
 // too, it waits until every member serves.
-void Replica::empty_once_succeeded(Time now) {
+Task<> Replica::empty_once_succeeded(Time now) {
   std::vector<Address> heirs = layout().addresses();
   for (const Address& address : layout().addresses()) {
     if (layout().at(layout().seat_of(address).value()).replaced == settings_.self)
       heirs = {address};
   }
-  caller_.call_all(now, heirs, caller_.encode({}), [this, heirs](Time, const auto& replies) {
-    const auto serves = [&](const Address& address) {
-      const pb::Status* status = status_under(layout(), replies, address);
-      return status != nullptr && status->phase() == pb::SERVING;
-    };
-    if (phase() != Phase::kSpare || keeper_.saving() || !std::ranges::all_of(heirs, serves)) return;
-    may_hold_positions_ = false;
-    keeper_.save([this](bool saved) { may_hold_positions_ = may_hold_positions_ || !saved; },
-                 {all_keys()});
-  });
+  const Caller::Replies replies = co_await caller_.ask_all(now, heirs, pb::Request());
+  const auto serves = [&](const Address& address) {
+    const pb::Status* status = status_under(layout(), replies, address);
+    return status != nullptr && status->phase() == pb::SERVING;
+  };
+  if (phase() != Phase::kSpare || keeper_.saving() || !std::ranges::all_of(heirs, serves))
+    co_return;
+  may_hold_positions_ = false;
+  keeper_.save([this](bool saved) { may_hold_positions_ = may_hold_positions_ || !saved; },
+               {all_keys()});
 }
 
 }  // namespace convoy::store

@@ -16,7 +16,6 @@ constexpr std::size_t kMaxScans = 16;
 }  // namespace
 
 void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
-  retention_.note_time(now);
   pb::Request request;
   if (!request.ParseFromArray(message.data(), message.size())) return network_.close(link);
   if (request.version() != kStoreVersion) return refuse_version(now, link, request.version());
@@ -31,7 +30,7 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
                       .serving = phase() == Phase::kServing};
   switch (request.body_case()) {
     case pb::Request::kMerge:
-      return merge(ticket, request.merge());
+      return merge(now, ticket, request.merge());
     case pb::Request::kFetch:
       return fetch(ticket, std::move(*request.mutable_fetch()));
     case pb::Request::kFollow:
@@ -73,7 +72,7 @@ bool Replica::can_honour(const Ticket& ticket) const {
 }
 
 // A replica that is catching up gets these writes from its peers' logs, each key once.
-void Replica::merge(const Ticket& ticket, const std::string& entries) {
+void Replica::merge(Time now, const Ticket& ticket, const std::string& entries) {
   const auto refuse = [this, ticket](bool busy = false) {
     ++stats_.refused_batches;
     pb::Reply reply;
@@ -107,7 +106,7 @@ void Replica::merge(const Ticket& ticket, const std::string& entries) {
     reply.set_values(*values);
     answer(ticket, std::move(reply));
   };
-  disk_.merge(retention_.stamp(*unpacked), std::move(done));
+  disk_.merge(retention_.stamp(now, *unpacked), std::move(done));
 }
 
 // Served while catching up too, or replicas that start together would wait for ever.

@@ -4,14 +4,14 @@
 
 #include <span>
 
+#include "base/core/random.h"
 #include "protocol/positions/clock_epoch.h"
+#include "protocol/positions/revise.h"
 
 namespace convoy::store {
 namespace {
 
 using Result = PositionStore::Result;
-
-constexpr Duration kRetryPause = 100ms;
 
 bool is_live(const Place& place) { return place.client != kRestoredClient; }
 
@@ -55,6 +55,212 @@ WallTime time_in(const Erasures& erasures, const StudentId& student) {
   return found == erasures.end() ? 0 : found->second;
 }
 
+Places joined(bool own, const PositionRecord& stored, const PositionRecord& backed_up) {
+  const bool later = own && backed_up.revision > stored.revision;
+  Places preferred = (later ? backed_up : stored).shown();
+  const Places other = (later ? stored : backed_up).shown();
+  // Within one generation nothing was lost, so a later list has left out only what it replaced.
+  // But clocks that are behind begin no generation, and then its first place is not the later one.
+  const bool one_history = own && stored.revision.generation == backed_up.revision.generation &&
+                           stored.revision.generation != 0 && stored.revision > backed_up.revision;
+  if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
+    return preferred;
+  return trimmed(interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()}),
+                 stored.shown());
+}
+
+struct Restorer {
+  Session& session;
+  Ledger& ledger;
+  const BackupSummary& backup;
+  Random random;
+  Naming naming;         // The store's.
+  bool renames = false;  // The store and the backup give the plain ids to different issuers.
+  FirstIssuer source;    // If it renames.
+  bool own = false;      // The backup is of this store.
+  Forgetting retention;
+  std::uint64_t restored = 0;
+  std::uint64_t kept_below = 0;
+  std::uint64_t outranked = 0;
+  std::uint64_t erased = 0;
+  std::uint64_t expired = 0;
+
+  // An erasure that only another store's backup knows of deletes no live save.
+  Places spared(const StudentId& student, const PositionRecord& stored) const {
+    const WallTime any = ledger.erased_at(student, naming);
+    const WallTime restored = std::max(any, time_in(backup.erasures, student));
+    Places left;
+    for (Place place : stored.shown()) {
+      const WallTime erased = is_live(place) ? any : restored;
+      if (erased != 0 && place.time <= erased) continue;
+      place.time =
+          std::max(place.time, restored + 1);  // As is every place that outlives an erasure.
+      left.push_back(place);
+    }
+    return left;
+  }
+
+  // Blanks the places that an erasure at that time covers. True if it leaves none.
+  bool apply_erasure(PositionRecord& backed_up, WallTime erased) const {
+    for (Place& place : backed_up.places) {
+      // No clock that was ahead lets a place outlive an erasure from after the backup.
+      const WallTime saved = backup.began == 0 ? place.time : std::min(place.time, backup.began);
+      if (erased > backed_up.erased && saved <= erased) place.frame = kNoPosition;
+    }
+    return erased != 0 && !backed_up.place();
+  }
+
+  Task<Result> revise_until_done(Revising& task) {
+    Result result;
+    while (!result.quorum) {
+      task.author = static_cast<std::uint32_t>(random());
+      result = co_await called_back<Result>(session.now, [&](auto done) {
+        task.done = done;
+        revise(session.now, session, task);
+      });
+    }
+    co_return result;
+  }
+
+  // Takes the erased places out of a record. To `renew` is to revise any that has a place to spare.
+  Task<> spare(bool renew, const Entry& entry) {
+    Revising task{.key = decode_key(entry.key)};
+    const Result stored = co_await session.ask(task.key);
+    const PositionRecord held = stored.record.value_or(PositionRecord());
+    const Places left = spared(task.key.student, held);
+    if (renew ? left.empty() : left == held.shown()) co_return;
+    task.edit = [&](Time, const auto& record) { return spared(task.key.student, record); };
+    task.day = held.day;
+    co_await revise_until_done(task);
+  }
+
+  // Before any position, so that none of an erased student's is ever shown. An erasure deletes
+  // whole records of earlier generations, so those with a later save first get a new one. So does a
+  // list that a viewing makes meanwhile, which is why they are all read again afterwards.
+  Task<> mend_erasures() {
+    std::string erased_students_records;
+    const auto take = [&](const std::string& entries) {
+      for (const auto& [key, value] : unpack_trusted(entries)) {
+        const StudentId student(student_of(key));
+        if (ledger.erased_at(student, naming) != 0 || time_in(backup.erasures, student) != 0)
+          append_entry(erased_students_records, key, value);
+      }
+    };
+    const Scan found = co_await scan_store(session, ledger, take);
+    if (!found.trouble.empty()) throw std::runtime_error(found.trouble);
+    const Day first_day = found.first_day_kept;
+    retention.set_expiry(
+        {first_day, first_day, static_cast<Day>(day_of_epoch(session.clock(session.now, {})))});
+    Erasures wanted = ledger.erasures_under(naming);
+    for (const auto& [hash, time] : backup.erasures) wanted[hash] = std::max(wanted[hash], time);
+    Erasures generations;
+    std::string to_spare;
+    for (const auto& [key, value] : unpack_trusted(erased_students_records)) {
+      const StudentId student(student_of(key));
+      const StudentId hash = erasure_key(student).student;
+      wanted[hash] = std::max(wanted[hash], ledger.erased_at(student, naming));
+      const std::optional<PositionRecord> record = decode_value(value);
+      if (!record || time_in(found.erasures, student) >= wanted[hash]) continue;
+      append_entry(to_spare, key, value);
+      if (spared(student, *record).empty())
+        generations[hash] = std::max(generations[hash], record->reserved.generation + 1);
+    }
+    std::string lacking;
+    for (const auto& [hash, time] : wanted) {
+      if (found.erasures.contains(hash) && found.erasures.at(hash) >= time) continue;
+      const WallTime clock = session.clock(session.now, {hash, 0});
+      PositionRecord erasure = erasure_at(std::min(std::max(time, generations[hash]), clock - 1));
+      erasure.erased = time;
+      append_entry(lacking, encode_key({hash, kErasures}), encode_value(erasure));
+    }
+    session.set_activity("writing erasures to a quorum of each shard");
+    co_await for_each_entry(session, to_spare, std::bind_front(&Restorer::spare, this, true));
+    co_await write_entries(session, lacking);
+    co_await for_each_entry(session, to_spare, std::bind_front(&Restorer::spare, this, false));
+  }
+
+  Task<> restore(const Entry& entry) {
+    PositionKey key = decode_key(entry.key);
+    if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
+      return {};
+    if (decode_fact(entry.value)) return write_entry(session, entry);
+    // An earlier release's backup may hold what a lagging replica had yet to erase.
+    std::optional<PositionRecord> record =
+        decode_value(backup.forgetting.kept(entry.key, entry.value));
+    if (!record) return {};
+    for (Place& place : record->places) {
+      if (record->erased != 0) place.time = std::max(place.time, record->erased + 1);
+      if (!own) place.client = kRestoredClient;
+    }
+    const bool had_place = record->place().has_value();
+    const bool gone = apply_erasure(*record, ledger.erased_at(key.student, backup.first_issuer));
+    if (!gone) record = decode_value(retention.kept(entry.key, encode_value(*record)));
+    if (gone || !record) {
+      (gone ? erased : expired) += had_place ? 1 : 0;
+      return {};
+    }
+    if (renames) key.student = naming.value().translated(key.student, source);
+    return join(std::move(key), *record);
+  }
+
+  // The store's erasure is taken from each answer, as `erase` may run meanwhile.
+  Task<> join(PositionKey key, PositionRecord backed_up) {
+    Result stored = co_await session.ask(key);
+    const bool written = !stored.record;
+    if (written) {
+      // One write, which loses to any list that a viewing makes meanwhile.
+      // A backup that names no store may be this one's, and must outrank that store's old disks.
+      PositionRecord first{
+          .places = backed_up.places, .revision = backed_up.revision, .day = backed_up.day};
+      if (!own && backup.store)
+        first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random())};
+      stored = co_await session.ask(key, first);
+    }
+    const PositionRecord held = stored.record.value_or(PositionRecord());
+    if (const bool had_place = backed_up.place().has_value();
+        apply_erasure(backed_up, held.erased)) {
+      erased += had_place ? 1 : 0;
+      co_return;
+    }
+    const bool has_all = joined(own, held, backed_up) == held.shown();
+    if (stored.record && !(has_all && (written ? held.settled() : held.day >= backed_up.day))) {
+      const auto edit = [this, backed_up](Time, const PositionRecord& record) mutable {
+        apply_erasure(backed_up, record.erased);
+        return joined(own, record, backed_up);
+      };
+      Revising task{
+          .key = key, .edit = edit, .known = stored, .day = std::max(held.day, backed_up.day)};
+      stored = co_await revise_until_done(task);
+    }
+    count(backed_up, stored.record.value_or(PositionRecord()));
+  }
+
+  void count(const PositionRecord& backed_up, const PositionRecord& stored) {
+    if (!backed_up.place()) return;
+    const Place wanted = backed_up.shown().front();
+    const Places kept = stored.shown();
+    const auto found = std::ranges::find_if(kept, [&](const Place& place) {
+      return place.viewing == wanted.viewing && place.sequence == wanted.sequence;
+    });
+    ++(kept.empty()            ? expired
+       : found == kept.end()   ? outranked
+       : found == kept.begin() ? restored
+                               : kept_below);
+  }
+
+  std::string report() const {
+    std::string text = fmt::format("restored {} positions", restored);
+    if (kept_below > 0) text += fmt::format("\nkept {} more below the store's own", kept_below);
+    for (const auto& [number, why] :
+         {std::pair(outranked, "the store has later ones in their place"),
+          std::pair(erased, "their students were erased"),
+          std::pair(expired, "they are older than store.retention_days")}) {
+      if (number > 0) text += fmt::format("\nleft out {} positions, as {}", number, why);
+    }
+    return text + '\n' + ledger.describe();
+  }
+};
+
 }  // namespace
 
 void BackupSummary::add(std::string_view entries) {
@@ -68,260 +274,43 @@ void BackupSummary::add(std::string_view entries) {
   }
 }
 
-Restore::Restore(Session& session, Ledger& ledger, BackupSummary summary,
-                 std::function<std::optional<std::string>()> next, std::uint32_t seed,
-                 bool without_ledger)
-    : session_(session),
-      ledger_(ledger),
-      backup_(std::move(summary)),
-      next_(std::move(next)),
-      random_(seed) {
-  if (without_ledger || (backup_.store && ledger_.covers(*backup_.store, backup_.ledger_since))) {
-    session_.await_layout([this](Time now) { begin(now); });
-    return;
+Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
+                         std::function<std::optional<std::string>()> next, std::uint32_t seed,
+                         bool without_ledger) {
+  if (!without_ledger && !(backup.store && ledger.covers(*backup.store, backup.ledger_since))) {
+    const std::string why =
+        !backup.store
+            ? "it does not name its store, being from before 0.4.0 or a disk that was set aside"
+        : backup.ledger_since == 0
+            ? "its store had no ledger of erasures then. If that store is intact, `backup` begins "
+              "one"
+            : fmt::format("{} is not its store's ledger of erasures", ledger.name());
+    throw std::runtime_error(
+        fmt::format("this could bring back students who were erased after the backup: "
+                    "{}. Name the ledger with --ledger FILE. If there is none, pass "
+                    "--without-ledger, and then erase those students again",
+                    why));
   }
-  const std::string why =
-      !backup_.store
-          ? "it does not name its store, being from before 0.4.0 or a disk that was set aside"
-      : backup_.ledger_since == 0
-          ? "its store had no ledger of erasures then. If that store is intact, `backup` begins one"
-          : fmt::format("{} is not its store's ledger of erasures", ledger_.name());
-  session_.end(false,
-               fmt::format("this could bring back students who were erased after the backup: "
-                           "{}. Name the ledger with --ledger FILE. If there is none, pass "
-                           "--without-ledger, and then erase those students again",
-                           why));
-}
-
-void Restore::begin(Time now) {
-  session_.set_activity("asking the shards which issuer was the first");
-  find_first_issuer(
-      now, session_.client(), backup_.first_issuer, [this](Time then, const IssuerAnswer& answer) {
-        if (!answer.known) {
-          return session_.at(then + kRetryPause, [this](Time later) { begin(later); });
-        }
-        naming_ = answer.first;
-        if (naming_) copy_first_issuer(then, session_.client(), *naming_);
-        scan(then);
-      });
-}
-
-void Restore::scan(Time now) {
-  if (naming_ && backup_.first_issuer && naming_->id != backup_.first_issuer->id) {
-    source_ = *backup_.first_issuer;
-    const IssuerId preferred = backup_.preferred_issuer.value_or(source_.id);
-    if (source_.gives_plain_ids_to(preferred)) source_.id = preferred;
-    renames_ = source_.id != naming_->id;
+  Restorer job{session, ledger, backup, Random(seed)};
+  job.naming = co_await await_first_issuer(session, backup.first_issuer);
+  if (job.naming) copy_first_issuer(session.now, session.client(), *job.naming);
+  if (job.naming && backup.first_issuer && job.naming->id != backup.first_issuer->id) {
+    job.source = *backup.first_issuer;
+    const IssuerId preferred = backup.preferred_issuer.value_or(job.source.id);
+    if (job.source.gives_plain_ids_to(preferred)) job.source.id = preferred;
+    job.renames = job.source.id != job.naming->id;
   }
-  own_ = backup_.store == session_.layout().store && !renames_;
-  try {
-    if (own_ || renames_) ledger_.add_missing(backup_.for_ledger, backup_.first_issuer);
-  } catch (const std::exception& error) {
-    return session_.end(false, error.what());
+  job.own = backup.store == session.layout().store && !job.renames;
+  if (job.own || job.renames) ledger.add_missing(backup.for_ledger, backup.first_issuer);
+  if (job.renames) backup.erasures.clear();  // Their hashes may be other students' here.
+  co_await job.mend_erasures();
+  for (std::optional<std::string> entries = next(); entries; entries = next()) {
+    session.set_activity(
+        fmt::format("writing to a quorum of each shard: {} positions", job.restored));
+    co_await for_each_entry(session, std::move(*entries),
+                            std::bind_front(&Restorer::restore, &job));
   }
-  if (renames_) backup_.erasures.clear();  // Their hashes may be other students' here.
-  const auto take = [this](const std::string& entries) {
-    for (const auto& [key, value] : unpack_trusted(entries)) {
-      const StudentId student(student_of(key));
-      if (ledger_.erased_at(student, naming_) != 0 || time_in(backup_.erasures, student) != 0)
-        append_entry(erased_students_records_, key, value);
-    }
-  };
-  scan_store(now, session_, ledger_, take, std::bind_front(&Restore::mend_erasures, this));
-}
-
-// An erasure that only another store's backup knows of deletes no live save.
-Places Restore::spared(const StudentId& student, const PositionRecord& stored) const {
-  const WallTime any = ledger_.erased_at(student, naming_);
-  const WallTime restored = std::max(any, time_in(backup_.erasures, student));
-  Places left;
-  for (Place place : stored.shown()) {
-    const WallTime erased = is_live(place) ? any : restored;
-    if (erased != 0 && place.time <= erased) continue;
-    place.time = std::max(place.time, restored + 1);  // As is every place that outlives an erasure.
-    left.push_back(place);
-  }
-  return left;
-}
-
-// Takes the erased places out of a record. To `renew` is to revise any that has a place to spare.
-void Restore::spare(bool renew, Time now, const Entry& entry, const Done& done) {
-  const PositionKey key = decode_key(entry.key);
-  session_.read(now, key, kNever, [=, this](Time then, const Result& result) {
-    const PositionRecord held = result.record.value_or(PositionRecord());
-    const Places left = spared(key.student, held);
-    if (renew ? left.empty() : left == held.shown()) return done(then);
-    revise_until_done(
-        then, {.key = key,
-               .edit = [=, this](Time, const auto& record) { return spared(key.student, record); },
-               .done = [done](Time later, const Result&) { done(later); },
-               .day = held.day});
-  });
-}
-
-// Before any position, so that none of an erased student's is ever shown. An erasure deletes whole
-// records of earlier generations, so those with a later save first get a new one. So does a list
-// that a viewing makes meanwhile, which is why they are all read again afterwards.
-void Restore::mend_erasures(Time now, const Scan& found) {
-  if (!found.trouble.empty()) return session_.end(false, found.trouble);
-  const Day first_day = found.first_day_kept;
-  retention_.set_expiry(
-      {first_day, first_day, static_cast<Day>(day_of_epoch(session_.clock(now, {})))});
-  Erasures wanted = ledger_.erasures_under(naming_);
-  for (const auto& [hash, time] : backup_.erasures) wanted[hash] = std::max(wanted[hash], time);
-  Erasures generations;
-  std::string to_spare;
-  for (const auto& [key, value] : unpack_trusted(erased_students_records_)) {
-    const StudentId student(student_of(key));
-    const StudentId hash = erasure_key(student).student;
-    wanted[hash] = std::max(wanted[hash], ledger_.erased_at(student, naming_));
-    const std::optional<PositionRecord> record = decode_value(value);
-    if (!record || time_in(found.erasures, student) >= wanted[hash]) continue;
-    append_entry(to_spare, key, value);
-    if (spared(student, *record).empty())
-      generations[hash] = std::max(generations[hash], record->reserved.generation + 1);
-  }
-  std::string lacking;
-  for (const auto& [hash, time] : wanted) {
-    if (found.erasures.contains(hash) && found.erasures.at(hash) >= time) continue;
-    const WallTime clock = session_.clock(now, {hash, 0});
-    PositionRecord erasure = erasure_at(std::min(std::max(time, generations[hash]), clock - 1));
-    erasure.erased = time;
-    append_entry(lacking, encode_key({hash, kErasures}), encode_value(erasure));
-  }
-  session_.set_activity("writing erasures to a quorum of each shard");
-  const auto spare_all = [this, to_spare](bool renew, const Done& done, Time then) {
-    for_each_entry(then, session_, to_spare, std::bind_front(&Restore::spare, this, renew), done);
-  };
-  const Done last = std::bind_front(spare_all, false, [this](Time then) { write_page(then); });
-  spare_all(
-      true, [=, this](Time then) { write_entries(then, session_, lacking, last); }, now);
-}
-
-void Restore::write_page(Time now) {
-  session_.set_activity(fmt::format("writing to a quorum of each shard: {} positions", restored_));
-  std::optional<std::string> entries = next_();
-  if (!entries) return session_.end(true, report());
-  for_each_entry(now, session_, std::move(*entries), std::bind_front(&Restore::restore, this),
-                 [this](Time then) { write_page(then); });
-}
-
-void Restore::restore(Time now, const Entry& entry, const Done& done) {
-  PositionKey key = decode_key(entry.key);
-  if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
-    return session_.at(now, done);
-  if (const std::optional<Fact> fact = decode_fact(entry.value))
-    return session_.write(now, key, *fact, [done](Time then, const Result&) { done(then); });
-  // An earlier release's backup may hold what a lagging replica had yet to erase.
-  std::optional<PositionRecord> record =
-      decode_value(backup_.forgetting.kept(entry.key, entry.value));
-  if (!record) return session_.at(now, done);
-  for (Place& place : record->places) {
-    if (record->erased != 0) place.time = std::max(place.time, record->erased + 1);
-    if (!own_) place.client = kRestoredClient;
-  }
-  const bool had_place = record->place().has_value();
-  const bool erased = apply_erasure(*record, ledger_.erased_at(key.student, backup_.first_issuer));
-  if (!erased) record = decode_value(retention_.kept(entry.key, encode_value(*record)));
-  if (erased || !record) {
-    (erased ? erased_ : expired_) += had_place ? 1 : 0;
-    return session_.at(now, done);
-  }
-  if (renames_) key.student = naming_.value().translated(key.student, source_);
-  session_.read(now, key, kNever, std::bind_front(&Restore::join, this, key, *record, done, false));
-}
-
-bool Restore::apply_erasure(PositionRecord& backed_up, WallTime erased) const {
-  for (Place& place : backed_up.places) {
-    // No clock that was ahead lets a place outlive an erasure from after the backup.
-    const WallTime saved = backup_.began == 0 ? place.time : std::min(place.time, backup_.began);
-    if (erased > backed_up.erased && saved <= erased) place.frame = kNoPosition;
-  }
-  return erased != 0 && !backed_up.place();
-}
-
-Places Restore::joined(const PositionRecord& stored, const PositionRecord& backed_up) const {
-  const bool later = own_ && backed_up.revision > stored.revision;
-  Places preferred = (later ? backed_up : stored).shown();
-  const Places other = (later ? stored : backed_up).shown();
-  // Within one generation nothing was lost, so a later list has left out only what it replaced.
-  // But clocks that are behind begin no generation, and then its first place is not the later one.
-  const bool one_history = own_ && stored.revision.generation == backed_up.revision.generation &&
-                           stored.revision.generation != 0 && stored.revision > backed_up.revision;
-  if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
-    return preferred;
-  return trimmed(interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()}),
-                 stored.shown());
-}
-
-// The store's erasure is taken from each answer, as `erase` may run meanwhile.
-void Restore::join(const PositionKey& key, PositionRecord backed_up, const Done& done, bool written,
-                   Time now, const Result& stored) {
-  const PositionRecord held = stored.record.value_or(PositionRecord());
-  if (const bool had_place = backed_up.place().has_value(); apply_erasure(backed_up, held.erased)) {
-    erased_ += had_place ? 1 : 0;
-    return done(now);
-  }
-  if (!stored.record && !written) {
-    // One write, which loses to any list that a viewing makes meanwhile.
-    // A backup that names no store may be this one's, and must outrank that store's old disks.
-    PositionRecord first{
-        .places = backed_up.places, .revision = backed_up.revision, .day = backed_up.day};
-    if (!own_ && backup_.store)
-      first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random_())};
-    return session_.write(now, key, first,
-                          std::bind_front(&Restore::join, this, key, backed_up, done, true));
-  }
-  const auto conclude = [=, this](Time then, const Result& result) {
-    count(backed_up, result.record.value_or(PositionRecord()));
-    done(then);
-  };
-  const bool has_all = joined(held, backed_up) == held.shown();
-  if (!stored.record || (has_all && (written ? held.settled() : held.day >= backed_up.day)))
-    return conclude(now, stored);
-  const auto edit = [this, backed_up](Time, const PositionRecord& record) mutable {
-    apply_erasure(backed_up, record.erased);
-    return joined(record, backed_up);
-  };
-  revise_until_done(now, {.key = key,
-                          .edit = edit,
-                          .done = conclude,
-                          .known = stored,
-                          .day = std::max(held.day, backed_up.day)});
-}
-
-void Restore::revise_until_done(Time now, const Revising& task) {
-  Revising attempt = task;
-  attempt.author = static_cast<std::uint32_t>(random_());
-  attempt.done = [this, task](Time then, const Result& result) {
-    result.quorum ? task.done(then, result) : revise_until_done(then, task);
-  };
-  revise(now, session_, std::move(attempt));
-}
-
-void Restore::count(const PositionRecord& backed_up, const PositionRecord& stored) {
-  if (!backed_up.place()) return;
-  const Place wanted = backed_up.shown().front();
-  const Places kept = stored.shown();
-  const auto found = std::ranges::find_if(kept, [&](const Place& place) {
-    return place.viewing == wanted.viewing && place.sequence == wanted.sequence;
-  });
-  ++(kept.empty()            ? expired_
-     : found == kept.end()   ? outranked_
-     : found == kept.begin() ? restored_
-                             : kept_below_);
-}
-
-std::string Restore::report() const {
-  std::string text = fmt::format("restored {} positions", restored_);
-  if (kept_below_ > 0) text += fmt::format("\nkept {} more below the store's own", kept_below_);
-  for (const auto& [number, why] :
-       {std::pair(outranked_, "the store has later ones in their place"),
-        std::pair(erased_, "their students were erased"),
-        std::pair(expired_, "they are older than store.retention_days")}) {
-    if (number > 0) text += fmt::format("\nleft out {} positions, as {}", number, why);
-  }
-  return text + '\n' + ledger_.describe();
+  co_return job.report();
 }
 
 }  // namespace convoy::store

@@ -12,20 +12,20 @@ Day Retention::wanted() const {
   return settings_.days == 0 || today <= settings_.days ? 0 : today - settings_.days;
 }
 
-Day Retention::today() const {
+Day Retention::today(Time now) const {
   if (peers_.empty()) return settings_.today();
   std::int64_t latest = 0;
   for (const std::optional<Peer>& peer : peers_) {
     if (!peer || peer->today == 0) return settings_.today();
     // Midnight may have passed for a peer that is silent.
-    const Duration silence = now_ - peer->heard.value_or(now_);
+    const Duration silence = now - peer->heard;
     latest = std::max(latest, peer->today + (silence < 1min ? 0 : 1 + silence / 24h));
   }
   return static_cast<Day>(std::min<std::int64_t>(settings_.today(), latest));
 }
 
 bool Retention::knows_what_has_expired() const {
-  return wanted() == 0 || in_force() || has_heard_enough_;
+  return wanted() == 0 || expiry_.hide_before != 0 || has_heard_enough_;
 }
 
 void Retention::forget_agreement() {
@@ -41,18 +41,11 @@ void Retention::tell(pb::Reply& reply, Day stored) const {
   reply.set_today(settings_.today());
 }
 
-void Retention::note_time(Time now) {
-  now_ = now;
-  for (std::optional<Peer>& peer : peers_) {
-    if (peer && !peer->heard) peer->heard = now;
-  }
-}
-
-Day Retention::hear(const Shard& shard, std::size_t own_seat, std::size_t peer_seat,
+Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::size_t peer_seat,
                     const pb::Reply& reply, Day stored) {
   const Peer heard{static_cast<Day>(reply.first_day_wanted()),
                    static_cast<Day>(reply.first_day_kept()), static_cast<Day>(reply.today()),
-                   static_cast<Day>(reply.first_day_stored())};
+                   static_cast<Day>(reply.first_day_stored()), now};
   peers_.resize(shard.size() - 1);
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
   Day all_want = wanted();
@@ -79,15 +72,15 @@ Day Retention::hear(const Shard& shard, std::size_t own_seat, std::size_t peer_s
   const Day hide_before = std::clamp(known, all_want, any_wants);
   const Expiry expiry{.hide_before = hide_before,
                       .drop_before = std::min(hide_before, peers_hide),
-                      .today = std::max(today(), hide_before),
+                      .today = std::max(today(now), hide_before),
                       .latest = latest};
   if (expiry != expiry_) disk_.set_expiry(expiry);
   expiry_ = expiry;
   return has_heard_enough_ ? hide_before : stored;
 }
 
-std::string Retention::stamp(const std::vector<Entry>& entries) const {
-  const Day day = std::max(today(), expiry_.hide_before);
+std::string Retention::stamp(Time now, const std::vector<Entry>& entries) const {
+  const Day day = std::max(today(now), expiry_.hide_before);
   std::string packed;
   for (const auto& [key, value] : entries) append_entry(packed, key, dated(value, day));
   return packed;

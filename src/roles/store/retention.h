@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "protocol/positions/disk.h"
@@ -21,7 +20,6 @@ class Retention {
  public:
   Retention(Disk& disk, RetentionSettings settings) : disk_(disk), settings_(std::move(settings)) {}
 
-  bool in_force() const { return expiry_.hide_before != 0; }
   // Until then its changes are not for a peer, which could merge an expired record over a new one.
   bool knows_what_has_expired() const;
   void tell(pb::Reply& reply, Day stored) const;
@@ -30,12 +28,10 @@ class Retention {
   // Call it before merging anything that the peer has sent. It returns the first day kept, which is
   // `stored` until a quorum of peers is heard. Keep that on disk, or one slow clock could lower it
   // when all restart. It counts only as far as two disks have it, since one may be old.
-  Day hear(const Shard& shard, std::size_t own_seat, std::size_t peer_seat, const pb::Reply& reply,
-           Day stored);
-  // Call it often: it tells how old the peers' dates are.
-  void note_time(Time now);
+  Day hear(Time now, const Shard& shard, std::size_t own_seat, std::size_t peer_seat,
+           const pb::Reply& reply, Day stored);
   // Gives today's date to each of these entries that is a write and has none.
-  std::string stamp(const std::vector<Entry>& entries) const;
+  std::string stamp(Time now, const std::vector<Entry>& entries) const;
 
  private:
   struct Peer {
@@ -43,18 +39,17 @@ class Retention {
     Day in_force = 0;  // The first that it does keep.
     Day today = 0;     // 0 if it does not say.
     Day stored = 0;
-    std::optional<Time> heard;
+    Time heard;
   };
 
   Day wanted() const;
   // By its own clock, unless that is ahead of all its peers'.
-  Day today() const;
+  Day today(Time now) const;
 
   Disk& disk_;
   RetentionSettings settings_;
   std::vector<std::optional<Peer>> peers_;  // Empty until one is heard.
   bool has_heard_enough_ = false;
-  Time now_;
   Expiry expiry_;
 };
 

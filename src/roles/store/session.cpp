@@ -9,10 +9,14 @@ namespace {
 constexpr Duration kPatience = 1s;
 }
 
-Session::Session(Network& network, std::vector<Address> seeds, Time now)
-    : seeds_(std::move(seeds)),
+Session::Session(Network& network, std::vector<Address> seeds, Time start)
+    : now(start),
+      seeds_(std::move(seeds)),
       caller_(
-          network, layout_, [this](Time then, const Layout& newer) { hear(then, newer); },
+          network, layout_,
+          [this](Time then, const Layout& newer) {
+            layout_.known() ? adopt(newer) : choice_.hear(then, newer);
+          },
           kPatience),
       client_(network, seeds_),
       stall_deadline_(now + kStallLimit) {
@@ -25,46 +29,51 @@ void Session::adopt(const Layout& layout) {
   client_.keep_to(layout);
 }
 
-void Session::hear(Time now, const Layout& layout) {
-  layout_.known() ? adopt(layout) : choice_.hear(now, layout);
+Task<> Session::run(Command command) {
+  try {
+    end(true, co_await command);
+  } catch (const std::exception& error) {
+    end(false, error.what());
+  }
 }
 
-void Session::survey(Time now, const std::vector<Address>& others, Surveyed done) {
-  std::set<Address> addresses(seeds_.begin(), seeds_.end());
-  // A node from outside must not be the one to say which store this is.
-  if (layout_.known()) addresses.insert(others.begin(), others.end());
-  for (const Address& member : layout_.addresses()) addresses.insert(member);
-  caller_.call_all(now, {addresses.begin(), addresses.end()}, caller_.encode({}),
-                   [this, others, done = std::move(done), asked_under = layout_.number](
-                       Time then, const Caller::Replies& replies) {
-                     const Layout* chosen = choice_.choose(then, seeds_);
-                     if (chosen != nullptr) adopt(*chosen);
-                     if (layout_.number != asked_under) return survey(then, others, done);
-                     done(then, replies);
-                   });
+Task<Caller::Replies> Session::survey(std::vector<Address> others) {
+  while (true) {
+    std::set<Address> addresses(seeds_.begin(), seeds_.end());
+    // A node from outside must not be the one to say which store this is.
+    if (layout_.known()) addresses.insert(others.begin(), others.end());
+    for (const Address& member : layout_.addresses()) addresses.insert(member);
+    const std::uint64_t asked_under = layout_.number;
+    auto replies = co_await caller_.ask_all(now, std::vector(addresses.begin(), addresses.end()),
+                                            pb::Request());
+    if (const Layout* chosen = choice_.choose(now, seeds_)) adopt(*chosen);
+    if (layout_.number == asked_under) co_return replies;
+  }
 }
 
-void Session::await_layout(Task task) {
-  at({}, [this, task = std::move(task)](Time now) {
-    survey(now, {}, [this, task](Time then, const Caller::Replies&) {
-      if (layout_.known()) return task(then);
-      at(then + 200ms, [this, task](Time) { await_layout(task); });
-    });
-  });
+Task<> Session::find_layout() {
+  for (Duration wait = 0s; !layout_.known(); wait = 200ms) {
+    co_await pause(wait);
+    co_await survey();
+  }
 }
 
-void Session::submit(Time now, Request request, Callback done) {
-  request.read_by = now + kWriteDeadline;
-  client_.submit(now, request, [=, this](Time then, const Result& result) {
+void Session::submit(Time at, Request request, Callback done) {
+  client_.submit(at, request, [=, this](Time then, const Result& result) {
     result.quorum ? done(then, result) : submit(then, request, done);
   });
+}
+
+Task<Session::Result> Session::ask(const PositionKey& key, const std::optional<Written>& written) {
+  return called_back<Result>(now, [&](auto done) { submit(now, {key, written}, done); });
 }
 
 void Session::end(bool success, std::string message) {
   if (!outcome_) outcome_ = {success, std::move(message)};
 }
 
-Time Session::poll(Time now) {
+Time Session::poll(Time at) {
+  now = at;
   if (now >= stall_deadline_) {
     end(false, fmt::format("gave up after {:.0f} s without progress while {}",
                            to_seconds(kStallLimit), activity_));
@@ -73,12 +82,8 @@ Time Session::poll(Time now) {
     end(false, "another store has taken the place of the one that this command began with");
   }
   if (outcome_) return kNever;
-  while (!timers_.empty() && timers_.begin()->first <= now) {
-    timers_.extract(timers_.begin()).mapped()(now);
-  }
   caller_.poll(now);
-  const Time next = std::min({client_.poll(now), caller_.poll(now), stall_deadline_});
-  return timers_.empty() ? next : std::min(next, timers_.begin()->first);
+  return std::min({client_.poll(now), caller_.poll(now), stall_deadline_});
 }
 
 }  // namespace convoy::store

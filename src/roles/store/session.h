@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "roles/store/caller.h"
@@ -20,10 +19,13 @@ class Session final : public PositionStore, public Actor {
     bool success = false;
     std::string message;
   };
-  using Task = std::function<void(Time)>;
-  using Surveyed = std::function<void(Time, const Caller::Replies&)>;
+  // It returns its report, or throws why it failed.
+  using Command = Task<std::string>;
 
-  Session(Network& network, std::vector<Address> seeds, Time now);
+  Session(Network& network, std::vector<Address> seeds, Time start);
+
+  // Makes the command's end the outcome.
+  Task<> run(Command command);
 
   const Layout& layout() const { return layout_; }
   // For a layout that is agreed. Each replica is sent it when it is next called.
@@ -33,22 +35,23 @@ class Session final : public PositionStore, public Actor {
 
   // Asks the seeds, the members and `others` for their status, and again if that brings a newer
   // layout.
-  void survey(Time now, const std::vector<Address>& others, Surveyed done);
-  // Runs `task` once a node has told it the layout.
-  void await_layout(Task task);
-  void at(Time when, Task task) { timers_.emplace(when, std::move(task)); }
+  Task<Caller::Replies> survey(std::vector<Address> others = {});
+  // Begins at the next poll, and ends once a node has told it the layout.
+  Task<> find_layout();
+  Task<std::monostate> pause(Duration length) { return caller_.pause(now, length); }
 
   // It tries until a quorum answers, so only a stall of the whole session ends it without one.
-  void submit(Time now, Request request, Callback done) override;
+  void submit(Time at, Request request, Callback done) override;
+  Task<Result> ask(const PositionKey& key, const std::optional<Written>& written = std::nullopt);
 
-  // Tells it what this machine's clock says now.
-  void set_clock(Time now, WallTime time) { clock_offset_ = time * 1us - now.time_since_epoch(); }
+  // Tells it what this machine's clock says.
+  void set_clock(Time at, WallTime time) { clock_offset_ = time * 1us - at.time_since_epoch(); }
   // The time, by that and the clocks of the key's replicas.
-  WallTime clock(Time now, const PositionKey& key) const override {
-    return client_.agreed_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
+  WallTime clock(Time at, const PositionKey& key) const override {
+    return client_.agreed_epoch(at, key, (at.time_since_epoch() + clock_offset_) / 1us);
   }
 
-  void note_progress(Time now) { stall_deadline_ = now + kStallLimit; }
+  void note_progress(Time at) { stall_deadline_ = at + kStallLimit; }
   // What it does or waits for, which is also the reason given if it stalls.
   void set_activity(std::string activity) { activity_ = std::move(activity); }
   const std::string& activity() const { return activity_; }
@@ -56,17 +59,16 @@ class Session final : public PositionStore, public Actor {
   void end(bool success, std::string message);
   const std::optional<Outcome>& outcome() const { return outcome_; }
 
-  Time poll(Time now) override;
+  Time poll(Time at) override;
+
+  Time now;  // Of the latest poll, or answer to a task.
 
  private:
-  void hear(Time now, const Layout& layout);
-
   std::vector<Address> seeds_;
   Layout layout_;
   Caller caller_;
   StoreChoice choice_{caller_};
   StoreClient client_;
-  std::multimap<Time, Task> timers_;
   Time stall_deadline_;
   Duration clock_offset_{};
   std::string activity_ = "waiting for a store node that knows the layout";

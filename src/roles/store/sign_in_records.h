@@ -1,42 +1,31 @@
 #pragma once
 
-#include <map>
-
 #include "roles/store/session.h"
 
 namespace convoy::store {
 
 // What the store keeps about sign-ins: each link that was used, and one table of sign-outs. Both
 // are facts under no student, so they only grow, and no erasure or restore takes from them.
-class SignInRecords {
- public:
-  // For each student's name, the time up to which their tokens are void, in microseconds since
-  // 1970.
-  using SignOuts = std::map<std::uint64_t, std::uint64_t>;
 
-  explicit SignInRecords(PositionStore& store) : store_(store) {}
+// For each student's name, the time up to which their tokens are void, in microseconds since
+// 1970.
+using SignOuts = std::map<std::uint64_t, std::uint64_t>;
 
-  // True if `attempt`, a random number, is the only one for that link. It may be repeated.
-  // Nothing without a quorum. The record is kept until the link expires.
-  void use_link(Time now, std::uint64_t link, std::uint64_t expiry_s, std::uint64_t attempt,
-                std::function<void(std::optional<bool>)> done);
-  // False without a quorum.
-  void find_link(Time now, std::uint64_t link, std::function<void(Time, bool used)> done);
+// True if `attempt`, a random number, is the only one for that link. It may be repeated.
+// Nothing without a quorum. The record is kept until the link expires.
+void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
+              std::uint64_t attempt, std::function<void(std::optional<bool>)> done);
+// False without a quorum.
+void find_link(Time now, PositionStore& store, std::uint64_t link,
+               std::function<void(Time, bool used)> done);
 
-  // Gives the store those of `known` that it lacks, and returns all. Nothing without a quorum.
-  void share_sign_outs(Time now, SignOuts known,
-                       std::function<void(Time, std::optional<SignOuts>)> done) const;
-
- private:
-  void read(Time now, const PositionKey& key, PositionStore::Callback done) const;
-
-  PositionStore& store_;
-};
+// Gives the store those of `known` that it lacks, and returns all. Nothing without a quorum.
+void share_sign_outs(Time now, PositionStore& store, SignOuts known,
+                     std::function<void(Time, std::optional<SignOuts>)> done);
 
 // For commands.
-void share_sign_outs(Session& session, const SignInRecords::SignOuts& known,
-                     const std::function<void(Time, const SignInRecords::SignOuts&)>& done);
-// Ends the session. It displaces no sign-out that is younger than the longest life of a token.
-void sign_out(Session& session, std::uint64_t student, Duration longest_life);
+Task<SignOuts> share_sign_outs(Session& session, SignOuts known = {});
+// It displaces no sign-out that is younger than the longest life of a token.
+Session::Command sign_out(Session& session, std::uint64_t student, Duration longest_life);
 
 }  // namespace convoy::store

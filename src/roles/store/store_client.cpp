@@ -65,7 +65,7 @@ Time StoreClient::tick_after(Time time) const {
 // The wait for a quorum counts from the first greeting that found none, so a victim does not sit
 // out at each edge an outage that the edge knows of. A shard that is back gets as long as a read.
 Time StoreClient::deadline_of(Time now, const Request& request) const {
-  const Time latest = request.written ? now + kWriteDeadline : request.read_by;
+  const Time latest = request.read_by.value_or(now + kWriteDeadline);
   if (request.urgency != Urgency::kVictim || !layout_.known()) return latest;
   const std::size_t shard = layout_.route(slot_of(encode_key(request.key))).source;
   const Time reached = std::max(reach_.completed(shard), last_without_layout_);

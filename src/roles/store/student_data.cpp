@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/positions/clock_epoch.h"
+#include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
 namespace {
@@ -30,119 +31,118 @@ Json row_of(const Place& place) {
           {"time", text_of(place.time)}};
 }
 
+std::set<StudentId> ids_of(const Student& student) {
+  return {student.stored_id, student.unused_id.value_or(student.stored_id)};
+}
+
+struct Held {
+  std::map<PositionKey, PositionRecord> records;
+  std::optional<WallTime> last_erasure;
+};
+
+Task<Held> read_student(Session& session, const Student& student) {
+  co_await session.find_layout();
+  Held held;
+  const std::set<StudentId> ids = ids_of(student);
+  for (const StudentId& id : ids) {
+    const std::string erasure = encode_key(erasure_key(id));
+    const auto take = [&](const std::string& entries) {
+      for (const auto& [key, value] : unpack_trusted(entries)) {
+        if (key != erasure && (student_of(key) != id || lecture_of(key) >= kErasures)) continue;
+        const std::optional<PositionRecord> record = decode_value(value);
+        if (record && key == erasure)
+          held.last_erasure = std::max(held.last_erasure, {record->erased});
+        if (record && key != erasure) held.records.emplace(decode_key(key), *record);
+      }
+      return Task<>();
+    };
+    const std::vector<KeyRange> slot{
+        {slot_boundary(slot_for(id)), slot_boundary(slot_for(id) + 1)}};
+    co_await read_ranges(session, slot, "reading from a quorum of the student's shard", take);
+  }
+  if (held.records.empty() && !held.last_erasure && !student.if_unknown.empty())
+    throw std::runtime_error(student.if_unknown);
+  co_return held;
+}
+
+// A store has one ledger, or each of two machines would know only its own erasures. While the shard
+// that names it is out of reach, any that the store has had will do. Returns whether it had to scan
+// the store.
+Task<bool> settle_ledger(Session& session, Ledger& ledger, bool new_ledger) {
+  session.set_activity("asking the store whether it has a ledger of erasures");
+  PositionStore::Result result;
+  while (!result.quorum) {
+    result = co_await called_back<PositionStore::Result>(session.now, [&](auto done) {
+      session.client().submit(session.now, {kLedgerOfStore}, done);
+    });
+    if (ledger.covers(session.layout().store, ledger_since_in(result.fact))) co_return false;
+  }
+  if (ledger_since_in(result.fact) != 0 && !new_ledger) {
+    throw std::runtime_error(
+        fmt::format("nothing was erased, as the store's ledger of erasures is not {}. Run "
+                    "this where that is, or name it with --ledger FILE. If it is lost, "
+                    "pass --new-ledger",
+                    ledger.name()));
+  }
+  const Scan found = co_await scan_store(
+      session, ledger, [](const auto&) {}, new_ledger);
+  if (!found.trouble.empty()) throw std::runtime_error(found.trouble);
+  co_return true;
+}
+
 }  // namespace
 
-StudentData::StudentData(Session& session, Action action, StudentId student, Options options)
-    : session_(session),
-      action_(action),
-      student_(std::move(student)),
-      options_(std::move(options)),
-      ids_{student_, options_.unused_id.value_or(student_)} {
-  session_.await_layout([this](Time now) { read(now); });
-}
-
-void StudentData::read(Time now) {
-  std::vector<KeyRange> slots;
-  slots.reserve(ids_.size());
-  for (const StudentId& id : ids_) {
-    slots.push_back({slot_boundary(slot_for(id)), slot_boundary(slot_for(id) + 1)});
-  }
-  std::ranges::sort(slots, {}, &KeyRange::from);
-  records_.clear();
-  read_ranges(now, session_,
-              {slots, "reading from a quorum of the student's shard",
-               std::bind_front(&StudentData::take, this), [this](Time then, Day) { act(then); }});
-}
-
-void StudentData::take(Time now, const std::string& entries, const Session::Task& go_on) {
-  for (const StudentId& id : ids_) {
-    const std::string erasure = encode_key(erasure_key(id));
-    for (const auto& [key, value] : unpack_trusted(entries)) {
-      if (key != erasure && (student_of(key) != id || lecture_of(key) >= kErasures)) continue;
-      const std::optional<PositionRecord> record = decode_value(value);
-      if (record && key == erasure) last_erasure_ = std::max(last_erasure_, {record->erased});
-      if (record && key != erasure) records_.emplace(decode_key(key), *record);
-    }
-  }
-  go_on(now);
-}
-
-// A viewing that began during an erasure may outrank it, so it ends only when nothing is left.
-void StudentData::act(Time now) {
-  if (records_.empty() && !last_erasure_ && !options_.if_unknown.empty())
-    return session_.end(false, options_.if_unknown);
-  if (action_ == Action::kExport) return session_.end(true, describe());
-  if (!erased_) return check_ledger(now);
-  if (!records_.empty()) return erase(now);
-  session_.end(true, fmt::format("erased {} position{} of {}", erased_->size(),
-                                 erased_->size() == 1 ? "" : "s", without_prefix(student_)));
-}
-
-std::string StudentData::describe() const {
-  Json report{{"student", without_prefix(student_)},
+Session::Command export_student(Session& session, Student student, std::uint64_t name) {
+  const SignInRecords::SignOuts sign_outs = co_await share_sign_outs(session);
+  const Held held = co_await read_student(session, student);
+  Json report{{"student", without_prefix(student.stored_id)},
               {"positions", Json::array()},
               {"opened", Json::array()}};
-  for (const auto& [key, record] : records_) {
+  for (const auto& [key, record] : held.records) {
     Json row{{"lecture", key.lecture}};
     const Places places = record.shown();
     if (!places.empty()) row.update(row_of(places.front()));
     row["day"] = date_of(record.day);
     for (std::size_t i = 1; i < places.size(); ++i) row["others"].push_back(row_of(places[i]));
-    if (key.student != student_) row["unused"] = true;
+    if (key.student != student.stored_id) row["unused"] = true;
     report[record.place() ? "positions" : "opened"].push_back(row);
   }
-  if (options_.signed_out != 0) report["signed_out"] = text_of(options_.signed_out);
-  return report.dump(2, ' ', false, Json::error_handler_t::replace);
+  if (sign_outs.contains(name)) report["signed_out"] = text_of(sign_outs.at(name));
+  co_return report.dump(2, ' ', false, Json::error_handler_t::replace);
 }
 
-// A store has one ledger, or each of two machines would know only its own erasures. While the shard
-// that names it is out of reach, any that the store has had will do.
-void StudentData::check_ledger(Time now) {
-  session_.set_activity("asking the store whether it has a ledger of erasures");
-  const auto erase_unless_troubled = [this](Time then, const Scan& found) {
-    found.trouble.empty() ? read(then) : session_.end(false, found.trouble);
-  };
-  const auto judge = [=, this](Time then, const PositionStore::Result& result) {
-    Ledger& ledger = *options_.ledger;
-    const WallTime since = ledger_since_in(result.fact);
-    if (ledger.covers(session_.layout().store, since)) return erase(then);
-    if (!result.quorum) return check_ledger(then);
-    if (since != 0 && !options_.new_ledger) {
-      return session_.end(
-          false, fmt::format("nothing was erased, as the store's ledger of erasures is not {}. Run "
-                             "this where that is, or name it with --ledger FILE. If it is lost, "
-                             "pass --new-ledger",
-                             ledger.name()));
+// It writes even if nothing was found, since a backup or an old disk may hold something.
+// A viewing that began during an erasure may outrank it, so it ends only when nothing is left.
+Session::Command erase_student(Session& session, Student student, Ledger& ledger, bool new_ledger) {
+  std::set<PositionKey> erased;  // Those with a position.
+  for (bool written = false;;) {
+    const Held held = co_await read_student(session, student);
+    if (written && held.records.empty()) break;
+    if (!written) {
+      const bool held_is_old = co_await settle_ledger(session, ledger, new_ledger);
+      if (held_is_old) continue;
     }
-    scan_store(
-        then, session_, ledger, [](const auto&) {}, erase_unless_troubled, options_.new_ledger);
-  };
-  session_.client().read(now, kLedgerOfStore, now + PositionStore::kWriteDeadline, judge);
-}
-
-// It is written even if nothing was found, since a backup or an old disk may hold something.
-void StudentData::erase(Time now) {
-  session_.set_activity("writing to a quorum of the student's shard");
-  if (!erased_) erased_.emplace();
-  // A restore spares what has outlived an erasure, unless the ledger has a later one.
-  const WallTime time = std::max(session_.clock(now, {student_}), last_erasure_.value_or(0) + 1);
-  WallTime latest = time;
-  for (const auto& [key, record] : records_) {
-    if (record.place()) erased_->insert(key);
-    latest = std::max({latest, record.reserved.generation, record.erased});
-    for (const Place& place : record.places) latest = std::max(latest, place.time);
-  }
-  std::string entries;
-  for (const StudentId& id : ids_) {
-    try {
-      options_.ledger->add({{erasure_key(id).student, time}}, options_.naming);
-    } catch (const std::exception& error) {
-      return session_.end(false, error.what());
+    session.set_activity("writing to a quorum of the student's shard");
+    // A restore spares what has outlived an erasure, unless the ledger has a later one.
+    const WallTime time = std::max(session.clock(session.now, {student.stored_id}),
+                                   held.last_erasure.value_or(0) + 1);
+    WallTime latest = time;
+    for (const auto& [key, record] : held.records) {
+      if (record.place()) erased.insert(key);
+      latest = std::max({latest, record.reserved.generation, record.erased});
+      for (const Place& place : record.places) latest = std::max(latest, place.time);
     }
-    append_entry(entries, encode_key(erasure_key(id)),
-                 encode_value(erasure_at(latest + kClockMargin / 1us)));
+    std::string entries;
+    for (const StudentId& id : ids_of(student)) {
+      ledger.add({{erasure_key(id).student, time}}, student.naming);
+      append_entry(entries, encode_key(erasure_key(id)),
+                   encode_value(erasure_at(latest + kClockMargin / 1us)));
+    }
+    co_await write_entries(session, entries);
+    written = true;
   }
-  write_entries(now, session_, entries, [this](Time then) { read(then); });
+  co_return fmt::format("erased {} position{} of {}", erased.size(), erased.size() == 1 ? "" : "s",
+                        without_prefix(student.stored_id));
 }
 
 }  // namespace convoy::store

@@ -33,7 +33,7 @@ class FakeStore : public PositionStore {
 
   void submit(Time now, Request request, Callback done) override {
     urgency = request.urgency;
-    answer(request.key, request.written, request.written ? kWriteDeadline : request.read_by - now,
+    answer(request.key, request.written, request.read_by.value_or(now + kWriteDeadline) - now,
            std::move(done));
   }
   void hurry() override { ++hurries; }

@@ -11,8 +11,8 @@ namespace convoy::testing {
 namespace {
 
 using store::AcceptLoss;
+using store::change_layout;
 using store::Growth;
-using store::LayoutChange;
 using store::Replacement;
 using store::Session;
 using ::testing::HasSubstr;
@@ -32,28 +32,23 @@ class Shard : public StoreCluster {
 
   template <typename Change>
   Session::Outcome run(const Change& change) {
-    const Operator<LayoutChange> job(world.host("operator"), seeds(), change, 1);
+    const Operator<change_layout> job(world.host("operator"), seeds(), change, 1);
     run_until([&] { return job.session().outcome().has_value(); }, 120s);
     return job.session().outcome().value();
   }
   // Kills the command once the replicas have that layout.
   void grow_until(std::uint64_t layout) {
-    const Operator<LayoutChange> job(world.host("operator"), seeds(), kGrowth, 1);
+    const Operator<change_layout> job(world.host("operator"), seeds(), kGrowth, 1);
     EXPECT_TRUE(run_until([&] { return node("a0").stats().layout_number == layout; }));
   }
   nlohmann::ordered_json status() {
     Host& host = world.host("operator");
     Session session(host, seeds(), host.now());
     host.add_actor(session);
-    nlohmann::ordered_json report;
-    session.at({}, [&](Time now) {
-      session.survey(now, {}, [&](Time, const auto& replies) {
-        report = store::describe_status(session.layout(), replies);
-      });
-    });
-    EXPECT_TRUE(run_until([&] { return !report.is_null(); }));
+    auto survey = session.survey();
+    EXPECT_TRUE(run_until([&] { return survey.await_ready(); }));
     host.kill();
-    return report;
+    return store::describe_status(session.layout(), survey.await_resume());
   }
   std::string advice() { return status()["health"][0]["advice"]; }
 
@@ -239,7 +234,7 @@ TEST(FiveReplicas, TwoLostDisksOfAnAddedShardDoNotTrustTwoThatMissedTheMove) {
   for (const Address& address : added) shard.node(address);
   for (const Address away : {"d1", "e1"}) shard.node(away).disk().latency = 200ms;
   {
-    const Operator<LayoutChange> job(shard.world.host("operator"), shard.seeds(), added, 1);
+    const Operator<change_layout> job(shard.world.host("operator"), shard.seeds(), added, 1);
     ASSERT_TRUE(shard.run_until([&] { return job.session().layout().moving; }, 60s));
     shard.stop({"d1", "e1"});
   }
@@ -270,7 +265,7 @@ TEST(FiveReplicas, AShardThatLosesMostDisksBeforeAnyKeyMovesIsAddedAllTheSame) {
   const std::vector<Address> added = StoreCluster::shard(1, 5);
   for (const Address& address : added) shard.node(address);
   {
-    const Operator<LayoutChange> job(shard.world.host("operator"), shard.seeds(), added, 1);
+    const Operator<change_layout> job(shard.world.host("operator"), shard.seeds(), added, 1);
     ASSERT_TRUE(shard.run_until([&] { return shard.node("a0").stats().layout_number == 2; }));
   }
   ASSERT_TRUE(shard.run_until_ready(added));

@@ -83,7 +83,7 @@ TEST_F(Erasure, SurvivesAnOldDiskAndAReplicaThatWasAway) {
 TEST_F(Erasure, FindsNoStudentLeftOnAReplacedNodeThoughThatWasAway) {
   store.node("new");
   store.node("c0").stop();
-  store.run<LayoutChange>(Replacement{"c0", "new"}, 1);
+  store.run<change_layout>(Replacement{"c0", "new"}, 1);
   store.erase();
   store.node("new").host().freeze();
   store.node("c0").start();
@@ -141,7 +141,7 @@ TEST_F(Erasure, SurvivesTheRestoreOfAnEarlierBackupAndANewShard) {
   store.erase();
   for (const std::size_t shard : {1, 2, 3}) {
     for (const Address& address : StoreCluster::shard(shard)) store.node(address);
-    store.run<LayoutChange>(StoreCluster::shard(shard), 1);
+    store.run<change_layout>(StoreCluster::shard(shard), 1);
     store.restore(before);
     EXPECT_EQ(store.place(), std::nullopt);
   }
@@ -153,7 +153,7 @@ TEST_F(Erasure, OutlivesEitherShardsDisksAfterAMove) {
   const auto before = store.back_up();
   store.erase();
   for (const Address& address : StoreCluster::shard(1)) store.node(address);
-  store.run<LayoutChange>(StoreCluster::shard(1), 1);
+  store.run<change_layout>(StoreCluster::shard(1), 1);
   for (const std::size_t shard : {0, 1}) {
     const std::vector<Address> lost = StoreCluster::shard(shard);
     for (const Address& address : lost) store.node(address).stop();
@@ -196,9 +196,8 @@ TEST_F(Erasure, LeavesNothingForABackupThatALaggingReplicaHelpsToGive) {
 
 TEST_F(Erasure, CoversAViewingThatBeginsWhileItRuns) {
   Ledger ledger = store.ledger();
-  const testing::Operator<StudentData> job(store.world.host("operator"), store.seeds(),
-                                           StudentData::Action::kErase, "ada",
-                                           StudentData::Options{.ledger = &ledger});
+  const testing::Operator<erase_student> job(store.world.host("operator"), store.seeds(),
+                                             Student{"ada"}, ledger, false);
   while (!job.session().activity().starts_with("writing")) store.world.run_for(100us);
   store.world.host("operator").freeze();
   store.write({"ada", 12}, saved_at(std::uint64_t{1} << 50, 5));
@@ -294,7 +293,7 @@ TEST_F(RetentionPeriod, ARestoreAndAMovePassOverWhatHasExpired) {
   for (const Address& address : StoreCluster::shard(1)) store.node(address).retention_days = 30;
   set_day(20'031);
   for (const Address& address : StoreCluster::shard(1)) store.node(address).start();
-  store.run<LayoutChange>(StoreCluster::shard(1), 1);
+  store.run<change_layout>(StoreCluster::shard(1), 1);
   EXPECT_EQ(store.place(), std::nullopt);
 }
 
@@ -354,7 +353,7 @@ TEST_F(SavedAfterExpiry, ReplacingAReplicaThatAPowerCutKilledRevivesTheShard) {
   store.node("new").retention_days = 30;
   for (const char* name : {"a0", "b0", "new"}) store.node(name).start();
   set_day(20'031);
-  store.run<LayoutChange>(Replacement{"c0", "new", /*accept_loss=*/true}, 1);
+  store.run<change_layout>(Replacement{"c0", "new", /*accept_loss=*/true}, 1);
   EXPECT_EQ(store.place(), 30);
 }
 
@@ -402,12 +401,12 @@ TEST_F(RetentionPeriod, ANodeThatIsSeatedAgainBringsNoOldPeriodBack) {
   set_day(20'010);
   for (const bool restarted : {true, false}) {
     keep(3, {"a0", "b0", "c0"});
-    store.run<LayoutChange>(Replacement{"c0", "spare"}, 1);
+    store.run<change_layout>(Replacement{"c0", "spare"}, 1);
     keep(300, {"a0", "b0", "spare"});
     store.restore(backup);
     ASSERT_EQ(store.place(), 1000);
     if (restarted) store.node("c0").start();
-    store.run<LayoutChange>(Replacement{"spare", "c0"}, 2);
+    store.run<change_layout>(Replacement{"spare", "c0"}, 2);
     store.world.run_for(5s);
     EXPECT_EQ(store.place(), 1000) << restarted;
   }
@@ -419,8 +418,8 @@ TEST_F(RetentionPeriod, NorDoTwoThatJoinANewShardThoughOneHasTheOldConfig) {
   for (const Address name : {"d", "e", "f"}) store.node(name);
   set_day(20'010);
   keep(3, {"a0", "b0", "c0"});
-  store.run<LayoutChange>(Replacement{"b0", "d"}, 1);
-  store.run<LayoutChange>(Replacement{"c0", "e"}, 2);
+  store.run<change_layout>(Replacement{"b0", "d"}, 1);
+  store.run<change_layout>(Replacement{"c0", "e"}, 2);
   keep(300, {"a0", "d", "e"});
   store.restore(backup);
   ASSERT_EQ(store.read_many(20), 20);
@@ -428,7 +427,7 @@ TEST_F(RetentionPeriod, NorDoTwoThatJoinANewShardThoughOneHasTheOldConfig) {
     store.node(name).retention_days = 300;
     store.node(name).start();
   }
-  store.run<LayoutChange>(std::vector<Address>{"b0", "c0", "f"}, 3);
+  store.run<change_layout>(std::vector<Address>{"b0", "c0", "f"}, 3);
   store.world.run_for(5s);
   EXPECT_EQ(store.read_many(20), 20);
 }

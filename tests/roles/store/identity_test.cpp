@@ -20,7 +20,8 @@ class Identity : public ::testing::TestWithParam<std::uint32_t> {
     ASSERT_EQ(cluster.write_many(kKeys), kKeys);
     const std::vector<Address> second = StoreCluster::shard(1);
     for (const Address& address : second) cluster.node(address);
-    const Operator<store::LayoutChange> job(cluster.world.host("operator"), kFirstShard, second, 1);
+    const Operator<store::change_layout> job(cluster.world.host("operator"), kFirstShard, second,
+                                             1);
     ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
     cluster.world.run_for(random_between(cluster.world.random(), 1s, 2s));
     lost = cluster.client.layout();
@@ -157,8 +158,8 @@ TEST_P(Identity, ACommandThatFirstHearsAnOldDiskStillFindsTheStore) {
   cluster.node("a0").start();
   for (const Address other : {"b0", "c0"}) cluster.node(other).host().set_distance(20ms);
   store::Ledger ledger("ledger", "", [](const std::string&) {});
-  const Operator<store::Backup> job(cluster.world.host("operator"), kFirstShard, ledger,
-                                    [](const std::string&) {});
+  const Operator<store::back_up> job(cluster.world.host("operator"), kFirstShard, ledger,
+                                     [](const std::string&) {});
   ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
   EXPECT_NE(job.session().layout().store, lost.store);
   EXPECT_TRUE(job.session().outcome().value().success);
@@ -169,8 +170,8 @@ TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
   ASSERT_EQ(cluster.write_many(kKeys), kKeys);
   for (const Address& leaving : kFirstShard) {
     cluster.node("new-" + leaving);
-    const Operator<store::LayoutChange> job(cluster.world.host("operator"), kFirstShard,
-                                            store::Replacement{leaving, "new-" + leaving}, 1);
+    const Operator<store::change_layout> job(cluster.world.host("operator"), kFirstShard,
+                                             store::Replacement{leaving, "new-" + leaving}, 1);
     ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
   }
   cluster.world.run_for(1s);

@@ -172,7 +172,7 @@ TEST(Issuers, OneShardsOutageOrLossTouchesOnlyItsOwnStudents) {
     for (const Address& address : StoreCluster::shard(1)) cluster.node(address);
     {
       const Platform running(cluster, kOld);
-      cluster.run<LayoutChange>(StoreCluster::shard(1), 1);
+      cluster.run<change_layout>(StoreCluster::shard(1), 1);
       cluster.world.run_for(6s);
     }
     const PositionKey student = student_outside(cluster, shard);

@@ -94,11 +94,7 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     cluster.write({"erased", 7}, OldValue{1, 1, 1, 5}.record());
     EXPECT_THAT(cluster.exported("erased")["positions"], ::testing::IsEmpty());
     if (GetParam() < 2) return;
-    IssuerAnswer answer;
-    cluster.await([&](Time now) {
-      find_first_issuer(now, cluster.client, {}, [&](Time, const auto& found) { answer = found; });
-    });
-    EXPECT_EQ(answer.first,
+    EXPECT_EQ(cluster.first_issuer(),
               (FirstIssuer{id_of_issuer("https://first.example.edu"), GetParam() == 2}));
   }
 
@@ -135,10 +131,10 @@ TEST_P(OldData, ADiskThatTurnsUpAfterItsSeatHasGoneIsSetAside) {
     const auto cluster = upgraded_store();
     const auto& contents = cluster->node(late).disk().contents;
     cluster->node("new");
-    cluster->run<LayoutChange>(Replacement{late, "new"}, 1);
+    cluster->run<change_layout>(Replacement{late, "new"}, 1);
     cluster->world.run_for(5s);
     EXPECT_TRUE(contents.entries.empty() && contents.set_aside.empty()) << "this one has served";
-    if (seated_again) cluster->run<LayoutChange>(Replacement{"new", late}, 2);
+    if (seated_again) cluster->run<change_layout>(Replacement{"new", late}, 2);
     start_on_old_disk(*cluster, late);
     const auto held = contents.entries;
     cluster->world.run_for(10s);

@@ -10,7 +10,7 @@
 namespace convoy::testing {
 namespace {
 
-using store::LayoutChange;
+using store::change_layout;
 using store::Replacement;
 using store::Session;
 using ::testing::HasSubstr;
@@ -26,11 +26,11 @@ class OneFault : public ::testing::Test {
   }
 
   template <typename Change>
-  std::unique_ptr<Operator<LayoutChange>> begin(const Change& change) {
-    return std::make_unique<Operator<LayoutChange>>(cluster.world.host("operator"), cluster.seeds(),
-                                                    change, 1);
+  std::unique_ptr<Operator<change_layout>> begin(const Change& change) {
+    return std::make_unique<Operator<change_layout>>(cluster.world.host("operator"),
+                                                     cluster.seeds(), change, 1);
   }
-  Session::Outcome finish(std::unique_ptr<Operator<LayoutChange>> job) {
+  Session::Outcome finish(std::unique_ptr<Operator<change_layout>> job) {
     cluster.run_until([&] { return job->session().outcome().has_value(); }, 120s);
     return job->session().outcome().value();
   }

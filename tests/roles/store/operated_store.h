@@ -50,7 +50,7 @@ class OperatedStore : public StoreCluster {
   using Outcome = store::Session::Outcome;
   using StoreCluster::StoreCluster;
 
-  template <typename Job, typename... Arguments>
+  template <auto Job, typename... Arguments>
   Outcome attempt(Arguments&&... arguments) {
     Operator<Job> job(world.host("operator"), seeds(), arguments...);
     job.session().set_clock(world.host("operator").now(), clock());
@@ -58,7 +58,7 @@ class OperatedStore : public StoreCluster {
     return job.session().outcome().value_or(Outcome());
   }
   // These must succeed. A time that is given sets the clock.
-  template <typename Job, typename... Arguments>
+  template <auto Job, typename... Arguments>
   std::string run(Arguments&&... arguments) {
     return succeeded(attempt<Job>(arguments...));
   }
@@ -67,14 +67,13 @@ class OperatedStore : public StoreCluster {
     return succeeded(try_to_erase(student));
   }
   nlohmann::json exported(const StudentId& student = "ada") {
-    return nlohmann::json::parse(run<store::StudentData>(store::StudentData::Action::kExport,
-                                                         student, store::StudentData::Options{}));
+    return nlohmann::json::parse(run<store::export_student>(store::Student{student}, 0));
   }
   Pages back_up(WallTime time = 0) {
     if (time != 0) set_clock(time);
     Pages pages;
     store::Ledger file = ledger();
-    run<store::Backup>(file, [&](const std::string& page) { pages.push_back(page); });
+    run<store::back_up>(file, [&](const std::string& page) { pages.push_back(page); });
     return pages;
   }
   // With whatever `ledger_text` has. Returns the report, less its line about the ledger.
@@ -83,14 +82,16 @@ class OperatedStore : public StoreCluster {
     return report.substr(0, report.rfind('\n'));
   }
 
+  std::optional<store::FirstIssuer> first_issuer() {
+    run_until([&] { return client.layout().known(); });
+    Time time;
+    store::Task<store::IssuerAnswer> search;
+    await([&](Time now) { search = store::find_first_issuer(time = now, client, {}); });
+    return search.await_resume().first;
+  }
   Outcome try_to_erase(const StudentId& student, bool new_ledger = false) {
     store::Ledger file = ledger();
-    store::StudentData::Options options{.ledger = &file, .new_ledger = new_ledger};
-    await([&](Time now) {
-      store::find_first_issuer(now, client, {},
-                               [&](Time, const auto& answer) { options.naming = answer.first; });
-    });
-    return attempt<store::StudentData>(store::StudentData::Action::kErase, student, options);
+    return attempt<store::erase_student>(store::Student{student, first_issuer()}, file, new_ledger);
   }
   Outcome try_to_restore(const Pages& pages, bool without_ledger = false,
                          std::optional<store::IssuerId> configured = {}) {
@@ -100,7 +101,7 @@ class OperatedStore : public StoreCluster {
       return page == pages.end() ? std::nullopt : std::optional(*page++);
     };
     store::Ledger file = ledger();
-    return attempt<store::Restore>(file, summary, next, world.random()(), without_ledger);
+    return attempt<store::restore>(file, summary, next, world.random()(), without_ledger);
   }
 
   // As an edge saves for a new viewing, whose id is its frame here. It continues from the first

@@ -10,7 +10,7 @@
 namespace convoy::testing {
 namespace {
 
-using store::LayoutChange;
+using store::change_layout;
 using store::Replacement;
 using store::Session;
 using ::testing::HasSubstr;
@@ -21,18 +21,18 @@ class Operations : public ::testing::Test {
 
   void SetUp() override { ASSERT_EQ(cluster.write_many(kKeys), kKeys); }
 
-  template <typename Job, typename... Arguments>
+  template <auto Job, typename... Arguments>
   static Session::Outcome run(StoreCluster& on, Arguments&&... arguments) {
     const Operator<Job> job(on.world.host("operator"), on.seeds(), arguments...);
     on.run_until([&] { return job.session().outcome().has_value(); }, 120s);
     return job.session().outcome().value_or(Session::Outcome{false, "it never ended"});
   }
   Session::Outcome replace(const Replacement& replacement) {
-    return run<LayoutChange>(cluster, replacement, 1);
+    return run<change_layout>(cluster, replacement, 1);
   }
   Session::Outcome add_shard(const std::vector<Address>& addresses) {
     for (const Address& address : addresses) cluster.node(address);
-    return run<LayoutChange>(cluster, addresses, 1);
+    return run<change_layout>(cluster, addresses, 1);
   }
   std::size_t held_by(const Address& address) {
     return cluster.node(address).disk().contents.entries.size();
@@ -185,7 +185,7 @@ TEST_F(Operations, AnInterruptedMoveServesBacksUpAndResumes) {
   const std::vector<Address> shard = StoreCluster::shard(1);
   for (const Address& address : shard) cluster.node(address);
   {
-    const Operator<LayoutChange> job(cluster.world.host("operator"), cluster.seeds(), shard, 1);
+    const Operator<change_layout> job(cluster.world.host("operator"), cluster.seeds(), shard, 1);
     ASSERT_TRUE(cluster.run_until([&] { return held_by("a1") > 20; }));
   }
   EXPECT_EQ(cluster.read_many(kKeys / 2), kKeys / 2);
@@ -196,28 +196,27 @@ TEST_F(Operations, AnInterruptedMoveServesBacksUpAndResumes) {
   EXPECT_FALSE(cluster.client.layout().moving);
 }
 
+Session::Command stall_after_votes(Session& session, const store::Layout& current,
+                                   const store::Layout& next) {
+  session.adopt(current);
+  store::pb::Request request;
+  request.mutable_accept()->set_ballot(1);
+  store::to_message(next, *request.mutable_accept()->mutable_layout());
+  const std::vector<Address> voters{"a0", "b0"};
+  co_await session.caller().ask_all(session.now, voters, request);
+  co_return "";
+}
+
 // The first operator had the votes of a0 and b0 and may yet announce its layout, so a second one
 // must not give that number to another, whether or not b0 has caught up since it lost its disk.
 TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
-  struct StalledOperator {
-    StalledOperator(Session& session, const store::Layout& current, const store::Layout& next) {
-      session.adopt(current);
-      store::pb::Request request;
-      request.mutable_accept()->set_ballot(1);
-      store::to_message(next, *request.mutable_accept()->mutable_layout());
-      session.at({}, [&session, request](Time now) {
-        session.caller().call_all(now, {"a0", "b0"}, session.caller().encode(request),
-                                  [&session](Time, const auto&) { session.end(true, ""); });
-      });
-    }
-  };
   for (const auto& [caught_up, leaving] : {std::pair(false, 0), {true, 0}, {false, 2}, {true, 2}}) {
     StoreCluster other;
     other.write_many(1);
     const store::Layout first = other.client.layout();
     store::Layout agreed = first;
     agreed.shards[0][leaving] = {"new", ++agreed.number};
-    run<StalledOperator>(other, first, agreed);
+    run<stall_after_votes>(other, first, agreed);
     other.node("b0").stop();
     other.node("b0").disk().contents = {};
     other.node("b0").start();
@@ -225,7 +224,7 @@ TEST_F(Operations, AnAgreedLayoutOutlivesAVotersDisk) {
     other.node("a0").stop();
     const std::vector<Address> shard = StoreCluster::shard(1);
     for (const Address& address : shard) other.node(address);
-    const Operator<LayoutChange> rival(other.world.host("rival"), other.seeds(), shard, 1);
+    const Operator<change_layout> rival(other.world.host("rival"), other.seeds(), shard, 1);
     other.run_until([&] { return rival.session().layout().number == 2; });
     // Without a0, the quorum needs c0.
     EXPECT_EQ(rival.session().layout(), caught_up && leaving == 0 ? agreed : first);
@@ -242,7 +241,7 @@ TEST_F(Operations, TwoStoppedShardsAreRevivedOneAfterTheOther) {
   for (const Address address : {"a0", "b0", "a1", "b1"}) other.node(address).start();
   for (const Address dead : {"c0", "c1"}) {
     other.node("new-" + dead);
-    ASSERT_TRUE(run<LayoutChange>(other, Replacement{dead, "new-" + dead, true}, 1).success);
+    ASSERT_TRUE(run<change_layout>(other, Replacement{dead, "new-" + dead, true}, 1).success);
   }
   EXPECT_EQ(other.read_many(kKeys), kKeys);
 }
@@ -260,25 +259,21 @@ TEST_F(Operations, ABackupWithoutAQuorumFails) {
   cluster.node("a0").stop();
   cluster.node("b0").start();
   store::Ledger ledger = cluster.ledger();
-  EXPECT_FALSE(run<store::Backup>(cluster, ledger, [](const std::string&) { FAIL(); }).success);
+  EXPECT_FALSE(run<store::back_up>(cluster, ledger, [](const std::string&) { FAIL(); }).success);
+}
+
+Session::Command survey(Session& session, std::string& text) {
+  const store::Caller::Replies replies = co_await session.survey();
+  text = store::format_status(store::describe_status(session.layout(), replies));
+  co_return "";
 }
 
 TEST_F(Operations, StatusNamesWhatIsWrong) {
-  struct Survey {
-    Survey(Session& session, std::string& text) {
-      session.at({}, [&](Time now) {
-        session.survey(now, {}, [&](Time, const auto& replies) {
-          text = store::format_status(store::describe_status(session.layout(), replies));
-          session.end(true, "");
-        });
-      });
-    }
-  };
   cluster.node("a0").stop();
   cluster.node("b0").start();
   cluster.world.run_for(1s);
   std::string text;
-  run<Survey>(cluster, text);
+  run<survey>(cluster, text);
   EXPECT_EQ(text,
             "layout 1: NO QUORUM\n"
             "shard 1   a0                       no answer\n"

@@ -6,14 +6,14 @@
 namespace convoy::testing {
 
 // One run of an operator's command, as a process of its own.
-template <typename Job>
+template <auto Job>
 class Operator {
  public:
   template <typename... Arguments>
   Operator(Host& host, std::vector<Address> seeds, Arguments&&... arguments)
       : host_(host),
         session_(host, std::move(seeds), host.now()),
-        job_(session_, std::forward<Arguments>(arguments)...) {
+        running_(session_.run(Job(session_, std::forward<Arguments>(arguments)...))) {
     host.add_actor(session_);
   }
   ~Operator() { host_.kill(); }
@@ -24,7 +24,7 @@ class Operator {
  private:
   Host& host_;
   store::Session session_;
-  Job job_;
+  store::Task<> running_;
 };
 
 }  // namespace convoy::testing

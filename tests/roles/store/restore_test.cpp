@@ -58,7 +58,7 @@ class Store : public OperatedStore {
     };
     Ledger file = ledger();
     testing::Host& host = world.host("restorer");
-    testing::Operator<Restore> job(host, seeds(), file, summary, next, 1, true);
+    testing::Operator<store::restore> job(host, seeds(), file, summary, next, 1, true);
     job.session().set_clock(host.now(), clock());
     while (!job.session().activity().starts_with(activity)) world.run_for(100us);
     host.freeze();
@@ -313,8 +313,8 @@ TEST(Restoring, LosesNoSaveThatIsMadeMeanwhileNorItsOwnPlace) {
     const auto next = [&, page = backup.begin()]() mutable {
       return page == backup.end() ? std::nullopt : std::optional(*page++);
     };
-    testing::Operator<Restore> job(store.world.host("operator"), store.seeds(), ledger, summary,
-                                   next, seed, true);
+    testing::Operator<store::restore> job(store.world.host("operator"), store.seeds(), ledger,
+                                          summary, next, seed, true);
     job.session().set_clock(store.world.host("operator").now(), store.clock());
     while (!job.session().activity().starts_with("writing")) store.world.run_for(100us);
     store.world.run_for(seed * 500us);
@@ -503,12 +503,12 @@ TEST(Restoring, ARetiredNodeThatIsSeatedAgainUndoesNothing) {
   const Address retired = store.her_shard()[2];
   store.node("spare");
   const auto left_over = store.node(retired).disk().contents.entries;
-  store.run<LayoutChange>(Replacement{retired, "spare"}, 1);
+  store.run<change_layout>(Replacement{retired, "spare"}, 1);
   store.erase();
   store.node(retired).stop();
   store.node(retired).disk().contents.entries = left_over;
   store.node(retired).start();
-  store.run<LayoutChange>(Replacement{"spare", retired}, 2);
+  store.run<change_layout>(Replacement{"spare", retired}, 2);
   store.world.run_for(40s);
   EXPECT_EQ(store.place(), std::nullopt);
 }

@@ -82,7 +82,7 @@ class Storm {
     Address name;
     Time start;
     std::optional<store::Replacement> replacement;
-    std::unique_ptr<Operator<store::LayoutChange>> run;
+    std::unique_ptr<Operator<store::change_layout>> run;
     bool done = false;
   };
 
@@ -276,7 +276,7 @@ class Storm {
     if (replaces && !change.replacement) choose_replacement(change);
     if (change.run || (replaces && !change.replacement)) return;
     const auto launch = [&](const auto& what) {
-      change.run = std::make_unique<Operator<store::LayoutChange>>(
+      change.run = std::make_unique<Operator<store::change_layout>>(
           world().host(change.name), cluster_.seeds(), what, below(1ULL << 32));
     };
     if (change.replacement) return launch(*change.replacement);
