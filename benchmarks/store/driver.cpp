@@ -98,7 +98,10 @@ void Driver::issue(Time now, Time due, std::uint64_t index, bool write) {
     ++(write ? tally_.writes : tally_.reads);
     judge(index, floor, result.record);
   };
-  if (write) return client_.write(now, ledger_.key(index), Ledger::record(index, floor), done);
+  using enum PositionStore::Urgency;
+  const auto urgency = plan_.mode == Mode::kWrite ? kRoutine : kPrompt;
+  if (write)
+    return client_.submit(now, {ledger_.key(index), Ledger::record(index, floor), urgency}, done);
   client_.read(now, ledger_.key(index), now + 300ms, done);
 }
 

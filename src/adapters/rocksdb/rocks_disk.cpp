@@ -7,7 +7,6 @@
 #include <boost/asio/post.hpp>
 #include <future>
 #include <set>
-#include <thread>
 
 #include "adapters/backups/backup_file.h"
 #include "adapters/rocksdb/database.h"
@@ -18,8 +17,8 @@
 namespace convoy::store {
 namespace {
 
-// On a fast disk, syncing for every few writes would cost much processor time and gain little.
-constexpr Duration kCommitPeriod = 5ms;
+// Edges' routine batches of one tick arrive within this.
+constexpr Duration kGatherTime = 8ms;
 // Keeps one commit short while a queue is worked off.
 constexpr std::size_t kMaxGroupBytes = 512 << 10;
 // After a start every key must be read from the files, which is most of a catch-up.
@@ -182,20 +181,31 @@ bool RocksDisk::try_write(const std::function<rocksdb::Status()>& work) {
 }
 
 void RocksDisk::merge(std::string entries, Merged done) {
+  add_to_group({std::move(entries), std::move(done)}, 0s);
+  hurried_.notify_one();
+}
+
+void RocksDisk::merge_at_leisure(std::string entries, Merged done) {
+  add_to_group({std::move(entries), std::move(done)}, kGatherTime);
+}
+
+void RocksDisk::add_to_group(Merge merge, Duration patience) {
   const std::lock_guard lock(group_mutex_);
   if (!open_group_ || open_group_->bytes >= kMaxGroupBytes) {
     open_group_ = std::make_shared<Group>();
     boost::asio::post(committer_, [this, group = open_group_] { commit(group); });
   }
-  open_group_->bytes += entries.size();
-  open_group_->merges.push_back({std::move(entries), std::move(done)});
+  open_group_->due = std::min(open_group_->due, net::EventLoop::now() + patience);
+  open_group_->bytes += merge.entries.size();
+  open_group_->merges.push_back(std::move(merge));
 }
 
 void RocksDisk::commit(const std::shared_ptr<Group>& group) {
-  std::this_thread::sleep_until(next_commit_);
-  next_commit_ = net::EventLoop::now() + kCommitPeriod;
   {
-    const std::lock_guard lock(group_mutex_);
+    std::unique_lock lock(group_mutex_);
+    const Time due = group->due;
+    hurried_.wait_until(
+        lock, due, [&] { return open_group_ != group || group->due <= net::EventLoop::now(); });
     if (open_group_ == group) open_group_.reset();
   }
   try_write([&] { return merge_all(group->merges); });

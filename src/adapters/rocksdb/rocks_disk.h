@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -36,6 +37,7 @@ class RocksDisk final : public Disk {
   void reopen(Saved done) override;
   std::uint64_t identity() const override { return identity_; }
   void merge(std::string entries, Merged done) override;
+  void merge_at_leisure(std::string entries, Merged done) override;
   void scan(KeyRange range, std::size_t max_bytes, Scanned done) override;
   void verify(Saved done) override;
   void read_changes(std::optional<Mark> after, std::size_t max_bytes, Changed done) override;
@@ -55,6 +57,7 @@ class RocksDisk final : public Disk {
   struct Group {
     std::vector<Merge> merges;
     std::size_t bytes = 0;
+    Time due = kNever;
   };
 
   rocksdb::Status open();
@@ -64,6 +67,7 @@ class RocksDisk final : public Disk {
   // Writes what `fill` adds, if anything, after all that has been asked for so far.
   void write_in_turn(std::function<rocksdb::Status(rocksdb::WriteBatch&)> fill, Saved done);
   void report(std::function<void(Time)> callback);
+  void add_to_group(Merge merge, Duration patience);
   void commit(const std::shared_ptr<Group>& group);
   rocksdb::Status read_values(std::vector<Entry>& sorted);
   rocksdb::Status merge_all(std::vector<Merge>& merges);
@@ -93,13 +97,13 @@ class RocksDisk final : public Disk {
   bool failing_ = false;
   std::string state_at_open_;
   std::uint64_t seal_ = 0;
-  Time next_commit_{};
   Time last_flush_ = net::EventLoop::now();
   Forgetting forgetting_;
   Purger purger_;
   RecentValues recent_;  // Never differs from the database.
 
   std::mutex group_mutex_;
+  std::condition_variable hurried_;
   std::shared_ptr<Group> open_group_;  // Queued, and still taking merges.
 
   boost::asio::thread_pool committer_{1};

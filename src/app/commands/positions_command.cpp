@@ -122,8 +122,11 @@ std::string write_backup(Console& console, const std::string& path, const Ledger
 
 std::uint64_t store_identity(const Config& config) {
   Console console(config);
-  console.session().await_layout([&](Time /*now*/) { console.session().end(true, ""); });
-  console.run();
+  const auto find = [&]() -> Session::Command {
+    co_await console.session().find_layout();
+    co_return "";
+  };
+  console.run(find());
   return console.session().layout().store;
 }
 

@@ -53,6 +53,10 @@ class Disk {
   // absent value reads. Values pass through Forgetting, and an erasure deletes what it covers in
   // the same atomic step.
   virtual void merge(std::string entries, Merged done) = 0;
+  // The same, but it may wait a moment for others to share its sync.
+  virtual void merge_at_leisure(std::string entries, Merged done) {
+    merge(std::move(entries), std::move(done));
+  }
   // Stops at the first entry that takes the page to `max_bytes`.
   virtual void scan(KeyRange range, std::size_t max_bytes, Scanned done) = 0;
   // Checks every block of its files, also those that hold no position.

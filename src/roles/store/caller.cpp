@@ -83,10 +83,6 @@ Task<std::monostate> Caller::pause(Time& now, Duration length) {
   return called_back<std::monostate>(now, [&](auto done) { timers_.emplace(now + length, done); });
 }
 
-void Caller::greet(Time now, const Address& address) {
-  if (lines_[address].waiting.empty()) tell(now, address, {});
-}
-
 void Caller::probe(Time now, const Address& address, Serving serving) {
   Line& line = lines_[address];
   if (line.probes > 0 && !serving) return;

@@ -69,9 +69,7 @@ class Caller final : public LinkHandler, public Actor {
   Task<Replies> ask_all(Time& now, const std::vector<Address>& addresses, pb::Request request,
                         const std::function<bool(const Replies&)>& enough = nullptr);
   Task<std::monostate> pause(Time& now, Duration length);
-  // Trades layouts, unless a call to that replica is under way and will do so.
-  void greet(Time now, const Address& address);
-  // Trades layouts too, and asks whether it serves. The answer does not wait for its disk.
+  // Trades layouts, and asks whether it serves. The answer does not wait for its disk.
   // `serving` is called if it does, with no relay between. Without that, a probe under way is
   // enough.
   void probe(Time now, const Address& address, Serving serving = nullptr);

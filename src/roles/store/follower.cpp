@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "roles/store/planted_bugs.h"
 
@@ -17,11 +18,21 @@ constexpr std::size_t kMaxGatheredPages = 256;
 // limit.
 constexpr std::size_t kPagesAtOnce = 4;
 
-KeyName name_of_entry(const Entry& entry) {
-  return name_of(std::string(entry.key).append(bytes_of(entry.value)));
+KeyName name_of_entry(const KeyName& key, const Value& value) {
+  const auto [low, high] = name_of(bytes_of(value));
+  return {key.first + low, key.second + high};
 }
 
 }  // namespace
+
+void OwnChanges::note(const KeyName& key, const Value& value) {
+  newer.insert(name_of_entry(key, value));
+}
+
+bool OwnChanges::has(const Entry& entry) const {
+  const KeyName name = name_of_entry(name_of(entry.key), entry.value);
+  return newer.contains(name) || older.contains(name);
+}
 
 Task<> OwnChanges::load(Time now, const Pull::Surroundings& surroundings) {
   for (std::optional<Mark> after;;) {
@@ -29,7 +40,7 @@ Task<> OwnChanges::load(Time now, const Pull::Surroundings& surroundings) {
       surroundings.disk.read_changes(after, surroundings.settings.log_page_bytes(), done);
     });
     if (!changes) co_return surroundings.on_disk_error(now);
-    for (const Entry& entry : unpack_trusted(changes->entries)) names.insert(name_of_entry(entry));
+    for (const auto& [key, value] : unpack_trusted(changes->entries)) note(name_of(key), value);
     if (changes->reached == changes->head) co_return;
     after = changes->reached;
   }
@@ -37,7 +48,7 @@ Task<> OwnChanges::load(Time now, const Pull::Surroundings& surroundings) {
 
 Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
                    const Peer& peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
-                   std::shared_ptr<OwnChanges> own_changes)
+                   const OwnChanges& own_changes)
     : surroundings_(surroundings),
       keeper_(keeper),
       self_(self),
@@ -45,8 +56,7 @@ Follower::Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& k
       ranges_(std::move(ranges)),
       cursor_(saved_cursor),
       keep_from_(saved_cursor.value_or(Mark()).offset),
-      own_changes_(saved_cursor ? std::move(own_changes) : nullptr),
-      read_to_(saved_cursor) {}
+      own_changes_(own_changes) {}
 
 void Follower::hear(const pb::Hello& hello) {
   if (hello.replaces() != peer_.incarnation) return;
@@ -57,20 +67,17 @@ void Follower::hear(const pb::Hello& hello) {
 Time Follower::advance(Time now, bool serving) {
   serving_ = serving;
   // Pages from another run of the peer may be from another disk, which the cursor is not about.
-  if (comparison_ && round_.await_ready() && !comparison_->is_all_from(compared_with_)) {
-    comparison_.reset();
+  const bool spoilt = comparison_ && !comparison_->is_all_from(compared_with_);
+  if (spoilt && round_.await_ready()) {
     cursor_.reset();
     reached_head_ = false;
     next_ask_ = now;
   }
-  if (comparison_ && comparison_->done() && comparison_->is_all_from(compared_with_)) {
-    comparison_.reset();
-  }
+  if (!cursor_ || (comparison_ && comparison_->done() && !spoilt)) comparison_.reset();
   level_ = level_ || (reached_head_ && !comparison_);
   level_with_serving_ = level_with_serving_ || (reached_head_ && !comparison_ && head_was_served_);
-  if (level_ || comparison_) own_changes_.reset();
   const bool known = known_as_ == self_.incarnation;
-  if (!round_.await_ready() || (known && own_changes_ && !own_changes_->loading.await_ready()))
+  if (!round_.await_ready() || (known && cursor_ && !own_changes_.loading.await_ready()))
     return kNever;
   if (now < next_ask_) return next_ask_;
   round_ = known ? follow(now) : introduce(now);
@@ -133,8 +140,8 @@ Task<> Follower::follow(Time now) {
     std::string page;
     for (; !unmerged.empty() && page.size() < kPagesAtOnce * page_bytes; unmerged.pop_back()) {
       const Entry& entry = unmerged.back();
-      if (own_changes_ && own_changes_->names.contains(name_of_entry(entry))) continue;
-      if (keeper_.holds(slot_of(entry.key))) append_entry(page, entry.key, entry.value);
+      if (own_changes_.has(entry) || !keeper_.holds(slot_of(entry.key))) continue;
+      append_entry(page, entry.key, entry.value);
     }
     if (page.empty()) break;
     const auto values = co_await called_back<std::optional<std::string>>(

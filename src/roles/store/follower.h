@@ -1,20 +1,22 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <memory>
 
 #include "roles/store/layout_keeper.h"
 #include "roles/store/pull.h"
 
 namespace convoy::store {
 
-// The entries in the local disk's own log. Saves reach all the replicas, so what a replica had
-// not yet read of its peers' logs when it stopped is mostly here, and need not be merged. Reading a
-// log in order costs far less than looking each key up.
+// The entries that the local disk has stored lately. Saves reach all the replicas, so most of what
+// is new in the peers' logs is here, and need not be merged. After a start it is loaded from the
+// disk's own log, which costs far less than looking each key up.
 struct OwnChanges {
   Task<> load(Time now, const Pull::Surroundings& surroundings);
+  void note(const KeyName& key, const Value& value);
+  bool has(const Entry& entry) const;
 
-  boost::unordered_flat_set<KeyName> names;
+  boost::unordered_flat_set<KeyName> older;
+  boost::unordered_flat_set<KeyName> newer;
   Task<> loading;
 };
 
@@ -41,7 +43,7 @@ class Follower {
   // Dropping it ends it.
   Follower(const Pull::Surroundings& surroundings, const LayoutKeeper& keeper, Self self,
            const Peer& peer, std::vector<KeyRange> ranges, std::optional<Mark> saved_cursor,
-           std::shared_ptr<OwnChanges> own_changes);
+           const OwnChanges& own_changes);
 
   const Peer& peer() const { return peer_; }
   void hear(const pb::Hello& hello);
@@ -80,7 +82,7 @@ class Follower {
   std::vector<KeyRange> ranges_;
   std::optional<Mark> cursor_;
   std::uint64_t keep_from_ = 0;
-  std::shared_ptr<OwnChanges> own_changes_;  // Only while it catches up from a saved cursor.
+  const OwnChanges& own_changes_;
   std::optional<Pull> comparison_;
   Incarnation compared_with_ = 0;
   bool serving_ = false;

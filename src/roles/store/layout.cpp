@@ -47,18 +47,15 @@ std::vector<KeyRange> ranges(const Layout& layout, std::size_t shard, bool held,
   return found;
 }
 
-bool is_well_formed(const Shard& shard) {
-  const auto role_at = [&](std::size_t index) {
-    return index < kFewestReplicas ? Role::kSettled : std::min(shard.back().role, Role::kLearner);
-  };
+bool is_sound(const Shard& shard) {
+  const Role added = std::min(shard.empty() ? Role::kSettled : shard.back().role, Role::kLearner);
   for (std::size_t index = 0; index < shard.size(); ++index) {
-    if (shard[index].role != role_at(index)) return false;
+    if (shard[index].role != (index < kFewestReplicas ? Role::kSettled : added)) return false;
   }
   return is_shard_size(shard.size());
 }
 
 bool is_well_formed(const Layout& layout) {
-  const auto is_sound = [](const Shard& shard) { return is_well_formed(shard); };
   const std::vector<Address> addresses = layout.addresses();
   return layout.shards.size() >= (layout.moving ? 2 : 1) &&
          layout.shards.size() + (layout.joining ? 1 : 0) <= kMaxShards &&

@@ -10,10 +10,6 @@ constexpr Duration kOutOfReach = 2 * Reach::kRollPeriod;
 
 }  // namespace
 
-void Reach::call_rolls(Time now) {
-  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) call_roll(now, shard);
-}
-
 void Reach::poll(Time now) {
   for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
     if (reaches(now, shard)) continue;

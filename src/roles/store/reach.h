@@ -18,8 +18,8 @@ class Reach {
   // `layout` is the owner's, and must outlive this.
   Reach(Caller& caller, const Layout& layout) : caller_(caller), layout_(layout) {}
 
-  // Call it every kRollPeriod.
-  void call_rolls(Time now);
+  // Call it for each shard every kRollPeriod.
+  void call_roll(Time now, std::size_t shard);
   // Calls the roll at once of a shard that is out of reach, if a replica has returned to it.
   void poll(Time now);
   // For a change to another store.
@@ -40,7 +40,6 @@ class Reach {
   };
 
   Seats lately_serving(Time now, std::size_t shard) const;
-  void call_roll(Time now, std::size_t shard);
   void complete(Time now, std::size_t shard, Time asked);
 
   Caller& caller_;

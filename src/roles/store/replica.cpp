@@ -96,6 +96,7 @@ void Replica::leave_seat() {
   peers_.clear();
   scrub_.reset();
   checking_ = {};
+  own_changes_ = {};
   layout_seen_ = 0;
 }
 
@@ -128,10 +129,9 @@ void Replica::take_seat(Time now) {
     first_hello_ = now + kTimeToCheckAddress;
     check_address(now);
     checking_ = check_files(now);
+    own_changes_.loading = own_changes_.load(now, surroundings_);
   }
   member_ = layout().at(*seat);
-  const auto own_changes = std::make_shared<OwnChanges>();
-  own_changes->loading = own_changes->load(now, surroundings_);
   peers_.resize(layout().shard_of(*seat).size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Member& member = layout().at({seat->shard, index});
@@ -139,7 +139,7 @@ void Replica::take_seat(Time now) {
     peers_[index] = std::make_shared<Follower>(
         surroundings_, keeper_, Follower::Self{seat->index, incarnation_},
         Follower::Peer{index, member, random_()}, ranges_to_compare(*seat, index),
-        keeper_.cursor(member_, index), own_changes);
+        keeper_.cursor(member_, index), own_changes_);
   }
 }
 
@@ -302,6 +302,7 @@ void Replica::keep_in_touch(Time now) {
     if (seeking_.await_ready()) seeking_ = seek_layout(now);
     return;
   }
+  if (caught_up_) own_changes_ = {.older = std::move(own_changes_.newer)};
   rounds_of_chores_ = chores_ > 0 ? rounds_of_chores_ + 1 : 0;
   if (rounds_of_chores_ == kRoundsOfAHungDisk) spdlog::error("store: the disk does not answer");
   if (first_hello_ == kNever) check_address(now);
@@ -311,7 +312,7 @@ void Replica::keep_in_touch(Time now) {
   if (phase() == Phase::kServing && !keeper_.saving()) save_cursors();
   if (layout_seen_ == layout().number) tidy_disk();
   for (const Address& address : layout().addresses()) {
-    if (address != settings_.self) caller_.greet(now, address);
+    if (address != settings_.self) caller_.probe(now, address);
   }
 }
 
@@ -321,7 +322,7 @@ void Replica::look_for_members(Time now) {
   for (const Shard& shard : layout().shards) {
     for (const Member& member : shard) {
       if (member == member_) continue;
-      if (caller_.seen(member.address).link == 0) caller_.greet(now, member.address);
+      if (caller_.seen(member.address).link == 0) caller_.probe(now, member.address);
       caller_.insist(now, member.address);
     }
   }

@@ -54,7 +54,7 @@ class Replica final : public LinkHandler, public Actor {
 
   // Answering: replica_requests.cpp.
   void refuse_version(Time now, LinkId link, std::uint32_t version);
-  void merge(Time now, const Ticket& ticket, const std::string& entries);
+  void merge(Time now, const Ticket& ticket, const std::string& entries, bool routine);
   void fetch(const Ticket& ticket, pb::Fetch request);
   void follow(const Ticket& ticket, const pb::Follow& request);
   void hear(const Ticket& ticket, const pb::Hello& hello);
@@ -113,6 +113,7 @@ class Replica final : public LinkHandler, public Actor {
   Member member_;
   Incarnation incarnation_ = 0;
   std::vector<std::shared_ptr<Follower>> peers_;  // Null at its own seat.
+  OwnChanges own_changes_;
   std::optional<Pull> scrub_;
   Task<> checking_;
   bool files_checked_ = false;  // Since it took the seat.

@@ -35,7 +35,7 @@ void Replica::join_store(Time now) {
     const Address& peer = chosen->at({seat->shard, index}).address;
     const std::optional<std::uint64_t> store = caller_.seen(peer).store;
     confirmed = confirmed || store == chosen->store || store == Caller::kNoStore;
-    if (ask) caller_.greet(now, peer);
+    if (ask) caller_.probe(now, peer);
   }
   if (confirmed) keeper_.adopt(*chosen);
 }

@@ -30,7 +30,7 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
                       .serving = phase() == Phase::kServing};
   switch (request.body_case()) {
     case pb::Request::kMerge:
-      return merge(now, ticket, request.merge());
+      return merge(now, ticket, request.merge(), request.routine());
     case pb::Request::kFetch:
       return fetch(ticket, std::move(*request.mutable_fetch()));
     case pb::Request::kFollow:
@@ -72,7 +72,7 @@ bool Replica::can_honour(const Ticket& ticket) const {
 }
 
 // A replica that is catching up gets these writes from its peers' logs, each key once.
-void Replica::merge(Time now, const Ticket& ticket, const std::string& entries) {
+void Replica::merge(Time now, const Ticket& ticket, const std::string& entries, bool routine) {
   const auto refuse = [this, ticket](bool busy = false) {
     ++stats_.refused_batches;
     pb::Reply reply;
@@ -86,8 +86,9 @@ void Replica::merge(Time now, const Ticket& ticket, const std::string& entries) 
     return keeper_.holds(slot_of(entry.key)) || planted(Bug::kAcceptOldLayout);
   };
   if (!unpacked || !std::ranges::all_of(*unpacked, belongs)) return network_.close(ticket.link);
-  std::vector<Value> sent(unpacked->size());
-  std::ranges::transform(*unpacked, sent.begin(), &Entry::value);
+  std::vector<std::pair<KeyName, Value>> sent;
+  sent.reserve(unpacked->size());
+  for (const auto& [key, value] : *unpacked) sent.emplace_back(name_of(key), value);
   merging_bytes_ += entries.size();
   auto done = [=, this, bytes = entries.size(), sent = std::move(sent)](
                   Time now, const std::optional<std::string>& values) {
@@ -99,14 +100,16 @@ void Replica::merge(Time now, const Ticket& ticket, const std::string& entries) 
     invariant(stored.size() == sent.size(), "the disk answers every entry");
     invariant(phase() == Phase::kServing, "only a replica that has caught up votes");
     for (std::size_t i = 0; i < sent.size(); ++i) {
-      invariant(honours(stored[i], sent[i]), "a replica votes for what it has stored");
-      ++(sent[i] == kAbsent ? stats_.reads : stats_.writes);
+      invariant(honours(stored[i], sent[i].second), "a replica votes for what it has stored");
+      own_changes_.note(sent[i].first, stored[i]);
+      ++(sent[i].second == kAbsent ? stats_.reads : stats_.writes);
     }
     pb::Reply reply = reply_with_crash_vector();
     reply.set_values(*values);
     answer(ticket, std::move(reply));
   };
-  disk_.merge(retention_.stamp(now, *unpacked), std::move(done));
+  const auto write = routine ? &Disk::merge_at_leisure : &Disk::merge;
+  (disk_.*write)(retention_.stamp(now, *unpacked), std::move(done));
 }
 
 // Served while catching up too, or replicas that start together would wait for ever.

@@ -49,7 +49,8 @@ void StoreClient::submit(Time now, Request request, Callback done) {
   }
   operation.key = encode_key(request.key);
   if (request.written) operation.value = encode_value(*request.written);
-  if (request.urgency != Urgency::kRoutine) {
+  operation.routine = request.urgency == Urgency::kRoutine;
+  if (!operation.routine) {
     if (request.written && !gathered_.empty()) hurry();  // They can share its sync.
     return enqueue(now, std::move(operation), deadline_of(now, request));
   }
@@ -141,7 +142,7 @@ bool StoreClient::reaches(Time now, std::size_t shard) const {
 void StoreClient::greet(Time now) {
   if (!layout_.known()) last_without_layout_ = now;
   next_greeting_ = now + (layout_.known() ? Reach::kRollPeriod : 5 * kRetryPeriod);
-  reach_.call_rolls(now);
+  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) reach_.call_roll(now, shard);
   for (const auto& addresses : {layout_.addresses(), seeds_}) {
     for (const Address& address : addresses) caller_.probe(now, address);
   }
@@ -184,7 +185,8 @@ void StoreClient::choose_store(Time now) {
   adopt(*chosen);
   if (!bound_) return;
   // Their keys, tickets and values were the other store's, and may mean somebody else in this one.
-  for (Operation& operation : std::exchange(queued_, {})) failed_.push_back(std::move(operation));
+  std::ranges::move(std::exchange(queued_, {}), std::back_inserter(failed_));
+  std::ranges::move(std::exchange(gathered_, {}), std::back_inserter(failed_));
 }
 
 void StoreClient::keep_to(const Layout& layout) {
@@ -226,6 +228,7 @@ void StoreClient::start_batch(Time now, Route route, std::vector<Operation> oper
     batch.shards.push_back({.shard = route.target});
   }
   pb::Request request;
+  request.set_routine(std::ranges::all_of(batch.operations, &Operation::routine));
   for (const Operation& operation : batch.operations) {
     append_entry(*request.mutable_merge(), operation.key, operation.value);
     batch.deadline = std::min(batch.deadline, operation.deadline);
@@ -328,7 +331,6 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     if (unanimous || planted(Bug::kSkipWriteBack)) {
       finish(now, operation, true);
     } else {
-      ++stats_.write_backs;
       // An update's answer counts only if a whole quorum held it, and no reservation beside it.
       operation.writing_back = !operation.is_update;
       next_send_ = {};

@@ -16,7 +16,6 @@ struct ClientStats {
   std::uint64_t reads = 0;   // Answered by a quorum.
   std::uint64_t writes = 0;  // Acknowledged by a quorum.
   std::uint64_t failures = 0;
-  std::uint64_t write_backs = 0;
   std::uint64_t batches = 0;
   std::uint64_t pending = 0;
 };
@@ -70,6 +69,7 @@ class StoreClient final : public PositionStore, public Actor {
     Time deadline;
     Callback done;  // Empty once called.
     bool is_read = false;
+    bool routine = false;
     bool is_update = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;

@@ -93,7 +93,7 @@ Task<bool> settle_ledger(Session& session, Ledger& ledger, bool new_ledger) {
 }  // namespace
 
 Session::Command export_student(Session& session, Student student, std::uint64_t name) {
-  const SignInRecords::SignOuts sign_outs = co_await share_sign_outs(session);
+  const SignOuts sign_outs = co_await share_sign_outs(session);
   const Held held = co_await read_student(session, student);
   Json report{{"student", without_prefix(student.stored_id)},
               {"positions", Json::array()},

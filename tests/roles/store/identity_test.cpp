@@ -59,6 +59,24 @@ TEST_P(Identity, RunningClientsFollowTheStoreThatIsFoundedAfterEveryDiskIsLost) 
   EXPECT_NE(cluster.client.layout().store, lost.store);
 }
 
+TEST_P(Identity, AWriteThatWasGatheredForTheLostStoreDoesNotReachTheNewOne) {
+  wipe(lost.addresses());
+  for (Duration wait = 0s; wait < 10s; wait += 20ms) {
+    cluster.client_host.post(wait, [this](Time now) {
+      if (cluster.client.layout().store != lost.store) return;
+      cluster.client.submit(now, {key(1), record(1), PositionStore::Urgency::kRoutine},
+                            [](Time, const auto&) {});
+    });
+  }
+  start_first_shard();
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address).start();
+  cluster.world.run_for(2s);
+  EXPECT_NE(cluster.client.layout().store, lost.store);
+  const PositionStore::Result result = cluster.read(key(1));
+  EXPECT_TRUE(result.quorum);
+  EXPECT_FALSE(result.record);
+}
+
 TEST_P(Identity, ASpareThatOutlivesTheStoreDoesNotBringItsLayoutBack) {
   cluster.node("spare");
   cluster.world.run_for(1s);

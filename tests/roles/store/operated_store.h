@@ -7,6 +7,7 @@
 
 #include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/old_formats.h"
+#include "protocol/positions/revise.h"
 #include "roles/store/backup.h"
 #include "roles/store/cluster.h"
 #include "roles/store/operator.h"

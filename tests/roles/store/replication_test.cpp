@@ -127,10 +127,11 @@ TEST(Replication, RoutineWritesLeaveTogetherAndHoldUpNoOther) {
     });
     return taken;
   };
-  EXPECT_NEAR(to_seconds(time_to_write(kRoutine, false)), 0.030, 0.005);
-  EXPECT_LE(time_to_write(kRoutine, true), 5ms);
-  EXPECT_LE(time_to_write(kPrompt, false), 5ms);
-  EXPECT_LE(time_to_write(kVictim, false), 5ms);
+  // In hundredths of a second. The next tick is three away, and the store takes less than one.
+  EXPECT_EQ(time_to_write(kRoutine, false) / 10ms, 3);
+  EXPECT_EQ(time_to_write(kRoutine, true) / 10ms, 0);
+  EXPECT_EQ(time_to_write(kPrompt, false) / 10ms, 0);
+  EXPECT_EQ(time_to_write(kVictim, false) / 10ms, 0);
 
   const store::ClientStats before = cluster.client.stats();
   for (std::size_t i = 0; i < 1000; ++i) {
