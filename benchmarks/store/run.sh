@@ -2,7 +2,7 @@
 # Benchmarks the position store with real processes on this machine. Every answer is checked, and
 # each scenario ends by reading every position back.
 #
-#   benchmarks/store/run.sh writes|catch-up|damage|operations|full-disk
+#   benchmarks/store/run.sh writes|catch-up|damage|operations|disaster|full-disk
 #
 # Needs the targets convoy and store_load, and about 250 bytes of disk under $TMPDIR a position.
 set -euo pipefail
@@ -119,6 +119,28 @@ operations() {
   kill_node 1
 }
 
+await_whole() {
+  until "$build/convoy" positions status 2>/dev/null | grep 'is whole' >/dev/null; do sleep 0.1; done
+}
+
+# A restart, an empty disk, a backup, and its restore into a new store, with five idle replicas.
+disaster() {
+  start_store 1 5
+  fill_and_settle
+  local convoy=$build/convoy node
+  kill_node 0
+  timed "a restart" restart 0
+  timed "the check of its files" await_whole
+  kill_node 0
+  rm -r "$folder/data-0"
+  timed "a start with an empty disk" restart 0
+  timed backup "$convoy" positions backup "$folder/backup"
+  for node in 0 1 2 3 4; do kill_node $node && rm -r "$folder/data-$node"; done
+  for node in 0 1 2 3 4; do start_node $node; done
+  await_whole
+  timed restore "$convoy" positions restore "$folder/backup"
+}
+
 fill_disk_and_free_it() {
   local round
   for ((round = 0; round < 8; round++)); do
@@ -150,7 +172,8 @@ case ${1:-} in
   catch-up) catch_up ;;
   damage) damage ;;
   operations) operations ;;
+  disaster) disaster ;;
   full-disk) full_disk ;;
-  *) echo "usage: $0 writes|catch-up|damage|operations|full-disk" >&2 && exit 2 ;;
+  *) echo "usage: $0 writes|catch-up|damage|operations|disaster|full-disk" >&2 && exit 2 ;;
 esac
 load verify --threads 2

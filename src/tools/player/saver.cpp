@@ -25,7 +25,6 @@ void Saver::press(Time now) {
   claiming_ = true;
   pressed_at_ = now;
   pressed_after_ = context_.device.last_sequence;
-  repeats_ = false;
 }
 
 void Saver::want(Time now, Frame position) {
@@ -34,7 +33,6 @@ void Saver::want(Time now, Frame position) {
   wanted_at_ = now;
   send_at_ = now;
   awaited_sequence_ = 0;
-  repeats_ = false;
 }
 
 void Saver::fall_out_of_step() {
@@ -46,7 +44,7 @@ wire::Save Saver::take(Time now) {
   limit_.count(now);
   send_at_ = now + promise::kRecovery;
   const Frame position = wanted_.value_or(0);
-  if (!std::exchange(repeats_, false)) {
+  if (std::exchange(ticketed_, 0) != awaited_sequence_ || awaited_sequence_ <= pressed_after_) {
     awaited_sequence_ = ++context_.device.last_sequence;
     on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, awaited_sequence_, position);
@@ -106,7 +104,7 @@ void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
   if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
   if (ticket.sequence != awaited_sequence_) return;
   send_at_ = now;
-  repeats_ = ticket.sequence > pressed_after_;
+  ticketed_ = ticket.sequence;
 }
 
 }  // namespace convoy::player

@@ -57,8 +57,8 @@ class Saver {
   std::uint64_t pressed_after_ = 0;  // The last sequence that was sent before the latest press.
   std::optional<Time> pressed_at_;   // Until a save from after it is stored.
   std::optional<Frame> from_;
-  bool claiming_ = false;  // Playing, and not acknowledged since that press.
-  bool repeats_ = false;   // The awaited save needs only to be sent again.
+  bool claiming_ = false;       // Playing, and not acknowledged since that press.
+  std::uint64_t ticketed_ = 0;  // This save needs only to be sent again.
   bool superseded_ = false;
   bool erased_ = false;  // Nothing is saved until the next press.
   bool lacks_quorum_ = false;

@@ -8,6 +8,20 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
+TEST_F(RocksDiskTest, AMergeAtLeisureNeedsNoCompanyAndKeepsItsTurn) {
+  const Value first = encode_value(record(1));
+  const Value second = encode_value(record(2));
+  EXPECT_EQ(await<std::optional<std::string>>(
+                [&](auto done) { disk->merge_at_leisure(entry(1, first), done); }),
+            bytes_of(first));
+  bool answered = false;
+  disk->merge_at_leisure(entry(1, second), [&](Time, const auto&) { answered = true; });
+  EXPECT_EQ(merge(entry(1, kAbsent)), bytes_of(second));
+  EXPECT_TRUE(answered);
+  open();
+  EXPECT_EQ(merge(entry(1, kAbsent)), bytes_of(second));
+}
+
 TEST_F(RocksDiskTest, AgreesWithAMapThroughMergesDiscardsAndRestarts) {
   Random random(1);
   std::map<std::string, Value> model;
