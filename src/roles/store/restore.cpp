@@ -304,12 +304,14 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
   if (job.own || job.renames) ledger.add_missing(backup.for_ledger, backup.first_issuer);
   if (job.renames) backup.erasures.clear();  // Their hashes may be other students' here.
   co_await job.mend_erasures();
+  Task<> page;  // Two are under way, so that the replicas work while this does.
   for (std::optional<std::string> entries = next(); entries; entries = next()) {
     session.set_activity(
         fmt::format("writing to a quorum of each shard: {} positions", job.restored));
-    co_await for_each_entry(session, std::move(*entries),
-                            std::bind_front(&Restorer::restore, &job));
+    const auto step = std::bind_front(&Restorer::restore, &job);
+    co_await std::exchange(page, for_each_entry(session, std::move(*entries), step));
   }
+  co_await page;
   co_return job.report();
 }
 

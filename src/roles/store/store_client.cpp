@@ -39,7 +39,11 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
     : network_(network),
       seeds_(std::move(seeds)),
       caller_(
-          network, layout_, [this](Time now, const Layout& layout) { hear(now, layout); },
+          network, layout_,
+          [this](Time now, const Layout& layout) {
+            choice_.hear(now, layout);
+            if (layout_.known() && layout.supersedes(layout_)) adopt(layout);
+          },
           kPatience) {}
 
 void StoreClient::submit(Time now, Request request, Callback done) {
@@ -157,11 +161,6 @@ void StoreClient::try_detours(Time now) {
     if (!reaches(now, shard))
       caller_.try_detours(now, addresses_of(layout_.shards[shard]), relays_());
   }
-}
-
-void StoreClient::hear(Time now, const Layout& layout) {
-  choice_.hear(now, layout);
-  if (layout_.known() && layout.supersedes(layout_)) adopt(layout);
 }
 
 // The seeds may have left the store long ago. So once the client is bound, only the store's own

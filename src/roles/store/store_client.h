@@ -93,7 +93,6 @@ class StoreClient final : public PositionStore, public Actor {
   Time deadline_of(Time now, const Request& request) const;
   Time tick_after(Time time) const;
   void enqueue(Time now, Operation operation, Time deadline);
-  void hear(Time now, const Layout& layout);
   void choose_store(Time now);
   void adopt(const Layout& layout);
   void greet(Time now);
