@@ -9,8 +9,10 @@ namespace convoy::media {
 namespace {
 
 // A listing finds what changed without moving the mark. In a folder that is any description that
-// is copied in, so it is every 2 s. In a bucket it is each hour, and costs 200 bytes a lecture.
+// is copied in, so it is every 2 s, or a second for each thousand lectures. In a bucket it is each
+// hour, and costs 200 bytes a lecture.
 constexpr int kScansPerListing = 4;
+constexpr int kLecturesListedPerScan = 500;
 constexpr int kScansPerRemoteListing = 1750;
 // A listing that stands in for the log may lag, so another follows.
 constexpr int kScansToSecondListing = 16;
@@ -133,7 +135,9 @@ void CatalogueScanner::follow(const std::string& mark) {
     // The listing may lag, and a second change within one tick of a file system's clock leaves the
     // mark as it is.
     const bool remote = storage_.remote();
-    scans_until_listing_ = changes.complete ? (remote ? kScansPerRemoteListing : kScansPerListing)
+    const int in_folder =
+        std::max(kScansPerListing, static_cast<int>(entries_.size() / kLecturesListedPerScan));
+    scans_until_listing_ = changes.complete ? (remote ? kScansPerRemoteListing : in_folder)
                                             : (remote ? kScansToSecondListing : 1);
   }
   mark_ = mark;
