@@ -35,8 +35,10 @@ CachedSource::~CachedSource() {
   for (Threads* threads : {&disk_, &urgent_, &ahead_}) threads->stop();
 }
 
-void CachedSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) {
-  disk_.run(delay, [=, this] { attempt(place, {}, wanter, done); });
+void CachedSource::read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+                        Done done) {
+  auto work = [=, this] { attempt(place, {}, wanter, done); };
+  delay ? disk_.run(*delay, std::move(work)) : disk_.run_soon(std::move(work));
 }
 
 void CachedSource::attempt(const Place& place, const InHand& in_hand,

@@ -17,7 +17,8 @@ class CachedSource : public BlockSource {
   CachedSource(const Storage& storage, ChunkCache& cache, Failures& failures);
   ~CachedSource() override;
 
-  void read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) override;
+  void read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+            Done done) override;
   std::uint64_t fetched_bytes() const { return fetched_bytes_; }
 
  private:

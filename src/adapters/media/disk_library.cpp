@@ -54,7 +54,8 @@ class DiskLibrary::State : public BlockSource {
   }
 
   // A cache would go on giving the frames of a lecture that is removed or replaced.
-  void read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) override {
+  void read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+            Done done) override {
     source->read(place, delay, std::move(wanter),
                  [this, lecture = place.lecture, done = std::move(done)](auto payloads) {
                    const auto latest = catalogue.load()->find(lecture->id);

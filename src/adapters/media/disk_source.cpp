@@ -62,8 +62,9 @@ std::optional<std::string> Failures::outage() const {
 DiskSource::DiskSource(const Storage& storage, Failures& failures)
     : storage_(storage), failures_(failures), free_threads_(kDiskThreads), threads_(kDiskThreads) {}
 
-void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) {
-  threads_.run(delay, [=, this] {
+void DiskSource::read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+                      Done done) {
+  auto work = [=, this] {
     const Lecture& lecture = *place.lecture;
     if (wanter.expired()) return;
     if (!take_turn(lecture.id)) return read(place, kWaitForTurn, wanter, done);
@@ -82,7 +83,8 @@ void DiskSource::read(Place place, Duration delay, std::weak_ptr<void> wanter, D
     }
     end_turn(lecture.id);
     done(std::move(payloads));
-  });
+  };
+  delay ? threads_.run(*delay, std::move(work)) : threads_.run_soon(std::move(work));
 }
 
 bool DiskSource::take_turn(LectureId lecture) {

@@ -1,54 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <mutex>
-#include <thread>
 
 #include "adapters/media/read_ahead.h"
 #include "adapters/media/storage.h"
+#include "adapters/media/threads.h"
 
 namespace convoy::media {
-
-// Threads that drop their queue when they are destroyed.
-class Threads {
- public:
-  // The first timer opens files, which a busy node may be unable to do later.
-  explicit Threads(std::size_t count) : pool_(count) {
-    const boost::asio::steady_timer first(pool_);
-  }
-  ~Threads() { stop(); }
-
-  void stop() {
-    pool_.stop();
-    std::unique_lock lock(mutex_);
-    stopped_ = true;
-    lock.unlock();
-    added_.clear();
-    pool_.join();
-  }
-
-  // Adds a thread, or throws if the system has no more.
-  void grow() {
-    const std::scoped_lock lock(mutex_);
-    if (!stopped_) added_.emplace_back([this] { pool_.attach(); });
-  }
-
-  template <typename Work>
-  void run(Duration delay, Work work) {
-    if (delay == Duration{}) return boost::asio::post(pool_, std::move(work));
-    auto timer = std::make_shared<boost::asio::steady_timer>(pool_, delay);
-    timer->async_wait([timer, work = std::move(work)](boost::system::error_code) { work(); });
-  }
-
- private:
-  boost::asio::thread_pool pool_;
-  std::mutex mutex_;
-  bool stopped_ = false;
-  std::vector<std::jthread> added_;
-};
 
 // Counts failed reads, and logs few enough of them that a crowd on a damaged lecture is harmless.
 class Failures {
@@ -75,7 +34,8 @@ class Failures {
 class DiskSource : public BlockSource {
  public:
   DiskSource(const Storage& storage, Failures& failures);
-  void read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) override;
+  void read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+            Done done) override;
 
  private:
   struct Reading {

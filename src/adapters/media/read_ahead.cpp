@@ -42,10 +42,16 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
       return;
     }
     reading_ = true;
-    source_.read(unread_, failing_ ? kRetryAfter : Duration{}, weak_from_this(),
+    source_.read(unread_, delay(), weak_from_this(),
                  [weak = weak_from_this()](std::vector<Slice> payloads) {
                    if (const auto self = weak.lock()) self->receive(std::move(payloads));
                  });
+  }
+
+  std::optional<Duration> delay() const {
+    if (failing_) return kRetryAfter;
+    if (!has_filled_ || ready_.empty()) return Duration{};
+    return std::nullopt;
   }
 
   void receive(std::vector<Slice> payloads) {
@@ -53,6 +59,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     unread_.frame += payloads.size();
     failing_ = payloads.empty();
     if (!payloads.empty()) ready_.push_back(std::move(payloads));
+    has_filled_ = has_filled_ || ready_.size() == kReadAheadBlocks;
     reading_ = false;
     top_up();
   }
@@ -62,6 +69,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   std::deque<std::vector<Slice>> ready_;
   BlockSource::Place unread_;
   bool reading_ = false;
+  bool has_filled_ = false;
   std::atomic<bool> failing_ = false;
 };
 

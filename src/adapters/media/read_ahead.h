@@ -21,8 +21,10 @@ class BlockSource {
   using Done = std::function<void(std::vector<Slice>)>;
 
   virtual ~BlockSource() = default;
-  // Begins after `delay`, unless `wanter` is gone by then. Never calls `done` before it returns.
-  virtual void read(Place place, Duration delay, std::weak_ptr<void> wanter, Done done) = 0;
+  // Begins after `delay`, or soon if it names none, unless `wanter` is gone by then. Never calls
+  // `done` before it returns.
+  virtual void read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
+                    Done done) = 0;
 };
 
 // A reader that keeps two to three seconds ahead of its caller. The source must outlive it.
