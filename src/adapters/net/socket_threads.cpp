@@ -40,7 +40,8 @@ LoopOptions for_video(const LoopOptions& options) {
   return {.cluster_secret = options.cluster_secret,
           .encrypt_node_links = options.encrypt_node_links,
           .handshake_timeout = options.handshake_timeout,
-          .handshake_threads = 0};
+          .handshake_threads = 0,
+          .gather_time = options.gather_time / 2};
 }
 
 void add(Traffic& sum, const Traffic& part) {

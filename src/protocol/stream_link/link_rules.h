@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "base/core/library.h"
 #include "base/core/promises.h"
 #include "protocol/stream_link/stream_link.pb.h"
@@ -20,10 +22,12 @@ inline constexpr Duration kCatchingUp = 100ms;
 inline constexpr Duration kLead = 520ms;
 static_assert(kBlackoutSilence + kCatchingUp - kLead < promise::kCoveredDelay);
 
-// A stream of this age is likely to last, so it goes in runs that reach this much further. That is
-// less work for both ends than a frame at each tick.
-inline constexpr Duration kRunsFromAge = 30s;
-inline constexpr Duration kRun = 4 * kTick;
+// A stream's frames go in runs of so many ticks, which both ends handle and encrypt far faster than
+// single frames. What a run reaches beyond the lead is wasted too, so runs grow as a stream lasts.
+inline constexpr int kMostTicksInRun = 8;
+constexpr int ticks_in_run(Duration age) {
+  return static_cast<int>(std::bit_floor(std::clamp<std::uint64_t>(age / 2s, 1, kMostTicksInRun)));
+}
 
 // A server reports a stream whose disk is this late. The rest of the lead is for another server to
 // take over unnoticed.

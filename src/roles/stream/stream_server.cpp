@@ -16,9 +16,10 @@ using namespace stream_link;
 
 // No order can make a stream take more bandwidth than the rate promise allows.
 constexpr double kMaxDrift = 0.05;
-// A stream gets no more than this at once, besides its lead-in. So a burst of new streams is spread
-// out, and the turns of a server that has fallen behind do not grow until edges give it up.
-constexpr Duration kMostAtOnce = kRun + 2 * kTick;
+// A stream gets no more than this at once, besides its lead-in and its run. So a burst of new
+// streams is spread out, and the turns of a server that has fallen behind do not grow until edges
+// give it up.
+constexpr Duration kMostAtOnce = 6 * kTick;
 // A blackout would starve a stream that lacks part of its lead. So this many new streams in a tick,
 // which is no burst, get the rest straight after their first frames.
 constexpr int kWholeLeadsATick = 4;
@@ -77,7 +78,10 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   edge.promised_millislots = orders_.promised_millislots();
   edge.congested = orders_.congested();
   for (const StreamId id : orders_.close()) {
-    if (auto closed = edge.streams.extract(id)) release(edge, closed.mapped());
+    const auto closed = edge.streams.find(id);
+    if (closed == edge.streams.end()) continue;
+    release(edge, closed->second);
+    edge.streams.erase(closed);
   }
   for (const Open& request : orders_.open()) open(now, edge, request);
   for (const Pace& pace : orders_.pace()) {
@@ -122,6 +126,7 @@ Time StreamServer::poll(Time now) {
   if (now < next_tick_) return next_tick_;
   review_room(now);
   opened_this_tick_ = 0;
+  ++ticks_;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
     const bool congested = edge->second.congested || room_.congested(now);
@@ -253,8 +258,6 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   }
   const Work work = work_of_sending(*lecture, request.speed());
   const double rate = nominal_frames_per_second(request.speed());
-  // Streams that open together, as after a failure, take turns with their runs.
-  const Time runs_from = now + kRunsFromAge + stats_.opened % (kRun / kTick + 1) * kTick;
   edge.streams[request.stream()] = {.reader = std::move(reader),
                                     .lecture_seconds = &seconds_by_lecture_[request.lecture()],
                                     .millislots = millislots,
@@ -263,7 +266,8 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
                                     .rate = rate,
                                     .anchor_position = static_cast<double>(request.first()),
                                     .anchor_time = now,
-                                    .runs_from = runs_from,
+                                    .opened = now,
+                                    .turn = stats_.opened,
                                     .first = request.first(),
                                     .next = from,
                                     .end = lecture->frames};
@@ -285,11 +289,17 @@ void StreamServer::release(EdgeLink& edge, const Stream& stream) {
 }
 
 int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
-  double horizon =
-      stream.anchor_position + stream.rate * to_seconds(now + kLead - stream.anchor_time);
-  const double needed = horizon;
-  if (now >= stream.runs_from && stream.next < needed) horizon += stream.rate * to_seconds(kRun);
-  horizon = std::min(horizon, std::max(stream.next, stream.first) + stream.rate * to_seconds(most));
+  const double needed = stream.position(now + kLead);
+  if (stream.next >= needed) {
+    stream.behind_since = kNever;
+    return 0;
+  }
+  // A run reaches to the stream's next turn. So streams that opened together never make a burst.
+  const Duration spared =
+      kTick * static_cast<int>((stream.turn - ticks_) % ticks_in_run(now - stream.opened));
+  const double horizon =
+      std::min(stream.position(now + kLead + spared),
+               std::max(stream.next, stream.first) + stream.rate * to_seconds(most + spared));
   const Frame first = stream.next;
   bool behind = false;
   while (stream.next < stream.end && stream.next < horizon) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <unordered_map>
@@ -55,6 +56,8 @@ class StreamServer : public LinkHandler, public Actor {
 
  private:
   struct Stream {
+    double position(Time at) const { return anchor_position + rate * to_seconds(at - anchor_time); }
+
     std::unique_ptr<FrameReader> reader;
     double* lecture_seconds = nullptr;
     std::uint64_t millislots = 0;
@@ -63,7 +66,8 @@ class StreamServer : public LinkHandler, public Actor {
     double rate = 0;  // Frames a second.
     double anchor_position = 0;
     Time anchor_time;
-    Time runs_from;
+    Time opened;
+    std::uint64_t turn = 0;
     Frame first = 0;  // Frames before it are a lead-in.
     Frame next = 0;
     Frame end = 0;
@@ -75,7 +79,7 @@ class StreamServer : public LinkHandler, public Actor {
     Room way;  // Judged apart, so that trouble on the way to one edge costs no other.
     Work work;
     std::uint64_t frames = 0;
-    std::map<StreamId, Stream> streams;
+    boost::container::flat_map<StreamId, Stream> streams;  // Each tick walks them all.
     Time heard;
     std::int64_t sent_micros = 0;
     Time orders_due;  // When the latest would have come by the link's quickest transit.
@@ -112,6 +116,7 @@ class StreamServer : public LinkHandler, public Actor {
   stream_link::Orders orders_;   // Reused, to keep its memory.
   std::vector<Slice> payloads_;  // Likewise.
   Time next_tick_;
+  std::uint64_t ticks_ = 0;
   int opened_this_tick_ = 0;
   StreamServerStats stats_;
 };

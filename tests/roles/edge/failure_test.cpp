@@ -119,9 +119,11 @@ TEST_F(Failure, FramesWaitForTheAcknowledgement) {
   Client& client = clients.front();
   client.save(1);
   world.run_for(100ms);
-  store.latency = 800ms;
+  const Duration held =
+      stream_link::kLead + stream_link::kMostTicksInRun * stream_link::kTick - 20ms;
+  store.latency = held + 100ms;
   server_of(client).kill();
-  world.run_for(700ms);
+  world.run_for(held);
   EXPECT_EQ(client.told<wire::Saved>().size(), 1U);
   EXPECT_EQ(client.next(), client.told<wire::Interrupted>().at(0).frame);
   world.run_for(300ms);

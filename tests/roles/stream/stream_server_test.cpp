@@ -98,17 +98,30 @@ TEST_F(StreamServerTest, KeepsAFailedEdgesSlotsForThreeSecondsWhateverOtherLinks
 
 TEST_F(StreamServerTest, AnOldStreamGoesInRunsAndNeverHasLessThanItsLead) {
   open(1, Demand::kNew);
-  world.run_for(kRunsFromAge + 1s);
-  const Duration began = kRunsFromAge + 1s;
+  const Duration began = 31s;
+  world.run_for(began);
   int runs = 0;
   for (Duration age = began + kTick; age <= began + 10s; age += kTick) {
     const int before = frames[1];
     world.run_for(kTick);
     runs += frames[1] > before ? 1 : 0;
     EXPECT_GE(frames[1], frames_in(age + kLead, kNormalSpeed));
-    EXPECT_LE(frames[1], frames_in(age + kLead + kRun + kTick, kNormalSpeed));
+    EXPECT_LE(frames[1], frames_in(age + kLead + kMostTicksInRun * kTick, kNormalSpeed));
   }
-  EXPECT_NEAR(runs, 50, 1);
+  EXPECT_NEAR(runs, 31, 1);
+}
+
+TEST_F(StreamServerTest, StreamsThatOpenTogetherTakeTurnsAsTheirRunsGrow) {
+  world.run_for(kTick * 9 / 10);
+  open(64, Demand::kNew);
+  world.run_for(1s);
+  for (Duration age = 1s + kTick; age < 30s; age += kTick) {
+    const std::uint64_t before = server.stats().frames;
+    world.run_for(kTick);
+    ASSERT_LE(server.stats().frames - before, 64 * 3 / 2) << to_seconds(age);
+    for (const auto& [stream, count] : frames)
+      ASSERT_GE(count, frames_in(age + kLead, kNormalSpeed));
+  }
 }
 
 TEST_F(StreamServerTest, ANewStreamHasItsWholeLeadAtOnceUnlessABurstIsOpening) {
