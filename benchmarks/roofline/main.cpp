@@ -81,8 +81,7 @@ void measure() {
   const auto in_second = [](auto step) { return micros_for(kFramesInSecond, step); };
 
   nlohmann::ordered_json result;
-  result["cipher"] = in_second(
-      [&](auto) { cipher.seal({}, {}, std::array{std::string_view(frame)}, sealed.data()); });
+  result["cipher"] = in_second([&](auto) { cipher.seal({}, {}, frame, sealed.data()); });
   result["checksum"] = in_second([&](auto) {
     crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(frame.data()), kFrameBytes);
   });

@@ -23,7 +23,7 @@ std::string sealed(net::TrafficKey& key, std::string_view content_and_type) {
   const std::size_t length = content_and_type.size() + AesGcm::kTagBytes;
   std::string record{kData, 3, 3, static_cast<char>(length >> 8), static_cast<char>(length)};
   record.resize(kHeaderBytes + length);
-  key.cipher().seal(key.next_nonce(), {record.data(), kHeaderBytes}, {&content_and_type, 1},
+  key.cipher().seal(key.next_nonce(), {record.data(), kHeaderBytes}, content_and_type,
                     &record[kHeaderBytes]);
   return record;
 }

@@ -31,9 +31,7 @@ std::uint8_t* raw(char* bytes) { return reinterpret_cast<std::uint8_t*>(bytes); 
 struct AesGcm::Key {
   // The library's header aligns this only for callers who define LINUX.
   alignas(64) gcm_key_data tables;
-  aes_gcm_init_t begin;
-  aes_gcm_enc_dec_update_t encrypt;
-  aes_gcm_enc_dec_finalize_t finish;
+  aes_gcm_enc_dec_t encrypt;
   aes_gcm_enc_dec_t decrypt;
 };
 
@@ -49,9 +47,7 @@ AesGcm::AesGcm(std::string_view key) : key_(std::make_unique<Key>()) {
   const IMB_MGR& from = library();
   const bool is_long = key.size() == 32;
   (is_long ? from.gcm256_pre : from.gcm128_pre)(key.data(), &key_->tables);
-  key_->begin = is_long ? from.gcm256_init : from.gcm128_init;
-  key_->encrypt = is_long ? from.gcm256_enc_update : from.gcm128_enc_update;
-  key_->finish = is_long ? from.gcm256_enc_finalize : from.gcm128_enc_finalize;
+  key_->encrypt = is_long ? from.gcm256_enc : from.gcm128_enc;
   key_->decrypt = is_long ? from.gcm256_dec : from.gcm128_dec;
 }
 
@@ -59,15 +55,11 @@ AesGcm::~AesGcm() { OPENSSL_cleanse(&key_->tables, sizeof key_->tables); }
 
 void AesGcm::prefetch() const { fetch_early(*key_); }
 
-void AesGcm::seal(const Nonce& nonce, std::string_view associated,
-                  std::span<const std::string_view> parts, char* sealed) const {
+void AesGcm::seal(const Nonce& nonce, std::string_view associated, std::string_view plain,
+                  char* sealed) const {
   gcm_context_data state;
-  key_->begin(&key_->tables, &state, nonce.data(), raw(associated.data()), associated.size());
-  for (const std::string_view part : parts) {
-    key_->encrypt(&key_->tables, &state, raw(sealed), raw(part.data()), part.size());
-    sealed += part.size();
-  }
-  key_->finish(&key_->tables, &state, raw(sealed), kTagBytes);
+  key_->encrypt(&key_->tables, &state, raw(sealed), raw(plain.data()), plain.size(), nonce.data(),
+                raw(associated.data()), associated.size(), raw(sealed + plain.size()), kTagBytes);
 }
 
 bool AesGcm::open(const Nonce& nonce, std::string_view associated, std::string_view sealed,
@@ -93,7 +85,7 @@ bool AesGcm::is_available() { return false; }
 AesGcm::AesGcm(std::string_view) { invariant(false, "AES-GCM is used only where it is available"); }
 AesGcm::~AesGcm() = default;
 void AesGcm::prefetch() const {}
-void AesGcm::seal(const Nonce&, std::string_view, std::span<const std::string_view>, char*) const {}
+void AesGcm::seal(const Nonce&, std::string_view, std::string_view, char*) const {}
 bool AesGcm::open(const Nonce&, std::string_view, std::string_view, char*) const { return false; }
 
 }  // namespace convoy::crypto

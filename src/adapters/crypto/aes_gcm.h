@@ -2,7 +2,6 @@
 
 #include <array>
 #include <memory>
-#include <span>
 #include <string_view>
 
 namespace convoy::crypto {
@@ -23,9 +22,9 @@ class AesGcm {
 
   // Brings the key into the processor's cache.
   void prefetch() const;
-  // Encrypts the parts as one text. `sealed` has room for them and for the tag behind them.
-  void seal(const Nonce& nonce, std::string_view associated,
-            std::span<const std::string_view> parts, char* sealed) const;
+  // `sealed` has room for the text and the tag behind it. It may be where the text is.
+  void seal(const Nonce& nonce, std::string_view associated, std::string_view plain,
+            char* sealed) const;
   // `plain` has room for all of `sealed` but its tag. After false, what is there must not be used.
   [[nodiscard]] bool open(const Nonce& nonce, std::string_view associated, std::string_view sealed,
                           char* plain) const;

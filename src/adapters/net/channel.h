@@ -30,6 +30,8 @@ class Channel {
 
   // Takes bytes from the front of `outbox`, and leaves them for the caller to remove.
   virtual Transfer write(const Outbox& outbox, std::span<char> scratch) = 0;
+  // Only a hint, for prefetching.
+  virtual void expect_write() const {}
   // Taken, but not yet in the socket. Further writes send them, even from an empty outbox.
   virtual std::size_t unsent_bytes() const { return 0; }
   // For when all has been written. It is dropped if the socket has no room.

@@ -22,13 +22,17 @@ std::string_view Outbox::Reader::take(std::size_t most) {
   return part;
 }
 
-std::span<const char> Outbox::peek(std::span<char> space) const {
+std::size_t Outbox::Reader::copy_to(std::span<char> space) {
   std::size_t filled = 0;
-  for (Reader reader(*this); !reader.at_end() && filled < space.size();) {
-    const std::string_view part = reader.take(space.size() - filled);
+  while (!at_end() && filled < space.size()) {
+    const std::string_view part = take(space.size() - filled);
     filled += part.copy(space.data() + filled, part.size());
   }
-  return space.first(filled);
+  return filled;
+}
+
+std::span<const char> Outbox::peek(std::span<char> space) const {
+  return space.first(Reader(*this).copy_to(space));
 }
 
 void Outbox::pop(std::size_t bytes) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <span>
-#include <vector>
 
 #include "base/core/network.h"
 
@@ -42,6 +42,8 @@ class Outbox {
     bool at_end() const { return left_ == 0; }
     // The next bytes that lie together, up to `most`. Requires that it is not at the end.
     std::string_view take(std::size_t most);
+    // Returns how many bytes it has put there.
+    std::size_t copy_to(std::span<char> space);
 
    private:
     const Outbox& outbox_;
@@ -65,7 +67,7 @@ class Outbox {
   };
 
   // Not a deque: an empty one takes 600 bytes, and there is one for each viewer.
-  std::vector<Piece> pieces_;
+  boost::container::small_vector<Piece, 2> pieces_;
   std::size_t front_ = 0;
   std::size_t popped_of_front_ = 0;
   std::size_t size_ = 0;

@@ -38,8 +38,6 @@ constexpr std::uint64_t kBytesForEachKeyUpdate = 1 << 20;
 constexpr std::string_view kCloseNotice = "\x01\0"sv;
 constexpr char kUserCancelled = 90;  // Announces a close notice.
 
-std::string_view view(const char& type) { return {&type, 1}; }
-
 // HKDF-Expand-Label with no context. No length that TLS asks for takes a second block.
 std::string expand(const std::string& secret, std::string_view label, std::size_t length) {
   std::string input{'\0', static_cast<char>(length), static_cast<char>(6 + label.size())};
@@ -136,7 +134,7 @@ Transfer TlsRecords::write(const Outbox& outbox, std::span<char> scratch) {
   if (!unsent_.empty()) return send_unsent();
   std::size_t filled = 0;
   if (std::exchange(owes_key_update_, false) || sending_.records_used() >= records_for_each_key_) {
-    filled = seal(std::array{kKeyUpdate, view(kHandshake)}, scratch.data());
+    filled = seal(kKeyUpdate, kHandshake, scratch.data());
     sending_.update();
   }
   Outbox::Reader reader(outbox);
@@ -157,43 +155,30 @@ Transfer TlsRecords::send_unsent() {
   return {unsent_.empty() ? Status::kMoved : Status::kWantsWrite};
 }
 
-// Short parts are copied to where their cipher text will be, and encrypted there.
+// The cipher reads memory that has left the processor's cache more slowly than a copy does.
 std::size_t TlsRecords::seal_data(Outbox::Reader& reader, char* record) {
-  std::array<std::string_view, 2 * kMostContentBytes / kLeastBytesUncopied + 2> parts;
-  std::size_t count = 0;
-  char* const content = record + kHeaderBytes;
-  char* joined = content;
-  char* end = content;
-  while (!reader.at_end() && end < content + kMostContentBytes) {
-    const std::string_view part = reader.take(content + kMostContentBytes - end);
-    if (part.size() < kLeastBytesUncopied) {
-      end = std::ranges::copy(part, end).out;
-      continue;
-    }
-    if (end > joined) parts[count++] = {joined, end};
-    parts[count++] = part;
-    joined = end += part.size();
-  }
-  *end++ = kData;
-  parts[count++] = {joined, end};
-  return seal(std::span(parts).first(count), record);
+  return seal_in_place(reader.copy_to({record + kHeaderBytes, kMostContentBytes}), kData, record);
 }
 
-std::size_t TlsRecords::seal(std::span<const std::string_view> content_and_type, char* record) {
-  std::size_t length = AesGcm::kTagBytes;
-  for (const std::string_view part : content_and_type) length += part.size();
+std::size_t TlsRecords::seal(std::string_view content, char type, char* record) {
+  return seal_in_place(content.copy(record + kHeaderBytes, content.size()), type, record);
+}
+
+std::size_t TlsRecords::seal_in_place(std::size_t content_bytes, char type, char* record) {
+  const std::size_t length = content_bytes + kOverheadBytes - kHeaderBytes;
   const std::array<char, kHeaderBytes> header{kData, 3, 3, static_cast<char>(length >> 8),
                                               static_cast<char>(length)};
-  std::ranges::copy(header, record);
-  sending_.cipher().seal(sending_.next_nonce(), {record, kHeaderBytes}, content_and_type,
-                         record + kHeaderBytes);
+  char* const content = std::ranges::copy(header, record).out;
+  content[content_bytes] = type;
+  sending_.cipher().seal(sending_.next_nonce(), {record, kHeaderBytes},
+                         {content, content_bytes + 1}, content);
   return kHeaderBytes + length;
 }
 
 void TlsRecords::send_close_notice() {
   invariant(unsent_.empty(), "a close notice follows whole records");
   std::array<char, kCloseNotice.size() + kOverheadBytes> record{};
-  seal(std::array{kCloseNotice, view(kAlert)}, record.data());
+  seal(kCloseNotice, kAlert, record.data());
   send_some(socket_, record);
 }
 

@@ -6,8 +6,8 @@
 #include "adapters/net/channel.h"
 
 // The records of TLS 1.3 with AES-GCM (RFC 8446, sections 4.6.3, 5 and 7), for a connection whose
-// handshake OpenSSL has finished. OpenSSL would copy each record, encrypt it slowly and write it by
-// itself. Here a message is encrypted straight into the one buffer that is sent.
+// handshake OpenSSL has finished. OpenSSL would encrypt each record slowly and write it by
+// itself. Here a message is encrypted in the one buffer that is sent.
 
 namespace convoy::net {
 
@@ -56,10 +56,12 @@ class TlsRecords final : public Channel {
   Transfer write(const Outbox& outbox, std::span<char> scratch) override;
   std::size_t unsent_bytes() const override { return unsent_.size(); }
   void send_close_notice() override;
+  void expect_write() const override { sending_.cipher().prefetch(); }
 
  private:
   // Each returns the record's size.
-  std::size_t seal(std::span<const std::string_view> content_and_type, char* record);
+  std::size_t seal(std::string_view content, char type, char* record);
+  std::size_t seal_in_place(std::size_t content_bytes, char type, char* record);
   std::size_t seal_data(Outbox::Reader& reader, char* record);
   Transfer send_unsent();
 
