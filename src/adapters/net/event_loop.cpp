@@ -25,6 +25,7 @@
 #include "adapters/net/tcp_connection.h"
 #include "adapters/net/viewer_link.h"
 #include "base/core/invariant.h"
+#include "base/core/prefetch.h"
 
 namespace convoy::net {
 namespace {
@@ -402,6 +403,10 @@ void EventLoop::send(LinkId link, Encoding encoding, Bytes message) {
   if (auto* found = state_->connections.find(link))
     return found->send(encoding, std::move(message));
   if (state_->socket_threads) state_->socket_threads->send(link, encoding, std::move(message));
+}
+
+void EventLoop::expect_send(LinkId link) const {
+  fetch_early(state_->connections.find(link), sizeof(TcpConnection));
 }
 
 std::size_t EventLoop::backlog_bytes(LinkId link) const {

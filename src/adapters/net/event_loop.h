@@ -153,6 +153,8 @@ class EventLoop final : public Network {
   // The result serves a socket that somebody has accepted on that port.
   Adopt serve_viewers(ViewerPort port, ViewerLinkHandler& handler);
   void dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler);
+  // Only a hint, for prefetching.
+  void expect_send(LinkId link) const;
   std::shared_ptr<const SocketGauge> gauge(LinkId link);
   // What arrived before this time has been read, and the actors have been polled since. kNever
   // while the loop waits with nothing to read. Any thread may call it.

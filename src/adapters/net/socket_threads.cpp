@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "adapters/net/http_session.h"
+#include "base/core/prefetch.h"
 
 namespace convoy::net {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr int kMostUnhandledMessages = 1000;
 // Of all HTTP requests that wait for the home: several thousand ordinary ones.
 constexpr std::size_t kMostWaitingRequestBytes = 8 << 20;
+constexpr std::size_t kOrdersForeseen = 2;
 
 std::size_t memory_of(const HttpRequest& request) {
   constexpr std::size_t kBytesForEachPart = 128;
@@ -203,7 +205,10 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
       counters_ = counters;
       taken_.swap(handed_);
     }
-    for (Order& order : taken_) obey(order);
+    for (std::size_t index = 0; index < taken_.size(); ++index) {
+      if (index + kOrdersForeseen < taken_.size()) prefetch_for(taken_[index + kOrdersForeseen]);
+      obey(taken_[index]);
+    }
     const bool has_written = !taken_.empty();
     taken_.clear();
     if (!events_.empty()) {
@@ -212,6 +217,11 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
     }
     // The counters miss this turn's writes until the next turn.
     return has_written ? EventLoop::now() + 100ms : kNever;
+  }
+
+  void prefetch_for(const Order& order) const {
+    fetch_early(order.message.get(), sizeof(Parcel));
+    loop_.expect_send(order.link);
   }
 
   void obey(Order& order) {

@@ -360,6 +360,8 @@ std::size_t TcpConnection::feed_protocol(std::span<char> bytes) {
 }
 
 void TcpConnection::send(Encoding encoding, Bytes&& message) {
+  for (const int depth : {0, 1}) prefetch(depth);
+  fetch_early(gauge_.get(), sizeof(SocketGauge));
   taken_bytes_ += message->size();
   protocol_->send(encoding, std::move(message));
 }
@@ -381,6 +383,7 @@ void TcpConnection::publish() {
 
 void TcpConnection::write(const Prefix& prefix, Bytes body) {
   if (phase_ != Phase::kOpen) return;
+  channel_->expect_write();
   outbox_.push(prefix, std::move(body));
   if (awaiting_writable_) return publish();
   if (outbox_.size() >= kBytesWorthAWrite) return flush();
