@@ -14,7 +14,8 @@ namespace convoy::sim {
 namespace {
 
 constexpr double kServerLead = 0.52;
-constexpr double kHalfARun = 0.08;
+constexpr double kHalfARun = 0.14;
+constexpr double kHalfARunAfterTenSeconds = 0.06;
 
 Options options_for(const char* policy, Duration buffer, Duration from, Duration to) {
   return {.planner = {.policy = policy, .steering_limit = 0.04, .max_lead = 0s, .delay = 0s},
@@ -34,7 +35,7 @@ double fraction(const Figures& figures) {
 
 TEST(Simulation, CountsTwoStreamsUntilTheyMerge) {
   const Totals totals = replay("0,a,play,1,0\n2,b,play,1,0\n", 0s, 100s);
-  EXPECT_NEAR(totals[kStreamSeconds], 100 + 25 + kServerLead, 1e-3);
+  EXPECT_NEAR(totals[kStreamSeconds], 100 + 25 + kServerLead + kHalfARun, 1e-3);
   EXPECT_NEAR(totals[kPlayingSeconds], 198, 1e-3);
   EXPECT_NEAR(totals[kOffNominalSeconds], 50, 1e-3);
   EXPECT_NEAR(totals[kSteeredSeconds], 50, 1e-3);
@@ -54,14 +55,15 @@ TEST(Simulation, ABufferAbsorbsAPauseAndARewindThatWouldOtherwiseSplit) {
   EXPECT_NEAR(buffered[kStreamSeconds], 100 + kServerLead, 1e-3);
   EXPECT_NEAR(buffered[kPlayingSeconds], 180, 1e-3);
   EXPECT_NEAR(buffered[kLastHopSeconds], 200, 1e-3);
-  EXPECT_NEAR(replay(rows, 0s, 100s)[kStreamSeconds], 150 + 2 * kServerLead, 1e-3);
+  EXPECT_NEAR(replay(rows, 0s, 100s)[kStreamSeconds],
+              150 + 2 * kServerLead + kHalfARunAfterTenSeconds, 1e-3);
 }
 
 TEST(Simulation, APausedViewerIsPickedUpByAPassingStream) {
   // Too far apart to meet by steering. The stream of b reaches 3,010 s after 410 s.
   const Totals totals =
       replay("0,a,play,1,3000\n0,b,play,1,2600\n10,a,pause,1,\n450,a,resume,1,\n", 600s, 500s);
-  EXPECT_NEAR(totals[kStreamSeconds], 510 + kServerLead, 1e-3);
+  EXPECT_NEAR(totals[kStreamSeconds], 510 + kServerLead + kHalfARunAfterTenSeconds, 1e-3);
   EXPECT_NEAR(totals[kLastHopSeconds], 510 + 90, 0.01);
 }
 
