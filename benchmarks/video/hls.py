@@ -23,9 +23,10 @@ from catalogue import BYTES_A_SECOND
 
 SEGMENT_SECONDS = 4
 SEGMENTS = 400
+POPULAR_SEGMENTS = 100  # Few enough that the cache never evicts one.
 CLIENT_PROCESSES = 10
 # The first rounds have the handshakes, and fill the cache until it evicts.
-WARM_ROUNDS, ROUNDS = 2, 4
+WARM_ROUNDS, ROUNDS = 4, 4
 
 CONFIG = """
 daemon off;
@@ -50,7 +51,8 @@ http {{
 FROM_FILES = "root .; open_file_cache max=1000;"
 UPSTREAM = """
   upstream origin {{ server 127.0.0.1:{port}; keepalive 64; keepalive_requests 1000000; }}
-  proxy_cache_path {memory} keys_zone=segments:10m max_size=1g use_temp_path=off manager_files=1000;
+  proxy_cache_path {memory} keys_zone=segments:10m max_size=900m use_temp_path=off
+    manager_files=1000 manager_sleep=50ms inactive=4s;
 """
 FROM_CACHE = """
   proxy_pass https://origin;
@@ -72,8 +74,8 @@ def watch(folder: Path, port: int, viewers: int, start: float, cores: list[int])
     for turn in range((WARM_ROUNDS + ROUNDS) * viewers):
         due = start + turn * SEGMENT_SECONDS / viewers
         time.sleep(max(0, due - time.monotonic()))
-        name = f"{chance.randrange(SEGMENTS)}.ts"
         unseen = f"?{chance.getrandbits(64)}" if turn % 2 else ""  # So every other request misses.
+        name = f"{chance.randrange(SEGMENTS if unseen else POPULAR_SEGMENTS)}.ts"
         link = links[turn % viewers]
         link.request("GET", f"/{name}{unseen}")
         if link.getresponse().read() != (folder / name).read_bytes():
