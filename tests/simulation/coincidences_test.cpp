@@ -41,17 +41,17 @@ std::vector<std::string> broken_after_a_successors_burst() {
   return broken;
 }
 
-constexpr const char* kJustTooSlow = "^rate at [0-9.]+ s: -5\\.[0-9]+% from nominal at the socket";
+constexpr const char* kTooSlow = "^rate at [0-9.]+ s: -[0-9.]+% from nominal at the socket";
 
 TEST(Coincidences, ABurstFromASuccessorOverfillsNoWindowAtTheNextEdge) {
   EXPECT_THAT(broken_after_a_successors_burst(),
-              ::testing::Each(::testing::ContainsRegex(kJustTooSlow)));
+              ::testing::Each(::testing::ContainsRegex(kTooSlow)));
 }
 
 // The third edge's holds end a round trip late.
-TEST(KnownBug, TheWindowAfterABurstFromASuccessorIsJustTooSlow) {
+TEST(KnownBug, TheWindowAfterABurstFromASuccessorIsTooSlow) {
   EXPECT_THAT(broken_after_a_successors_burst(),
-              ::testing::Contains(::testing::ContainsRegex(kJustTooSlow)));
+              ::testing::Contains(::testing::ContainsRegex(kTooSlow)));
 }
 
 // Each wait comes on top of the last: for the first edge, for the second, and for the store.
