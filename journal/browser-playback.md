@@ -49,3 +49,53 @@ The fake edge sent the lead-in together with `admitted`, and 41 tests passed. Th
 with the first frame. Made to do the same, the fake showed that an edge dying between the two left the
 player without a key frame, because a `recover` that names a stream brings no lead-in. A `rewound` to before the buffer could
 do the same. The player now asks afresh whenever the screen's key frame is missing.
+
+## Behaving like a video
+
+Students lacked picture in picture, and in a course page's frame the screen went to sleep, as platforms grant no wake lock. Both come with a `<video>`.
+The player now waits up to 420 ms for its cushion, so Media Source's hold might no longer matter. The same experiment, three runs each, on two cores with no graphics card:
+
+| | First picture | Second picture | Rate over the first 10 s | Processor time in 11.5 s |
+|---|---|---|---|---|
+| Media Source, with sound | 47–142 ms | 290–301 ms | 97.9–98.7% | 3.2–3.7 s |
+| WebCodecs onto a canvas | 53–77 ms | 70–97 ms | 100.5–100.7% | 4.5–5.0 s |
+| That canvas feeding a `<video>` | 78–112 ms, and one or two frames past the wanted one | 96–132 ms | 100.0–100.6% | 5.7–6.7 s |
+
+Media Source is the cheapest, which we had not guessed, and its hold would fit in 420 ms. But it starts when frames arrive and the page cannot shorten it, while the cushion's
+wait is what is left of the 500 ms. Far seeks on `weak` already take 0.7 s. We did not build it into the player, so that is reasoning and no measurement.
+
+The canvas stays what students see, and a `<video>` under it plays its `captureStream`. That gets one picture a second, and all of them only while the browser shows it elsewhere.
+It starts after the first frame. In Chromium under Xvfb, with a 3 s screen saver and a frame that is denied the wake lock:
+
+| | Before | After |
+|---|---|---|
+| The screen, playing muted | Asleep | Awake |
+| The screen, paused | Asleep | Asleep |
+| Pictures in 6 s, floating over another tab | None | 149 |
+
+Our first run had sound, and the old player passed too: on X11 audible sound alone holds the saver off. A hidden tab gets no refreshes, so the player's ticks paint a floating picture.
+Sound in a hidden tab went on before, and still does.
+
+## A change of quality
+
+The first version began a new viewing, which left the decisions alone. But on a full cluster a student who chose the sound alone would have given up their stream and queued as a newcomer.
+It is now a seek to the same frame that empties the buffer once it is admitted, so a refusal changes nothing.
+
+The sound alone is stored, as a copy of the smallest rendition's Opus packets. With the thumbnails, that takes 0.5 s for 40 minutes. The description holds it
+outside `renditions`, where release 0.4.0's player would have started with it as the smallest picture.
+
+## What the new controls cost
+
+The player's script grew from 122 kB in 0.4.0 to 156 kB, with three languages in it. It is now sent compressed, as 51 kB.
+Laying out a transcript of 3,000 lines at once froze the picture for 330 to 680 ms. At 80 lines a refresh, the longest wait between two frames was 60 to 104 ms, against 55 with no change.
+
+Sittings of a minute, each a start and two far seeks, old and new in turn (`web/bench/table.ts`). They are too few to show a small difference.
+
+| Link, sittings | Player | Time frozen | kbit/s | Start: median, longest | Far seek: median, longest |
+|---|---|---|---|---|---|
+| `wifi`, 3 | Old | 0 | 879 | 0.40, 0.40 s | 0.43, 0.45 s |
+| | New | 0 | 879 | 0.41, 0.44 s | 0.44, 0.45 s |
+| `mobile`, 9 | Old | 0.75% | 657 | 0.43, 0.61 s | 0.44, 1.32 s |
+| | New | 1.12% | 627 | 0.44, 0.68 s | 0.45, 1.17 s |
+| `weak`, 3 | Old | 0 | 440 | 0.53, 0.89 s | 0.66, 0.94 s |
+| | New | 0 | 419 | 0.50, 0.83 s | 0.72, 0.99 s |

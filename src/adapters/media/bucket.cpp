@@ -58,6 +58,7 @@ void check_files(const MediaFolder& folder, const Lecture& lecture) {
   const auto read = [&](const auto&... range) { return folder.read(lecture.id, range...); };
   try {
     if (!recording.poster_file.empty()) read(recording.poster_file);
+    if (!recording.thumbnails_file.empty()) read(recording.thumbnails_file);
     for (const CaptionTrack& track : lecture.captions) read(track.file);
     for (std::size_t rendition = 0; rendition < recording.renditions.size(); ++rendition) {
       for (Frame first = 0; first < recording.frames; first += kBlockFrames) {

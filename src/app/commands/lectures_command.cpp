@@ -73,7 +73,7 @@ int complete_lectures(const Storage& storage, const Options& options, std::strin
   bool all = catalogue->unreadable.empty();
   for (const auto& [id, lecture] : catalogue->lectures) {
     try {
-      if (complete(storage, *lecture)) print_changed(*lecture, options);
+      if (complete(storage, *lecture)) print_changed(storage.describe(id), options);
     } catch (const std::exception& error) {
       spdlog::error("cannot {} lecture {}: {}", verb, id, error.what());
       storage.change_mark();  // Throws if the whole store is away.

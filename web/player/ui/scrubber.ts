@@ -7,6 +7,8 @@ import { formatTime } from "./time.js";
 
 // The knob's middle stops half of this short of each end.
 const KNOB_PIXELS = 14;
+// A finger slips this far in a tap.
+const SLIP_PIXELS = 16;
 
 /** The bar that shows and moves the position, with its chapters' marks and the picture above it. */
 export class Scrubber {
@@ -15,8 +17,8 @@ export class Scrubber {
   private readonly preview: HTMLElement;
   /** Where the mouse is, from 0 to 1. */
   private hovered?: number;
-  /** The system has taken the touch, to scroll or for a call. The input may still follow it. */
-  private cancelled = false;
+  /** The finger has gone up or down, more than along the bar. The input follows it all the same. */
+  private scrolling = false;
   private marked?: Lecture;
   private drawn?: ImageBitmap | null;
 
@@ -27,7 +29,7 @@ export class Scrubber {
     const input = (this.input = track.querySelector("input")!);
     this.preview = track.querySelector("#preview")!;
     // A drag seeks once, at its end: every seek outside the buffer costs a stream.
-    input.oninput = () => (this.dragging = !this.cancelled);
+    input.oninput = () => (this.dragging = !this.scrolling);
     // A drag that ends where it began raises no `change`.
     for (const type of ["change", "pointerup", "blur"]) {
       input.addEventListener(type, () => {
@@ -35,12 +37,7 @@ export class Scrubber {
         this.dragging = false;
       });
     }
-    input.onpointercancel = ({ pointerType }) => {
-      this.cancelled = pointerType === "touch";
-      this.dragging = false;
-    };
-    for (const type of ["touchend", "touchcancel"])
-      input.addEventListener(type, () => setTimeout(() => (this.cancelled = false)));
+    this.ignoreScrolling();
     input.onpointermove = ({ pointerType, offsetX }) => {
       const share = (offsetX - KNOB_PIXELS / 2) / (input.offsetWidth - KNOB_PIXELS);
       if (pointerType !== "touch") this.hovered = Math.min(Math.max(share, 0), 1);
@@ -87,6 +84,24 @@ export class Scrubber {
     const picture = thumbnails?.at(lecture, Math.min(pointed, lecture.frames - 1));
     this.preview.classList.toggle("loading", picture === undefined);
     if (picture !== undefined) this.draw(picture);
+  }
+
+  private ignoreScrolling(): void {
+    const { input } = this;
+    let start = { x: 0, y: 0 };
+    input.onpointerdown = ({ x, y }) => (start = { x, y });
+    const judge = ({ pointerType, x, y }: PointerEvent): void => {
+      if (pointerType !== "touch") return;
+      this.scrolling = Math.abs(y - start.y) > Math.max(Math.abs(x - start.x), SLIP_PIXELS);
+      this.dragging &&= !this.scrolling;
+    };
+    for (const type of ["pointermove", "pointerup"] as const)
+      input.addEventListener(type, judge, { capture: true });
+    for (const type of ["touchend", "touchcancel"])
+      input.addEventListener(type, () => setTimeout(() => (this.scrolling = false)));
+    // The system has taken the touch, to scroll or for a call.
+    for (const type of ["pointercancel", "touchcancel"])
+      input.addEventListener(type, () => (this.dragging = false));
   }
 
   private mark(places: string[]): void {

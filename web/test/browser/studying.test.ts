@@ -205,10 +205,10 @@ test(
     const viewer = await open(t, { width: 390, touch: true });
     const { page } = viewer;
     const input = await page.context().newCDPSession(page);
-    const swipe = async (across: number, down: number): Promise<void> => {
+    const swipe = async (across: number, down: number, hook = 0): Promise<void> => {
       const top = (await page.getByLabel("Position").boundingBox())!.y + 12;
       for (let step = 0; step <= 10; step++) {
-        const touchPoints = [{ x: 200 + step * across, y: top + step * down }];
+        const touchPoints = [{ x: 200 + step * across + (step && hook), y: top + step * down }];
         await input.send("Input.dispatchTouchEvent", {
           type: step ? "touchMove" : "touchStart",
           touchPoints,
@@ -220,6 +220,9 @@ test(
     };
     await swipe(1, -10);
     assert.deepEqual(await page.evaluate(() => [scrollY > 0, player.currentTime]), [true, 0]);
+    // A thumb that sets out sideways gets no scroll from the browser.
+    await swipe(0, -6, 20);
+    assert.equal(await page.evaluate(() => player.currentTime), 0);
     await swipe(10, 0);
     await viewer.until(() => player.currentTime > 40);
   },
