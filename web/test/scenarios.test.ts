@@ -43,6 +43,13 @@ class Stage implements Environment {
   private viewing?: Viewing;
   private time = 1000;
   private marked = 0;
+  private route = ["a", "b"];
+  private frozen: string[] = [];
+  private readonly dials: { open: boolean }[] = [];
+
+  get dialsInTurn(): boolean {
+    return this.frozen.some((edge) => edge.includes("/"));
+  }
 
   now(): number {
     return this.time;
@@ -55,6 +62,11 @@ class Stage implements Environment {
   dial(name: string, first: PlayerMessage, events: SocketEvents): Socket {
     const edge = this.edges[name as "a"];
     const connection = { open: true, events };
+    this.dials.push(connection);
+    if (!(name in this.edges)) {
+      if (!this.frozen.includes(name)) this.pending.push(() => events.closed());
+      return { send: () => assert.fail("it is not open"), close: () => (connection.open = false) };
+    }
     edge.connection = connection;
     edge.handshakes++;
     this.pending.push(() => events.opened());
@@ -74,6 +86,13 @@ class Stage implements Environment {
     else if (word === "speed") this.viewing!.setSpeed(value);
     else if (word === "pause" || word === "resume") this.viewing![word]();
     else if (word === "wait") this.wait(value);
+    else if (word === "route") this.route = rest;
+    else if (word === "frozen") this.frozen = rest;
+    else if (word === "dials")
+      assert.deepEqual(
+        [this.dials.length, this.dials.filter(({ open }) => open).length],
+        rest.map(Number),
+      );
     else if (word === "mark") this.marked = this.shown.length;
     else if (word === "smooth") this.assertSmooth();
     else if (word === "stands") assert.equal(this.shown.at(-1)!.frame, value);
@@ -156,15 +175,23 @@ class Stage implements Environment {
   }
 
   private play(frame: number): void {
-    this.viewing = new Viewing(this, new Routes(this, routeTo("a", "b"), 0), {
-      lecture: LECTURE,
-      frame,
-      near: 0,
-      speed: 100,
-      limits: DEFAULT_LIMITS,
-      device: { lastSequence: 0 },
-      onTrouble() {},
-    });
+    this.viewing = new Viewing(
+      this,
+      new Routes(
+        this,
+        { ...routeTo(...this.route.slice(0, 4)), fallbacks: this.route.slice(4) },
+        0,
+      ),
+      {
+        lecture: LECTURE,
+        frame,
+        near: 0,
+        speed: 100,
+        limits: DEFAULT_LIMITS,
+        device: { lastSequence: 0 },
+        onTrouble() {},
+      },
+    );
   }
 
   private hear(edge: ScriptedEdge, message: PlayerMessage): void {

@@ -107,6 +107,8 @@ global
   group haproxy
   ssl-default-bind-options ssl-min-ver TLSv1.2
   ssl-default-bind-curves X25519:P-256:P-384
+  # Even turning a connection away takes time. Beyond this many a second, the kernel holds them off.
+  maxconnrate 3000
   # A token may have 8 KiB, and a launch more.
   tune.bufsize 32768
 

@@ -123,7 +123,7 @@ class Client : public LinkHandler, public Actor {
     std::size_t message_bytes;
   };
 
-  Client(Host& host, const StudentId& student, const wire::Play& first,
+  Client(Host& host, const StudentId& student, const wire::PlayerMessage& first,
          const Address& edge = "edge")
       : host(host), link_(host.dial_edge(edge, student, wire::encode(first), *this)) {
     host.add_actor(*this);

@@ -124,7 +124,9 @@ class PlayerTest : public ::testing::Test, public PlayerHost, public ViewerEvent
     return frames;
   }
 
-  wire::Route route(Time, GroupKey group) override { return {group.speed, kLectureFrames, bands}; }
+  wire::Route route(Time, GroupKey group) override {
+    return {group.speed, kLectureFrames, bands, fallbacks};
+  }
   std::string token(Time time) override {
     dials.push_back(time);
     return present_token;
@@ -154,6 +156,7 @@ class PlayerTest : public ::testing::Test, public PlayerHost, public ViewerEvent
   Host& client = world.host("client", /*own_clock=*/false);
   std::unique_ptr<Player> player;
   std::vector<wire::Route::Band> bands{{0, {"a", "b"}}};
+  std::vector<Address> fallbacks;
   std::string present_token = "student";
   std::vector<Time> dials;
   std::vector<Frame> shown;

@@ -40,6 +40,20 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     const auto word = take<std::string>(line);
     if (word == "a" || word == "b") return direct(word == "a" ? a : b, line);
     if (word == "c") return direct(c_ ? *c_ : c_.emplace(world, "c"), line);
+    if (word == "route") {
+      std::vector<Address>& edges = bands.front().edges = {};
+      for (std::string edge; line >> edge;) (edges.size() < 4 ? edges : fallbacks).push_back(edge);
+      return;
+    }
+    if (word == "frozen") {
+      for (std::string edge; line >> edge;) world.host(edge.substr(edge.find('/') + 1)).freeze();
+      return;
+    }
+    if (word == "dials") {
+      EXPECT_EQ(dials.size(), take<std::size_t>(line));
+      EXPECT_EQ(client.open_links(), take<std::size_t>(line));
+      return;
+    }
     if (word == "play") return player->play(now(), 7, take<Frame>(line));
     if (word == "seek") return player->seek(now(), take<Frame>(line));
     if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
