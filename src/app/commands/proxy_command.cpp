@@ -53,6 +53,7 @@ http {{
     ssl_certificate {certificate};
     ssl_certificate_key {certificate};
     ssl_protocols TLSv1.2 TLSv1.3;
+    ssl_ecdh_curve X25519:P-256:P-384;
     # A token may have 8 KiB, and a launch 64 KiB.
     large_client_header_buffers 4 16k;
     client_body_buffer_size 64k;
@@ -178,7 +179,8 @@ std::string for_nginx(const Plan& plan) {
   }
   const std::string tls = fmt::format(
       "    proxy_ssl_verify on;\n    proxy_ssl_verify_depth 4;\n    proxy_ssl_name {};\n"
-      "    proxy_ssl_trusted_certificate {};\n    proxy_ssl_protocols TLSv1.3;\n",
+      "    proxy_ssl_trusted_certificate {};\n    proxy_ssl_protocols TLSv1.3;\n"
+      "    proxy_ssl_conf_command Groups X25519:P-256:P-384;\n",
       plan.edges_name, plan.authority);
   return fmt::format(kNginx, "files"_a = 2 * kConnections, "connections"_a = kConnections,
                      "servers"_a = servers, "studios"_a = studios, "listen"_a = plan.listen,
