@@ -54,6 +54,15 @@ Duration EdgeWatch::first_frame_hedge() const {
   return left < timing::kHedge / 4 ? timing::kHedge : std::min(left, timing::kHedge);
 }
 
+void EdgeWatch::on_save_sent(Time now, std::uint64_t sequence) {
+  save_sent_ = std::min(save_sent_, now);
+  last_save_ = sequence;
+}
+
+void EdgeWatch::on_save_answered(Time now, std::uint64_t sequence) {
+  if (save_sent_ != kNever) save_sent_ = sequence < last_save_ ? now : kNever;
+}
+
 void EdgeWatch::expect_first_frame(Time now, Time due) {
   admitted_ = now;
   first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever;

@@ -27,8 +27,8 @@ class EdgeWatch {
   void on_link_changed();
   // The edge owes one even if a rival's refusal ends the request first.
   void expect_answer(bool expected) { expects_answer_ = expected; }
-  void on_save_sent(Time now) { save_sent_ = std::min(save_sent_, now); }
-  void on_save_answered() { save_sent_ = kNever; }
+  void on_save_sent(Time now, std::uint64_t sequence);
+  void on_save_answered(Time now, std::uint64_t sequence);
   // `due` is kNever if it is not to be timed.
   void expect_first_frame(Time now, Time due);
   // A part of the first frame's lead-in shows how fast the link is.
@@ -48,7 +48,8 @@ class EdgeWatch {
   Time first_frame_due_ = kNever;
   // Until then answers may queue behind a lead-in, or behind the frames that it has held up.
   Time backlog_until_ = Time::min();
-  Time save_sent_ = kNever;  // The oldest save since the edge last answered one.
+  Time save_sent_ = kNever;  // Since then the edge has owed a save's answer, and given none.
+  std::uint64_t last_save_ = 0;
   // Each lengthens the wait, so that even one frame that takes seconds gets through in the end.
   int doubts_in_a_row_ = 0;
   bool standing_by_ = false;

@@ -12,6 +12,13 @@ bool is_any_of(const wire::EdgeMessage& message) {
   return (std::holds_alternative<Types>(message) || ...);
 }
 
+std::optional<std::uint64_t> answered_save(const wire::EdgeMessage& message) {
+  if (const auto* saved = std::get_if<wire::Saved>(&message)) return saved->sequence;
+  if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) return unsaved->sequence;
+  if (const auto* ticket = std::get_if<wire::Ticket>(&message)) return ticket->sequence;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Feed::Feed(Context& context, Listener& listener, Time now, LectureId lecture)
@@ -55,7 +62,7 @@ void Feed::note_shortfall(Time now, Duration shortfall) {
 
 void Feed::send(Time now, const wire::Save& save) {
   link_->send(now, save);
-  watch_.on_save_sent(now);
+  watch_.on_save_sent(now, save.sequence);
 }
 
 void Feed::excuse_silence(Time now) {
@@ -125,8 +132,8 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     // playing.
     const bool must_wait = flowing() && asked_present_edge() && !is_present(link);
     tell(now, requester_.on_refused(now, link, *refused, must_wait));
-  } else if (is_any_of<wire::Saved, wire::Unsaved, wire::Ticket>(message)) {
-    watch_.on_save_answered();
+  } else if (const auto sequence = answered_save(message)) {
+    watch_.on_save_answered(now, *sequence);
     // An edge that the viewer has left, or that has sent its viewers away, may be the only one that
     // cannot reach the store.
     const auto* unsaved = std::get_if<wire::Unsaved>(&message);

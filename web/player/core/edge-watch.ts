@@ -26,8 +26,9 @@ export class EdgeWatch {
   /** The edge owes one even if a rival's refusal ends the request first. */
   expectsAnswer = false;
   private firstFrame?: { admitted: number; due: number; wait: Wait; limit: number };
-  /** Since the oldest save after the edge last answered one. */
+  /** For so long the edge has owed a save's answer, and given none. */
   private saveWait?: Wait;
+  private lastSave = 0;
   private admittedAt = 0;
   /** Until then answers may queue behind a lead-in, or behind the frames that it has held up. */
   private backlogUntil = -Infinity;
@@ -102,7 +103,8 @@ export class EdgeWatch {
     this.saveWait = undefined;
   }
 
-  onSaveSent(): void {
+  onSaveSent(sequence: number): void {
+    this.lastSave = sequence;
     this.saveWait ??= new Wait(this.environment);
   }
 
@@ -110,8 +112,8 @@ export class EdgeWatch {
     this.admittedAt = this.environment.now();
   }
 
-  onSaveAnswered(): void {
-    this.saveWait = undefined;
+  onSaveAnswered(sequence: number): void {
+    this.saveWait &&= sequence < this.lastSave ? new Wait(this.environment) : undefined;
   }
 
   /** With no time, it is not wanted. */

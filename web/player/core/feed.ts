@@ -148,7 +148,7 @@ export class Feed implements LinkEvents {
 
   save(save: Save): void {
     this.link?.send({ type: "save", ...save });
-    this.watch.onSaveSent();
+    this.watch.onSaveSent(save.sequence);
   }
 
   close(): void {
@@ -224,7 +224,7 @@ export class Feed implements LinkEvents {
       case "saved":
       case "unsaved":
       case "ticket":
-        this.watch.onSaveAnswered();
+        this.watch.onSaveAnswered(message.sequence);
         // An edge that the viewer has left, or that has sent its viewers away, may be the only one
         // that cannot reach the store.
         if (link !== this.link || link === this.stalledLink) {
