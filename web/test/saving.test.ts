@@ -286,7 +286,7 @@ test("an edge is not taken for deaf while its answer may be behind a lead-in", (
   const watch = new EdgeWatch(rig, rig.routes);
   const talking = { silence: { exceeds: () => false } } as unknown as Link;
   watch.onAdmitted();
-  watch.onSaveSent();
+  watch.onSaveSent(1);
   for (let part = 0; part < 20; part++) {
     rig.freeze(300);
     watch.onLeadIn();
