@@ -14,6 +14,7 @@ import time
 import unittest
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 from store import Cluster, Store, free_ports, wait_until
 
@@ -285,14 +286,29 @@ class InAFolder(unittest.TestCase):
         wait_until("the old link works", lambda: self.watch(student, lecture).status == 200)
         self.assertEqual(self.edit(lecture, {"release": "2999-01-01T00:00Z"}, "copy", teacher).json["owner"], "copy")
         self.assertEqual([self.watch(token, lecture).status for token in (self.student, student)], [200, 403])
+        self.assertEqual(self.cluster.json("lectures", "take-over", "copy", "third")["owner"], "third")
+        self.cluster.run("lectures", "edit", lecture, "--release", "now", "--in-course", "copy", "--owner", "copy")
+        wait_until("it opens", lambda: (self.watch(student, lecture).json or {}).get("owner") == "copy")
+        self.assertEqual(self.watch(self.token("di", "third"), lecture).status, 403)
 
 
 class InABucket(InAFolder):
     @classmethod
     def make_cluster(cls):
-        store = Store(WEED, cls.folder / "store")
+        store = cls.store = Store(WEED, cls.folder / "store")
         cls.addClassCleanup(store.stop)
         return Cluster(CONVOY, cls.folder / "cluster", SimpleNamespace(port=store.port, store_port=store.port), stream_servers=2)
+
+    def test_a_copy_from_a_folder_brings_the_original_and_a_removal_deletes_it(self):
+        folder = self.folder / "earlier"
+        (folder / "ids/200000").mkdir(parents=True)
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+            self.restart()
+        outcome = self.outcome(self.upload(self.video))
+        self.cluster.run("lectures", "copy", folder)
+        self.assertEqual(self.original(outcome["lecture"]), self.video)
+        self.cluster.run("lectures", "remove", outcome["lecture"])
+        self.assertEqual(self.store.keys(f"originals/{outcome['id']}"), [])
 
 
 if __name__ == "__main__":

@@ -36,7 +36,7 @@ bool is_id(const std::string& text) {
 
 std::string parts_of(const std::string& id) {
   if (!is_id(id)) throw std::runtime_error("that is not the id of an upload");
-  return "originals/" + id + "/";
+  return kOriginals + id + "/";
 }
 
 std::string part_key(const std::string& id, std::uint64_t offset) {
@@ -122,17 +122,31 @@ void Uploads::append(const std::string& id, std::uint64_t offset, std::string_vi
   }
 }
 
+std::uint64_t Uploads::for_each_part(
+    const std::string& id,
+    const std::function<void(const std::string& key, std::string_view bytes)>& use) const {
+  for (std::uint64_t length = 0;;) {
+    const std::string key = part_key(id, length);
+    const auto part = objects_.get(key);
+    if (!part || part->bytes.empty()) return length;
+    use(key, part->bytes);
+    length += part->bytes.size();
+  }
+}
+
 std::uint64_t Uploads::copy_original(const std::string& id, const std::filesystem::path& file,
                                      const std::function<void()>& on_part) const {
   File whole(file, O_WRONLY | O_CREAT | O_EXCL);
-  std::uint64_t length = 0;
-  for (;;) {
-    const auto part = objects_.get(part_key(id, length));
-    if (!part || part->bytes.empty()) return length;
-    whole.append(part->bytes);
-    length += part->bytes.size();
+  return for_each_part(id, [&](const std::string& /*key*/, std::string_view bytes) {
+    whole.append(bytes);
     if (on_part) on_part();
-  }
+  });
+}
+
+void Uploads::copy_original(const std::string& id, const Objects& other) const {
+  for_each_part(id, [&](const std::string& key, std::string_view bytes) {
+    other.put_if(key, bytes, std::nullopt);
+  });
 }
 
 void Uploads::delete_original(const std::string& id) const { objects_.remove_all(parts_of(id)); }

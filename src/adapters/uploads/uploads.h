@@ -6,6 +6,8 @@
 
 namespace convoy::uploads {
 
+inline constexpr const char* kOriginals = "originals/";
+
 // A teacher's recording on its way to being a lecture.
 struct Upload {
   enum class State : std::uint8_t { kReceiving, kWaiting, kConverting, kDone, kFailed, kDiscarded };
@@ -65,6 +67,8 @@ class Uploads {
   // Into a new file. `on_part` may throw to end it. Returns the length.
   std::uint64_t copy_original(const std::string& id, const std::filesystem::path& file,
                               const std::function<void()>& on_part = {}) const;
+  // Into another library. The parts that are there stay.
+  void copy_original(const std::string& id, const Objects& other) const;
   void delete_original(const std::string& id) const;
   void delete_record(const std::string& id) const;
 
@@ -73,6 +77,11 @@ class Uploads {
     std::string tag;
     std::optional<Upload> upload;  // Nothing if it is damaged.
   };
+
+  // Returns their length.
+  std::uint64_t for_each_part(
+      const std::string& id,
+      const std::function<void(const std::string& key, std::string_view bytes)>& use) const;
 
   const Objects& objects_;
   mutable std::mutex mutex_;

@@ -83,20 +83,32 @@ int complete_lectures(const Storage& storage, const Options& options, std::strin
   return all ? 0 : 2;
 }
 
-void copy_lectures(const Storage& storage, const Options& options) {
+std::unique_ptr<const uploads::Objects> objects_of(const Storage& storage,
+                                                   const std::optional<Config>& cluster) {
+  return uploads::open_objects(cluster ? cluster->library : Config::Library(), storage);
+}
+
+// Before their lectures, as the folder may be retired once those are copied.
+void copy_originals(const MediaFolder& folder, const uploads::Objects& bucket) {
+  const std::filesystem::path originals = folder.local_folder() / uploads::kOriginals;
+  if (!exists(originals)) return;
+  const auto objects = objects_of(folder, std::nullopt);
+  for (const auto& parts : std::filesystem::directory_iterator(originals)) {
+    uploads::Uploads(*objects).copy_original(parts.path().filename(), bucket);
+  }
+}
+
+void copy_lectures(const Storage& storage, const std::optional<Config>& cluster,
+                   const Options& options) {
   const auto* bucket = dynamic_cast<const Bucket*>(&storage);
   if (bucket == nullptr) throw std::runtime_error("set library.bucket to the store to copy to");
+  copy_originals(MediaFolder(options.from), *objects_of(storage, cluster));
   bucket->copy_from(MediaFolder(options.from),
                     [&](const Lecture& lecture) { print_changed(lecture, options); });
 }
 
 int enforce(const std::optional<Config>& cluster, LectureId id, const Edition& closing) {
   return !cluster || tell_edges_of_closing(*cluster, id, closing) ? 0 : kUnconfirmed;
-}
-
-std::unique_ptr<const uploads::Objects> objects_of(const Storage& storage,
-                                                   const std::optional<Config>& cluster) {
-  return uploads::open_objects(cluster ? cluster->library : Config::Library(), storage);
 }
 
 // A damaged lecture must be removable all the same.
@@ -241,7 +253,7 @@ Command::Action define_lectures(CLI::App& app) {
     } else if (take->parsed()) {
       return take_course_over(*storage, *options);
     } else if (copy->parsed()) {
-      copy_lectures(*storage, *options);
+      copy_lectures(*storage, open_storage.cluster(), *options);
     } else if (measure->parsed()) {
       return complete_lectures(*storage, *options, "measure", record_largest_frames);
     } else if (extras->parsed()) {

@@ -55,6 +55,12 @@ before(async () => {
   );
   proxy = await startProxy(cluster, port);
   exam = await addLecture("Exam", "17", "--release", "2099-01-01T00:00:00Z");
+  await cluster.convoy(
+    "lectures",
+    "edit",
+    `${exam}`,
+    ...["--add-course", "16", "--in-course", "16", "--release", "now"],
+  );
   algebra = await addLecture("Algebra", "17");
   history = await addLecture("History", "18");
   browser = await launchBrowser();

@@ -44,10 +44,45 @@ async function press(frame: Frame, name: string, outcome?: string): Promise<void
   if (outcome) await frame.getByText(outcome).first().waitFor();
 }
 
-async function addLecture(title: string, course: string): Promise<number> {
-  const id = await cluster.ingest(title, 4, "-c:a aac");
+async function addLecture(title: string, course: string, seconds = 4): Promise<number> {
+  const id = await cluster.ingest(title, seconds, "-c:a aac");
   await cluster.convoy("lectures", "edit", `${id}`, "--course", course);
   return id;
+}
+
+/** Runs in the page. The frames that an edge sends, with any lead-in, until it stops. */
+function playOnASocket({
+  address,
+  token,
+  lecture,
+  from,
+}: {
+  address: string;
+  token: string;
+  lecture: number;
+  from?: number;
+}) {
+  return new Promise<{ ending: string; first: number; end: number }>((resolve) => {
+    let [first, end] = [Infinity, 0];
+    const socket = new WebSocket(address, ["convoy.v1", `token.${token}`]);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () =>
+      socket.send(JSON.stringify({ type: "play", request: 1, lecture, frame: from }));
+    socket.onclose = () => resolve({ ending: "closed", first, end });
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      if (typeof data !== "string") {
+        const header = new DataView(data);
+        first = Math.min(first, header.getUint32(4, true));
+        end = Math.max(end, header.getUint32(4, true) + header.getUint16(2, true));
+        document.body.dataset.flowing = "yes";
+        return;
+      }
+      const { type } = JSON.parse(data) as { type: string };
+      if (!["ended", "detached", "refused"].includes(type)) return;
+      resolve({ ending: type, first, end });
+      socket.close();
+    };
+  });
 }
 
 before(async () => {
@@ -166,6 +201,35 @@ test(
     ]);
     assert.equal(Date.parse(release as string), Date.parse("2099-02-01T12:00"));
     assert.deepEqual([downloads, captions], [true, { language: "en" }]);
+    await teacher.close();
+  },
+);
+
+test(
+  "a trim stops a stream that is running, and no new one has what it removes",
+  IN_A_FRAME,
+  async () => {
+    const lecture = await addLecture("Long", "25", 60);
+    const [teacher, frame] = await manage("25");
+    await press(frame, "Edit");
+    await frame.getByRole("textbox", { name: "Start" }).fill("0:55");
+    await frame.getByRole("textbox", { name: "End" }).fill("0:57");
+    const address = `${site.replace("https", "wss")}/v1/watch`;
+    const token = await cluster.convoy("token", "student", "--course", "25");
+    const play = (from?: number) =>
+      frame.evaluate(playOnASocket, { address, token, lecture, from });
+    const running = play(0);
+    await frame.waitForFunction(() => document.body.dataset.flowing);
+    await press(frame, "Save trim", "Students now get 0:56 to 0:57.");
+    assert.equal((await running).ending, "detached");
+    for (const from of [undefined, 0, 1399, 1410]) {
+      let got = await play(from);
+      // A stream server may hear of the trim a moment after the edge.
+      for (let left = 20; got.ending === "refused" && left > 0; left--)
+        got = await sleep(500).then(() => play(from));
+      assert.deepEqual(got, { ending: "ended", first: 1400, end: 1425 });
+    }
+    assert.equal((await play(1450)).end, 0);
     await teacher.close();
   },
 );
