@@ -12,6 +12,9 @@
 namespace convoy::studio {
 namespace {
 
+// For each decoder and encoder. Left to FFmpeg, memory would grow with the machine's cores.
+constexpr std::size_t kThreads = 4;
+
 struct Task {
   std::string folder;
   std::uint64_t memory_mib = 0;
@@ -44,7 +47,9 @@ media::Warnings carry_out(const Task& task) {
         say("thousandths " + std::to_string(share));
       }
     };
-    warnings = media::ingest(media::MediaFolder(output), {.file = input}, progress).warnings;
+    warnings =
+        media::ingest(media::MediaFolder(output), {.file = input, .threads = kThreads}, progress)
+            .warnings;
   }
   return warnings;
 }

@@ -216,18 +216,19 @@ test(
     await frame.getByRole("textbox", { name: "End" }).fill("0:57");
     const address = `${site.replace("https", "wss")}/v1/watch`;
     const token = await cluster.convoy("token", "student", "--course", "25");
-    const play = (from?: number) =>
-      frame.evaluate(playOnASocket, { address, token, lecture, from });
+    // Some nodes hear of a change a moment after others.
+    const play = async (from?: number, tries = 20): ReturnType<typeof playOnASocket> => {
+      const got = await frame.evaluate(playOnASocket, { address, token, lecture, from });
+      return got.ending === "refused" && tries > 0
+        ? sleep(500).then(() => play(from, tries - 1))
+        : got;
+    };
     const running = play(0);
     await frame.waitForFunction(() => document.body.dataset.flowing);
     await press(frame, "Save trim", "Students now get 0:56 to 0:57.");
     assert.equal((await running).ending, "detached");
     for (const from of [undefined, 0, 1399, 1410]) {
-      let got = await play(from);
-      // A stream server may hear of the trim a moment after the edge.
-      for (let left = 20; got.ending === "refused" && left > 0; left--)
-        got = await sleep(500).then(() => play(from));
-      assert.deepEqual(got, { ending: "ended", first: 1400, end: 1425 });
+      assert.deepEqual(await play(from), { ending: "ended", first: 1400, end: 1425 });
     }
     assert.equal((await play(1450)).end, 0);
     await teacher.close();
