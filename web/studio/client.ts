@@ -30,7 +30,6 @@ export interface Lecture {
   frames: number;
   untrimmed_frames: number;
   trim: Trim | null;
-  downloads: boolean;
   chapters: Chapter[];
   caption_tracks: { language: string }[];
   undo_until: string | null;
@@ -44,7 +43,6 @@ export interface Edit {
   release?: string;
   order?: number;
   trim?: Trim | null;
-  downloads?: boolean;
   chapters?: Chapter[];
   removed?: boolean;
   unlink?: boolean;

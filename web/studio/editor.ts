@@ -31,9 +31,7 @@ export class Editor {
         page.act(work);
       };
     };
-    onSubmit("#about", () =>
-      this.save({ title: field("title").value, downloads: field("downloads").checked }),
-    );
+    onSubmit("#about", () => this.save({ title: field("title").value }));
     onSubmit("#release", () => this.save({ release: this.chosenRelease() }));
     onSubmit("#trim", () =>
       this.trim({ first: readTime(field("first").value), end: readTime(field("end").value) }),
@@ -65,7 +63,6 @@ export class Editor {
     part("#borrowed").hidden = owned;
     part("#shared").hidden = !owned || lecture.courses.length === 1;
     field("title").value = lecture.title;
-    field("downloads").checked = lecture.downloads;
     const { kind } = releaseOf(lecture);
     part<HTMLInputElement>(`[value=${kind}]`).checked = true;
     field("at").value = kind === "at" ? localTime(new Date(lecture.release!)) : "";

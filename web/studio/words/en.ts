@@ -58,7 +58,6 @@ export const en = {
   shared:
     "Other courses show this lecture too. Every change but its release applies to them as well.",
   title: "Title",
-  downloads: "Students may download it",
   save: "Save",
   release: "Release in this course",
   opensAt: "Opens at this time, by your clock:",

@@ -62,7 +62,6 @@ export const es: Words = {
   shared:
     "Otros cursos también muestran esta clase. Todo cambio, salvo la publicación, les afecta también.",
   title: "Título",
-  downloads: "Los estudiantes pueden descargarla",
   save: "Guardar",
   release: "Publicación en este curso",
   opensAt: "Se abre en este momento, según tu reloj:",

@@ -61,7 +61,6 @@ export const pt: Words = {
   shared:
     "Outros cursos também mostram esta aula. Toda mudança, exceto a publicação, vale para eles também.",
   title: "Título",
-  downloads: "Os estudantes podem baixá-la",
   save: "Salvar",
   release: "Publicação neste curso",
   opensAt: "Abre neste momento, pelo seu relógio:",

@@ -182,8 +182,6 @@ test(
     await press(frame, "Save chapters", "Saved.");
     await frame.getByLabel("Time of release").fill("2099-02-01T12:00");
     await press(frame, "Save release");
-    await frame.getByLabel("Students may download it").check();
-    await press(frame, "Save");
     const buffer = Buffer.from("1\n00:00:01,000 --> 00:00:02,000\nHello\n");
     await frame
       .getByLabel("Caption file")
@@ -194,13 +192,13 @@ test(
     const { lectures } = JSON.parse(await cluster.convoy("lectures", "--json")) as {
       lectures: Record<string, unknown>[];
     };
-    const { chapters, release, downloads, captions } = lectures.find((each) => each.id === id)!;
+    const { chapters, release, captions } = lectures.find((each) => each.id === id)!;
     assert.deepEqual(chapters, [
       { frame: 0, title: "One" },
       { frame: 50, title: "Two" },
     ]);
     assert.equal(Date.parse(release as string), Date.parse("2099-02-01T12:00"));
-    assert.deepEqual([downloads, captions], [true, { language: "en" }]);
+    assert.deepEqual(captions, { language: "en" });
     await teacher.close();
   },
 );
