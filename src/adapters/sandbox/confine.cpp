@@ -36,7 +36,8 @@ constexpr const char* kHarmlessCalls =
     "getcwd mkdir mkdirat rmdir unlink unlinkat rename renameat renameat2 ftruncate fsync flock "
     "fadvise64 memfd_create brk mmap munmap mremap mprotect madvise futex set_robust_list rseq "
     "set_tid_address arch_prctl execve wait4 exit exit_group rt_sigaction rt_sigprocmask "
-    "rt_sigreturn restart_syscall getpid getppid gettid getuid geteuid getgid getegid getrusage "
+    "rt_sigreturn sigaltstack restart_syscall getpid getppid gettid getuid geteuid getgid getegid "
+    "getrusage "
     "getrandom sysinfo uname sched_getaffinity sched_yield clock_gettime gettimeofday nanosleep "
     "clock_nanosleep";
 

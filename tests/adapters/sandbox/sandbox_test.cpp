@@ -33,12 +33,13 @@ class Confinement : public testing::TestWithParam<bool> {
   bool works(const std::function<bool()>& action,
              std::optional<std::uint64_t> confined_with) const {
     constexpr uid_t kNobody = 65'534;
+    constexpr int kRefused = 42;  // A sanitizer that fails exits with 1.
     const pid_t child = ::fork();
     if (child == 0) {
       try {
         if (GetParam() && ::getuid() == 0 && ::setuid(kNobody) != 0) ::_exit(2);
         if (confined_with) confine_to(inside, *confined_with);
-        ::_exit(action() ? 0 : 1);
+        ::_exit(action() ? 0 : kRefused);
       } catch (const std::exception& error) {
         std::cerr << error.what() << '\n';
         ::_exit(2);
@@ -46,7 +47,7 @@ class Confinement : public testing::TestWithParam<bool> {
     }
     int status = 0;
     ::waitpid(child, &status, 0);
-    EXPECT_TRUE(ExitedWithCode(0)(status) || ExitedWithCode(1)(status)) << status;
+    EXPECT_TRUE(ExitedWithCode(0)(status) || ExitedWithCode(kRefused)(status)) << status;
     return status == 0;
   }
 
