@@ -22,8 +22,8 @@ def main() -> None:
     parser.add_argument("servers", nargs="+", help=f"each a convoy program, or one of: {', '.join(PEERS)}")
     parser.add_argument("--library", type=Path, default=Path("build/video-library"),
                         help="3 GB, which the first convoy program makes if they are missing")
-    parser.add_argument("--viewers", type=int, default=2000)
-    parser.add_argument("--edge-cores", type=int, default=1)
+    parser.add_argument("--viewers", type=int, default=3000)
+    parser.add_argument("--edge-cores", type=int, default=2)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     options = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
