@@ -102,6 +102,9 @@ class WebSocket : public Link {
       connection().write(masked_frame(opcode, payload->joined(), crypto::random_bytes(4)));
       return;
     }
+    // A slice keeps far more memory than its own bytes, and this viewer may never read again.
+    if (connection().backlog_bytes() >= kLeastBytesUncopied)
+      payload = make_bytes(payload->joined());
     const Prefix header = frame_header(opcode, payload->size());
     connection().write(header, std::move(payload));
   }

@@ -160,5 +160,20 @@ TEST_P(RawViewer, ShowsAsBacklogSoonAfterItStopsReadingAndLosesNothing) {
   EXPECT_TRUE(run_beside(loop, [&] { return socket.receive(sent.size()); }) == sent);
 }
 
+TEST_P(RawViewer, KeepsNoVideoMemoryWithItsBacklog) {
+  handshake();
+  run_until(loop, [&] { return !edge.opened.empty(); });
+  const LinkId link = edge.opened.at(0);
+  const auto memory = std::make_shared<const std::string>(patterned(7500));
+  run_until(loop, [&] {
+    if (loop.backlog_bytes(link) > 30 * memory->size()) return memory.use_count() <= 3;
+    auto frame = std::make_shared<Parcel>();
+    frame->append(Slice(memory, *memory));
+    loop.send(link, Encoding::kBinary, std::move(frame));
+    return false;
+  });
+  EXPECT_LE(memory.use_count(), 3);  // Its own, and the messages that filled the socket.
+}
+
 }  // namespace
 }  // namespace convoy::net
