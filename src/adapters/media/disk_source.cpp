@@ -70,9 +70,9 @@ void DiskSource::read(Place place, std::optional<Duration> delay, std::weak_ptr<
     if (!take_turn(lecture.id)) return read(place, kWaitForTurn, wanter, done);
     std::vector<Slice> payloads;
     try {
-      payloads = read_block(
-          [&](const auto&... range) { return storage_.read_slice(lecture.id, range...); },
-          lecture.recording, place.rendition, place.frame);
+      payloads =
+          read_block([&](const auto&... range) { return storage_.read(lecture.id, range...); },
+                     lecture.recording, place.rendition, place.frame);
     } catch (const std::exception& error) {
       if (lacks_descriptors(error)) {
         failures_.report_outage(fmt::format("cannot read the lectures: {}", error.what()));

@@ -75,15 +75,9 @@ StoredRendition FrameFileWriter::finish() {
 
 std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
                               Rendition rendition, Frame first) {
-  return read_block([&](const auto&... range) { return Slice(read(range...)); }, recording,
-                    rendition, first);
-}
-
-std::vector<Slice> read_block(const ReadSlice& read, const Recording& recording,
-                              Rendition rendition, Frame first) {
   const StoredRendition& stored = recording.renditions.at(rendition);
   const Frame block = first / kBlockFrames;
-  const Slice entries = read(stored.index_file(), block * 8ULL, 16);
+  const std::string entries = read(stored.index_file(), block * 8ULL, 16);
   std::string_view rest = entries;
   const auto begin = take<std::uint64_t>(rest);
   const auto end = take<std::uint64_t>(rest);
@@ -91,7 +85,7 @@ std::vector<Slice> read_block(const ReadSlice& read, const Recording& recording,
     throw std::runtime_error(fmt::format("the index is damaged at frame {}", first));
   }
 
-  const Slice records = read(stored.frames_file(), begin, end - begin);
+  const Slice records(read(stored.frames_file(), begin, end - begin));
   rest = records;
   std::vector<Slice> payloads;
   payloads.reserve(kBlockFrames);

@@ -45,13 +45,9 @@ class FrameFileWriter {
 // Gives exactly those bytes of one of a lecture's files, or throws.
 using ReadRange =
     std::function<std::string(const std::string& file, std::uint64_t offset, std::size_t size)>;
-using ReadSlice =
-    std::function<Slice(const std::string& file, std::uint64_t offset, std::size_t size)>;
 
 // The payloads from `first` to the end of its block. Throws if any of them is damaged.
 std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
-                              Rendition rendition, Frame first);
-std::vector<Slice> read_block(const ReadSlice& read, const Recording& recording,
                               Rendition rendition, Frame first);
 
 }  // namespace convoy::media

@@ -9,7 +9,6 @@
 #include <charconv>
 
 #include "adapters/media/in_parallel.h"
-#include "base/core/video_memory.h"
 
 namespace convoy::media {
 namespace {
@@ -138,13 +137,6 @@ std::string MediaFolder::read(LectureId id, const std::string& file) const {
 std::string MediaFolder::read(LectureId id, const std::string& file, std::uint64_t offset,
                               std::size_t size) const {
   return File(path_of(id) / file, O_RDONLY).read(offset, size);
-}
-
-Slice MediaFolder::read_slice(LectureId id, const std::string& file, std::uint64_t offset,
-                              std::size_t size) const {
-  const auto memory = take_video_memory(size);
-  File(path_of(id) / file, O_RDONLY).read(offset, {memory.get(), size});
-  return {memory, {memory.get(), size}};
 }
 
 LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const {

@@ -98,11 +98,6 @@ class Storage {
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;
-  // The same, for frames that are about to be streamed.
-  virtual Slice read_slice(LectureId id, const std::string& file, std::uint64_t offset,
-                           std::size_t size) const {
-    return Slice(read(id, file, offset, size));
-  }
 
   // An id that no lecture has ever had, and that nobody else will get.
   virtual LectureId claim_id() const = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "adapters/net/channel.h"
-#include "base/core/video_memory.h"
 
 namespace convoy::net {
 namespace {
@@ -16,7 +15,7 @@ constexpr std::size_t kBlockBytes = 512 << 10;
 std::span<char> KeptInput::room() {
   if (room_.size() >= kLeastChannelSpaceBytes) return room_;
   const std::size_t size = std::max(kBlockBytes, 2 * unused_.size());
-  std::shared_ptr<char[]> next = take_video_memory(size);
+  std::shared_ptr<char[]> next = std::make_unique_for_overwrite<char[]>(size);
   std::ranges::copy(unused_, next.get());
   block_ = std::move(next);
   unused_ = {block_.get(), unused_.size()};

@@ -18,18 +18,14 @@ File::~File() { ::close(descriptor_); }
 
 std::string File::read(std::uint64_t offset, std::size_t size) const {
   std::string bytes(size, '\0');
-  read(offset, bytes);
-  return bytes;
-}
-
-void File::read(std::uint64_t offset, std::span<char> into) const {
-  for (std::size_t done = 0; done < into.size();) {
-    const ssize_t count = ::pread(descriptor_, into.data() + done, into.size() - done,
-                                  static_cast<off_t>(offset + done));
+  for (std::size_t done = 0; done < size;) {
+    const ssize_t count =
+        ::pread(descriptor_, bytes.data() + done, size - done, static_cast<off_t>(offset + done));
     if (count < 0) fail("read");
     if (count == 0) throw std::runtime_error(fmt::format("{} is too short", path_.string()));
     done += count;
   }
+  return bytes;
 }
 
 void File::append(std::string_view bytes) {

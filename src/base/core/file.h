@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,7 +17,6 @@ class File {
   ~File();
 
   std::string read(std::uint64_t offset, std::size_t size) const;
-  void read(std::uint64_t offset, std::span<char> into) const;
   void append(std::string_view bytes);
   void sync() const;
   // `operation` as for flock(2). False if it has LOCK_NB and somebody else holds the lock.
