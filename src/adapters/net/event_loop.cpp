@@ -248,7 +248,7 @@ void EventLoop::run() {
     const Time turn = batch.heard_until;
     if (turn - kSharedPause > turn_due) peers_awake = turn + kTimeToSpeak;
     const bool links_read = batch.drained && state.connections.costly_reads.empty();
-    state.caught_up = links_read && state.connections.http_reads.empty();
+    state.caught_up = links_read;
     if (links_read && turn >= peers_awake) {
       state.last_drained = std::max(state.last_drained, std::min(turn, posted_until));
     }
@@ -315,7 +315,10 @@ Address EventLoop::listen_viewers(ViewerPort port, ViewerLinkHandler& handler) {
   // at once, and needs no privilege.
   listener.use_congestion_control("reno", "frames may arrive unevenly");
   listener.resend_after(kResendWait);
-  listener.give_way(state_->caught_up, [this] { return room_for_greetings(); });
+  listener.give_way(state_->caught_up, [this] {
+    const std::size_t room = room_for_greetings();
+    return room - std::min(room, state_->connections.http_reads.size());
+  });
   return listener.address();
 }
 
