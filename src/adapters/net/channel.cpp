@@ -25,9 +25,8 @@ Transfer receive_some(int socket, std::span<char> space) {
   return result == 0 ? Transfer{Status::kEnded} : outcome(result, Status::kWantsRead);
 }
 
-Transfer send_some(int socket, std::span<const char> bytes, int flags) {
-  return outcome(::send(socket, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL),
-                 Status::kWantsWrite);
+Transfer send_some(int socket, std::span<const char> bytes) {
+  return outcome(::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL), Status::kWantsWrite);
 }
 
 Transfer PlainChannel::read(std::span<char> space, std::span<char> /*scratch*/) {

@@ -50,6 +50,6 @@ class PlainChannel final : public Channel {
 };
 
 Transfer receive_some(int socket, std::span<char> space);
-Transfer send_some(int socket, std::span<const char> bytes, int flags = 0);
+Transfer send_some(int socket, std::span<const char> bytes);
 
 }  // namespace convoy::net

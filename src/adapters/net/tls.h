@@ -20,7 +20,7 @@ struct TlsIdentity {
   std::string private_key;
   bool operator==(const TlsIdentity&) const = default;
 };
-// Asked for each handshake or burst of them, by one thread at a time. May throw std::runtime_error.
+// Asked at each handshake, by one thread at a time. May throw std::runtime_error.
 using TlsIdentitySource = std::function<TlsIdentity()>;
 TlsIdentitySource identity_in(const std::filesystem::path& certificate_chain,
                               const std::filesystem::path& private_key);

@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "adapters/crypto/crypto.h"
-#include "adapters/net/tls_session.h"
 #include "adapters/net/tls_settings.h"
 #include "base/core/invariant.h"
 
@@ -54,11 +53,8 @@ class Follower {
   explicit Follower(TlsIdentitySource source)
       : source_(std::move(source)), last_seen_(source_()), loaded_(parse(last_seen_)) {}
 
-  // As it was at some moment after `asked`. So one look serves all who were waiting for it.
-  Tls current(Time asked = kNever) {
+  Tls current() {
     const std::scoped_lock lock(mutex_);
-    if (asked < looked_) return loaded_;
-    looked_ = monotonic_now();
     try {
       if (TlsIdentity seen = source_(); seen != last_seen_) {
         last_seen_ = std::move(seen);
@@ -79,7 +75,6 @@ class Follower {
   std::mutex mutex_;
   TlsIdentity last_seen_;
   Tls loaded_;
-  Time looked_;
   std::string last_error_;
 };
 
@@ -98,9 +93,7 @@ Data& data_of(const SSL_CTX* settings) {
 }
 
 int present_certificate(SSL* connection, void* /*unused*/) {
-  const auto* session = static_cast<const TlsSession*>(SSL_get_app_data(connection));
-  const Tls held = data_of<Follower>(SSL_get_SSL_CTX(connection))
-                       .current(session != nullptr ? session->made() : kNever);
+  const Tls held = data_of<Follower>(SSL_get_SSL_CTX(connection)).current();
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(held.get(), &chain);
   return SSL_use_cert_and_key(connection, SSL_CTX_get0_certificate(held.get()),
@@ -132,7 +125,6 @@ Tls make_server_tls(TlsIdentitySource source) {
   Tls settings = make_settings(TLS_server_method());
   SSL_CTX_set_session_cache_mode(settings.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(settings.get(), 1);
-  SSL_CTX_set_mode(settings.get(), SSL_MODE_NO_AUTO_CHAIN);  // It has no store to build one from.
   return following(std::move(source), std::move(settings));
 }
 

@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 #include <poll.h>
-#include <sys/socket.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <utility>
@@ -59,11 +58,7 @@ Transfer TlsSession::shake_hands() {
   }
   ERR_clear_error();
   Transfer transfer = outcome(SSL_do_handshake(ssl_.get()), 0);
-  // Nobody waits for a ticket, so it shares the packet of the first answer.
-  const bool only_ticket = transfer.status == Status::kMoved && start_.is_server &&
-                           SSL_version(ssl_.get()) == TLS1_3_VERSION;
-  Transfer sending =
-      send_written(only_ticket ? MSG_MORE : 0);  // After a failure, that is the alert.
+  Transfer sending = send_written();  // After a failure, that is the alert.
   if (transfer.status == Status::kEnded) return transfer;
   if (sending.status != Status::kMoved) return sending;
   if (transfer.status == Status::kMoved) choose_records();
@@ -76,9 +71,9 @@ std::string_view TlsSession::written() const {
   return {bytes, size};
 }
 
-Transfer TlsSession::send_written(int flags) {
+Transfer TlsSession::send_written() {
   while (handshake_bytes_sent_ < written().size()) {
-    Transfer sent = send_some(socket_, written().substr(handshake_bytes_sent_), flags);
+    Transfer sent = send_some(socket_, written().substr(handshake_bytes_sent_));
     if (sent.status != Status::kMoved) return sent;
     handshake_bytes_sent_ += sent.bytes;
   }

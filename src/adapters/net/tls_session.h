@@ -5,7 +5,6 @@
 #include "adapters/net/channel.h"
 #include "adapters/net/tls.h"
 #include "adapters/net/tls_records.h"
-#include "base/core/clock.h"
 
 struct ssl_st;
 
@@ -23,7 +22,6 @@ class TlsSession final : public Channel {
 
   // Goes as far as it can without waiting. kMoved means that it is done.
   Transfer shake_hands();
-  Time made() const { return made_; }
   bool has_written() const { return handshake_bytes_sent_ > 0; }
   // What carries the connection after the handshake: TlsRecords wherever they apply, which is for
   // TLS 1.3 with AES-GCM on most x86-64 processors, and otherwise the session itself.
@@ -40,7 +38,7 @@ class TlsSession final : public Channel {
  private:
   void begin();
   std::string_view written() const;
-  Transfer send_written(int flags);
+  Transfer send_written();
   void choose_records();
   Transfer outcome(int succeeded, std::size_t bytes) const;
 
@@ -49,7 +47,6 @@ class TlsSession final : public Channel {
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   int socket_;
   std::string host_;
-  Time made_ = monotonic_now();
   std::size_t handshake_bytes_sent_ = 0;
   TlsRecords::Start start_;
   std::unique_ptr<TlsRecords> records_;
