@@ -1,6 +1,6 @@
 # Cheaper players in the load generator
 
-**The generator takes a fifth less time, and nothing that it checks has changed.** Another third is the most that is left.
+**The generator takes a fifth less time, and nothing that it checks has changed.** [Another round](#another-round) saved at least a tenth more.
 
 ## Problem
 
@@ -47,3 +47,18 @@ On the next full-size night the generators took 12.3 cores, and the busiest thre
 A thread that has been held up finds every socket readable, and the last viewer waits for the whole sweep. We stopped a generator of 3,000 players eight times for
 200 ms, beside the old build. Its latest turn came 241–288 ms late, against 264–303, in three runs. Neither broke the rate.
 The ranges overlap, so **catching up is not shown to be quicker**. More threads would shorten the sweep, for more wake-ups. We did not try them.
+
+## Another round
+
+On a slice of release night the kernel had 60% of the generator's time. Acknowledgements alone had 32%, of which two thirds is the edge's side of them.
+The rest was again mostly cache misses. The builds ran side by side with 2,900 viewers each, so that all met the same neighbours.
+
+| Change | The generator's time, in each run |
+|---|---|
+| **The memory of 16 ready players is fetched together**, one pointer deep at a time, and small frames are compared with vector instructions | −4%, −4%, on overloaded cores |
+| **Huge pages.** This time we checked: the machine gives them only on request | −8%, −6%, −7%. The edges took 6 to 7% less too. The generator grows by 24 MB |
+| One thread in place of two | −16%, −5%, with violations on those crowded cores. **So threads are capped only at one for each core**, over all the parts on a machine |
+| Turns of 2 ms in place of 1 | −1%, +12% |
+
+A large night had about 60 threads, each with four more for handshakes. It now has 30 and none. Stored frames are hashed with XXH3, which we did not time.
+Every frame and promise is checked as before.
