@@ -33,7 +33,7 @@ class Estranger : public Tap {
   Estranger() : Tap([this](std::string& first) { first = estrange(first); }) {}
 
   void send(LinkId link, Encoding encoding, Bytes message) override {
-    Tap::send(link, encoding, make_bytes(estrange(*message)));
+    Tap::send(link, encoding, make_bytes(estrange(message->joined())));
   }
 
  private:
