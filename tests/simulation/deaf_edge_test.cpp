@@ -83,5 +83,22 @@ TEST(DeafEdge, OneWhoseAnswersAreOnlySlowIsNotStranded) {
   }
 }
 
+TEST(DeafEdge, SendsAwayAViewerWhoseLastSaveItHolds) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  add_cohort(simulation, "class", 3, 12s);
+  TraceBuilder builder(kSeed, "leaver");
+  const std::uint32_t student = builder.add_student();
+  builder.add(1s, student, Action::kPlay, 0, 0);
+  builder.add(4100ms, student, Action::kStop, 0);
+  const std::size_t leaver = simulation.add({builder.build(), 12s});
+  simulation.run_until(4101ms);
+  EdgeNode& edge = cluster.busiest_edge();
+  cluster.cut("*", edge.name(), edge);
+  simulation.run_until(4101ms + check::kRecoveryLimit);
+  EXPECT_EQ(simulation.findings(leaver).connections, 2);
+  EXPECT_EQ(simulation.findings(leaver).acknowledgement.total, 2);
+}
+
 }  // namespace
 }  // namespace convoy::testing

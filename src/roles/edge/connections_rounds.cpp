@@ -70,16 +70,19 @@ void Connections::notice_stall(Time now) {
 // back all that it says, `detached` included. Only a reset still reaches its viewers.
 void Connections::notice_deafness(Time now) {
   Time heard = table_.sources().links().last_heard();
-  std::vector<LinkId> fed;
+  std::vector<LinkId> owed;
+  std::size_t fed = 0;
   for (const auto& [link, viewer] : viewers_) {
     heard = std::max(heard, viewer.conduct.last_heard_);
-    if (viewer.fed()) fed.push_back(link);
+    if (viewer.fed()) ++fed;
+    // `no_quorum` would have the player save here again, unheard.
+    if (viewer.fed() || (viewer.writer && viewer.writer->owes_answer())) owed.push_back(link);
   }
-  if (fed.empty() || network_.read_until(now) - heard < kDeafAfter) return;
-  spdlog::warn("this edge hears nobody: resetting the connections of {} viewers", fed.size());
-  stats_.detached += fed.size();
-  stats_.cut_short += fed.size();
-  for (const LinkId link : fed) {
+  if (fed == 0 || network_.read_until(now) - heard < kDeafAfter) return;
+  spdlog::warn("this edge hears nobody: resetting the connections of {} viewers", owed.size());
+  stats_.detached += fed;
+  stats_.cut_short += fed;
+  for (const LinkId link : owed) {
     network_.reset(link);
     on_close(link);
   }

@@ -24,6 +24,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
                  std::uint64_t viewing, Answer answer);
 
   std::uint64_t viewing() const { return viewing_; }
+  bool owes_answer() const { return busy_; }
 
   // `saved` is the stored place that a play with no frame was given.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved);
