@@ -99,3 +99,6 @@ Sittings of a minute, each a start and two far seeks, old and new in turn (`web/
 | | New | 1.12% | 627 | 0.44, 0.68 s | 0.45, 1.17 s |
 | `weak`, 3 | Old | 0 | 440 | 0.53, 0.89 s | 0.66, 0.94 s |
 | | New | 0 | 419 | 0.50, 0.83 s | 0.72, 0.99 s |
+
+Most of the gap on `mobile` came from two of the last three sittings. Those three were run again, and froze for 0.55% of the time with the old player and 0.92% with the new.
+One seed gave 1,425 ms and then 400 ms with the same program, so this may be noise. But the new player was worse both times, and we have not found a cause.

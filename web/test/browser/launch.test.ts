@@ -78,6 +78,7 @@ test(
   chromiumOnly("a click in another site's frame"),
   async () => {
     const [viewer, frame] = await launch("ada", { course: "17", lecture: algebra });
+    await frame.locator("convoy-player").waitFor({ state: "attached" });
     assert.equal(frame.url(), `${site}/?lecture=${algebra}`);
     await frame.locator("#start").click();
     await until(frame, () => painted.length > 50);
