@@ -40,6 +40,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Steady capacity](steady-capacity.md) | Capacity changes over minutes, with one guard, shedding only in lasting trouble, and cheap refusals |
 | [Scarce slots](scarce-slots.md) | A viewer who plays from their buffer is promised a slot, and a class that waits or starts together shares one |
 | [The slowest starts](slowest-starts.md) | A rush filled one edge's core before its count of viewers, so edges admit by processor time |
+| [Stated links](stated-links.md) | A node needs its link's rate, and keeps one fallback for a backlog. It replaces part of steady capacity |
+| [A pacer for the link](link-pacer.md) | 1.07 to 1.23 times the simulated streams, from 1.45. Not in the product, as two tests fail |
 
 ## Placement and routes
 
@@ -60,6 +62,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Bad copies](bad-copies.md) | A stream that its server cannot read moves to another before it is given up |
 | [Stranded edges](stranded-edges.md) | The director drains an edge that reaches fewer shards than another. Stream servers and edges relay for it |
 | [Four violations in the audit](last-audit-failures.md) | The reserve in whole slots, a stranded edge that empties sooner, and a new stream's whole lead at once |
+| [Standbys](standbys.md) | A connection to the successor in calm times beats one that is begun at the first doubt |
+| [Dialling](dialling.md) | One rule for whom a player dials and when, so that no stampede feeds itself |
 
 ## The position store
 
@@ -78,6 +82,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Erasure](erasure.md) | One record under a hash of the id outranks all that the student had |
 | [The ledger](erasure-ledger.md) | An erasure outlives the store, and a restore keeps what is there |
 | [Migration](migration.md) | Old values are upgraded as they are read, and the store refuses other versions |
+| [Gathered saves](gathered-saves.md) | Routine saves leave four times a second. The times of a start, a backup and a restore |
+| [Coroutines](store-coroutines.md) | The store's commands and catch-up without state machines |
 
 ## The players
 
@@ -107,6 +113,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [A bucket and a cache](bucket-and-cache.md) | Chunks of 512 KiB, fetched with libcurl. Listing the bucket at each change is **replaced** by [a log](bucket-changes.md) |
 | [Changes in a bucket](bucket-changes.md) | Name a change before making it, read it back, and start from a summary |
 | [The order of edits](order-of-edits.md) | Each change is one conditional write of a numbered edition, which the cluster spreads |
+| [The studio](studio.md) | Trims as replacements, uploads in parts, and confined conversion |
+| [Searching captions](caption-search.md) | SQLite on each edge, filled for the courses that are searched |
 
 ## Speed
 
@@ -119,6 +127,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Edge threads](edge-threads.md) | One deciding thread and several socket threads, on two to four cores |
 | [TLS handshakes](tls-handshakes.md) | X25519 first, on threads that give way. No resumption across edges, as browsers would not use it |
 | [First frames](first-frames.md) | Where their time goes at full size, and a successor that did not read |
+| [Stored video](stored-video.md) | Frames pass by reference, in long runs, with few wake-ups |
+| [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
 
 ## Security and operations
 

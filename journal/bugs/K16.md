@@ -36,3 +36,5 @@ Not built: taking the spared links' round trips, 15 ms above their least, for pr
 
 **Test.** `KnownBug.ARushOnAnUnstatedLinkCostsEarlierViewersTheRate` is expected to fail, on an edge's link, as the simulated server passes. So are `AnUnstatedLinkIsFoundOnlyByLettingViewersGo`, `ARushLetsViewersGoAlthoughAnotherEdgeHasRoom` and `OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest`.
 `RoomWithALongerRoute.*`, `Shortage.AWayThatARushOverfills…`, `Admitting.ThoseWhomAServerSheds…` and `Room.ShedsSoonerOnAWay…` cover what was mended.
+
+**Later.** [A rate is now stated](../stated-links.md), and those rules and tests are gone. What is left is a link that is slower than stated: `KnownBug.ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate`.

@@ -4,6 +4,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
+| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
@@ -12,31 +13,41 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
+| [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
-| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
+| [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K29](K29.md) | K29: a start waits behind a failure's handshakes at a busy proxy | open | none |
+| [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
+| [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
+| [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
+| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
+| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
+| [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
 | [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
 | [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
+| [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
-| [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | open | none |
+| [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
+| [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
+| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
 | [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
@@ -45,7 +56,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-restores-last-student](back-restores-last-student.md) | Back brought the last student's sign-in out of the browser's cache | fixed | none |
 | [back-shows-cached-place](back-shows-cached-place.md) | After Back, the place came from the browser's cache | fixed | a repeated request from another origin may need its preflight again |
 | [back-signs-in-last-student](back-signs-in-last-student.md) | In Chromium, Back after the next student's launch was still signed in as the last | fixed | none |
-| [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
 | [back-without-storage-shows-last-student](back-without-storage-shows-last-student.md) | With storage denied, Back showed the last student's page | fixed | Where storage is denied, Back from another page signs the student out, as a reload always did. They open the lectures from their course again. This includes a course page's frame in a browser that blocks other sites' storage. |
@@ -100,6 +110,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
 | [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return put long-dead edges back in the map | fixed | an edge that was lost with most others gets the map, and any order, up to 4 s after it returns |
 | [dead-first-address](dead-first-address.md) | A host whose first address was silent was never reached | fixed | Speed, not measured: three more system calls for each dial. |
+| [deaf-edge-holds-last-save](deaf-edge-holds-last-save.md) | A deaf edge kept a stopped viewer's last save for 4.5 s | fixed | none |
 | [decoder-errors-stop-picture](decoder-errors-stop-picture.md) | Three errors of the decoder stopped the picture for good | fixed | none |
 | [delay-in-rush-closes-edge](delay-in-rush-closes-edge.md) | While viewers were arriving, a longer route closed an idle node for 3 s | fixed | In the steepest rushes on an edge's unstated link, earlier viewers lose the rate again: see [K16](K16.md) |
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -109,14 +120,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [double-click-through-cover](double-click-through-cover.md) | A click as a course page's cover went answered the offer beneath it | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, giving up another place takes two presses, 0.8 s apart. So does "Save it here". |
 | [drain-hides-fault](drain-hides-fault.md) | A drained node that was broken counted as ready just after its undrain | fixed | none |
 | [drain-last-ready-edge](drain-last-ready-edge.md) | `convoy drain` emptied the last edge that could serve | fixed | a drain that is refused takes 3 s to say so |
-| [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
 | [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
+| [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
 | [drain-to-unusable-edge](drain-to-unusable-edge.md) | A drain kept offering an edge that viewers could not use | fixed | a stream whose first offer fails for another reason may go to an edge that does not own its band |
 | [drain-unbooks-paused-viewer](drain-unbooks-paused-viewer.md) | A drain took a paused viewer's booking away | fixed | A paused viewer's move can now be refused for want of room |
 | [dropped-speed-still-shown](dropped-speed-still-shown.md) | A faster speed that a resume had dropped was still shown | fixed | None. |
+| [earlier-answer-ends-watch](earlier-answer-ends-watch.md) | The answer to an earlier save hid that the last had none | fixed | none |
 | [earlier-backup-blocks-later](earlier-backup-blocks-later.md) | Of two backups of one store, the earlier won if it was restored first | fixed | none known |
 | [earlier-backup-wins](earlier-backup-wins.md) | Of two backups of one store, the earlier won | fixed | see [restore-drops-erased-student](restore-drops-erased-student.md) |
 | [earlier-releases-erasure-has-no-copy](earlier-releases-erasure-has-no-copy.md) | An erasure by 3915fcf was lost with its shard, or kept out what she saved afterwards | fixed | with two or more shards, each replica reads its erasures at its start and hourly, and sends each to every other shard |
@@ -193,26 +205,23 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ipv6-listen-loses-link-rate](ipv6-listen-loses-link-rate.md) | Listening on IPv6 lost the link rate, multicast and local metrics | fixed | none |
 | [joined-ogg-video-keeps-first](joined-ogg-video-keeps-first.md) | Of joined takes of Ogg video, only the first is kept | fixed | none |
 | [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | fixed | none |
+| [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
 | [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
 | [k11-four-hung-files](k11-four-hung-files.md) | K11: four hung lectures stopped every other lecture | fixed | three threads for each hung lecture, which stay until the server stops |
-| [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K13](K13.md) | K13: the audit's `burst` refused plays while over 6% of the slots were free | fixed | In a rush an edge may ask each of its servers before it refuses, within the same deadline |
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
-| [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
+| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
 | [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed | see [seed 807981](seed-807981.md) |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
-| [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
-| [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
-| [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [kept-link-beats-newer-link](kept-link-beats-newer-link.md) | A kept link overrode a newer link to the same lecture | fixed | none |
 | [kept-recording-stays-lost](kept-recording-stays-lost.md) | A stream server missed that one kept recording was gone | fixed | a stream server with a bucket lists one local folder every 2 s |
@@ -272,8 +281,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
-| [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
+| [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [next-lectures-token-drops-save](next-lectures-token-drops-save.md) | The next lecture's token lost the last save | fixed | none |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
 | [nginx-gives-up-with-good-edges](nginx-gives-up-with-good-edges.md) | nginx answered 502 while three edges were ready | fixed | a request that every edge fails is tried on all of them |
@@ -294,7 +303,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | fixed | none |
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
-| [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
 | [old-retention-returns-by-add-shard](old-retention-returns-by-add-shard.md) | Two retired nodes' folders and one old config made a new shard drop positions | fixed | none |
 | [old-retention-returns-with-node](old-retention-returns-with-node.md) | One node with an old config and folder made its shard drop positions | fixed | one more field in each reply |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
@@ -313,10 +321,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
 | [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | [victims may overfill](victims-overfill-shared-link.md) a link that another program uses steadily |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
-| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
-| [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
 | [plain-link-stays-in-history](plain-link-stays-in-history.md) | A plain link's token stays in the browser's history | fixed | A link opens once, and needs a quorum of the store |
@@ -325,7 +331,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [play-button-never-plays](play-button-never-plays.md) | In a frame, "Play from" never played while "Continue" was below the window | fixed | none |
 | [play-scrolls-picture-away](play-scrolls-picture-away.md) | Play scrolled to an offer that was already read | fixed | none |
 | [player-gives-up-on-not-found](player-gives-up-on-not-found.md) | The C++ player gave up at the first `not_found` | fixed | A request for a missing lecture asks up to four edges |
-| [player-starves-edge-of-time](player-starves-edge-of-time.md) | After a slow page load the player gave the edge 70 ms, and an empty cluster refused it | fixed in the web player; open in the C++ player | A distant student's first play on a new connection may be refused later than 500 ms, if the edge needs all of its 300 ms to find that it has no room. |
+| [player-starves-edge-of-time](player-starves-edge-of-time.md) | After a slow page load the player gave the edge 70 ms, and an empty cluster refused it | fixed | A distant student's first play on a new connection may be refused later than 500 ms, if the edge needs all of its 300 ms to find that it has no room. |
 | [posters-choke-slow-link](posters-choke-slow-link.md) | The catalogue's posters took a slow link from the lecture, and stayed blank | fixed | a long list fills with posters more slowly |
 | [pre-upgrade-save-beats-backup](pre-upgrade-save-beats-backup.md) | A restore keeps an earlier release's save of the backup's own day | fixed | the backup's place is left out, and `restore` says so. It is still in the file |
 | [presses-pass-through-cover](presses-pass-through-cover.md) | Keys and clicks that passed through a cover answered the offer beneath it | fixed | none |
@@ -363,7 +369,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
 | [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
-| [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [retention-outlives-its-setting](retention-outlives-its-setting.md) | A corrected retention period stayed in force, and defeated `restore` | fixed | none |
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
@@ -396,7 +401,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | fixed | none |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
 | [seek-ignored-after-refusal](seek-ignored-after-refusal.md) | After a final refusal, seeks were ignored | fixed | none |
-| [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [server-without-scheme](server-without-scheme.md) | `<convoy-player server="host:port">` failed, with a misleading message | fixed | a `server` that is a relative path must begin with `.` or `/` |
 | [short-outage-fails-command](short-outage-fails-command.md) | A one-second outage of the bucket failed most lecture commands | fixed | a command takes half a minute to report a store that is away |
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -434,7 +438,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
 | [ticket-duel](ticket-duel.md) | Two devices that started together outbid each other's tickets, and neither was saved | fixed | one more round to the store for a save's third ticket and each later one |
 | [tickets-renew-together](tickets-renew-together.md) | After two replicas had restarted, all tickets were renewed together every ten minutes | fixed | a ticket is renewed after 9.5 minutes on average, where it was 10 |
-| [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [trimmed-end-keeps-cut-captions](trimmed-end-keeps-cut-captions.md) | Captions that an edit had cut off an MP4 file's end were stored | fixed | [a warning for fragmented files](fragmented-mp4-late-cues-unwarned.md) |
 | [trimmed-mkv-shifts-captions](trimmed-mkv-shifts-captions.md) | A trim within a cue made all of a lecture's captions late | fixed | none |
@@ -445,7 +448,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [two-elements-overwrite-place](two-elements-overwrite-place.md) | Two players of one lecture on a page overwrote each other's place | fixed | the first save of a lecture that is opened again in one page takes a ticket, as after a reload: one more round trip |
 | [two-microphones-refused](two-microphones-refused.md) | A recording with over a hundred stretches on one channel could not be ingested | fixed | none |
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
-| [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
@@ -460,9 +462,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
+| [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | fixed | none |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
-| [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
 | [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | fixed | none |
 | [zeros-in-piped-avi-silent](zeros-in-piped-avi-silent.md) | Zeros in an AVI file that was written to a pipe lose that part unnoticed | fixed | none |
