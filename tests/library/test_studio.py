@@ -275,6 +275,12 @@ class InAFolder(unittest.TestCase):
         self.edit(lecture, {"removed": False})
         wait_until("it is back", lambda: self.watch(self.student, lecture).status == 200)
 
+    def test_a_former_owner_that_joins_again_only_borrows(self):
+        lecture = self.lecture()
+        self.cluster.run("lectures", "edit", lecture, "--course", "heir")
+        self.cluster.run("lectures", "edit", lecture, "--add-course", self.course)
+        self.assertEqual(self.edit(lecture, {"removed": True}).status, 403)
+
     def test_a_teacher_of_both_courses_takes_lectures_over_and_schedules_them_apart(self):
         lecture = self.lecture()
         teacher, student = self.token("ada", "copy", "--teacher"), self.token("cy", "copy")

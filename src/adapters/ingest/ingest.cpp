@@ -138,6 +138,7 @@ class Changes {
     for (const std::string& course : before) add_once(lecture.former_courses, course);
     std::erase_if(lecture.former_courses, [&](auto& course) { return lecture.in_course(course); });
     std::erase_if(lecture.listings, [&](auto& entry) { return !lecture.in_course(entry.first); });
+    if (!lecture.in_course(lecture.owner)) lecture.owner.clear();
   }
 
   void read(const CaptionFile& captions) {
