@@ -103,6 +103,13 @@ std::string LocalCluster::add_node(const std::string& role) {
   return name;
 }
 
+void LocalCluster::provide_studio() {
+  if (!nodes_with_role(config_, "studio").empty()) return;
+  const std::string name = add_node("studio");
+  if (fs::exists(config_file()) && !load_config(config_file()).nodes.empty())
+    unsaved_studio_ = name;
+}
+
 // A port is free while its node is down, so the config has the last word.
 Address LocalCluster::take_address() {
   const std::vector<std::string> all = probe_.names();
@@ -151,7 +158,9 @@ void LocalCluster::emulate_links_to(const std::string& name) const {
 
 // Leaves an operator's comments alone unless a setting has changed.
 void LocalCluster::save_config() const {
-  const std::string text = format_config(config_, folder_);
+  Config saved = config_;
+  saved.nodes.erase(unsaved_studio_);
+  const std::string text = format_config(saved, folder_);
   if (fs::exists(config_file()) && text == format_config(load_config(config_file()), folder_)) {
     return;
   }
@@ -163,7 +172,17 @@ void LocalCluster::save_config() const {
 
 std::vector<std::string> LocalCluster::command_of(const std::string& name) const {
   if (config_.nodes.contains(name)) {
-    return {program_, config_.nodes.at(name).role, "--config", config_file(), "--name", name};
+    std::vector<std::string> command{
+        program_, config_.nodes.at(name).role, "--config", config_file(), "--name", name};
+    if (unsaved_studio_.empty()) return command;
+    const NodeConfig& studio = config_.nodes.at(unsaved_studio_);
+    command.insert(command.begin(),
+                   {"env", fmt::format("CONVOY_CLUSTER_STUDIOS=[{:?}]", studio.listen)});
+    if (name == unsaved_studio_) {
+      command.insert(command.end(),
+                     {"--listen", studio.listen, "--admin-listen", studio.admin_listen});
+    }
+    return command;
   }
   std::vector<std::string> members;
   for (const std::string& member : probe_.names("etcd")) {

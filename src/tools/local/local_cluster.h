@@ -32,6 +32,9 @@ class LocalCluster {
   // fixed the first time.
   void grow_to(const ClusterShape& shape);
   std::string add_node(const std::string& role);
+  // Adds one if there is none. A config file that already has its nodes is left without it, so it
+  // keeps its comments, and release 0.4.0 can still read it.
+  void provide_studio();
 
   // Both return once the nodes are ready.
   void start_all();
@@ -71,6 +74,7 @@ class LocalCluster {
   NodeProbe probe_{config_};
   std::map<std::string, std::unique_ptr<Process>> processes_;
   std::set<std::string> expected_down_;
+  std::string unsaved_studio_;  // Empty for none.
 };
 
 }  // namespace convoy::local

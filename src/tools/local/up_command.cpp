@@ -24,7 +24,6 @@ constexpr double kRushSeconds = 60;
 struct UpOptions {
   std::filesystem::path folder = kLocalFolder;
   Demand demand;
-  std::size_t studios = 0;
   bool tls = false;
 };
 
@@ -99,11 +98,8 @@ int run_up(const UpOptions& options) {
   const Sizing sizing = size_cluster(options.demand, usable_cores());
   LocalCluster cluster(options.folder);
   cluster.use_tls(options.tls);
-  // A folder that has its nodes keeps its settings as they are.
-  const std::size_t studios =
-      std::max<std::size_t>(options.studios, cluster.config().nodes.empty() ? 1 : 0);
   cluster.grow_to(sizing.shape);
-  while (nodes_with_role(cluster.config(), "studio").size() < studios) cluster.add_node("studio");
+  cluster.provide_studio();
   auth::KeyFolder{cluster.config().keys.folder}.create_missing_lti_key();
   if (options.demand.viewers > 0) {
     cluster.config().edge.capacity = sizing.edge_capacity;
@@ -136,8 +132,6 @@ Command::Action define(CLI::App& app) {
   app.add_option("--edges", options->demand.edges, "At least this many")->check(CLI::Range(1, 100));
   app.add_option("--stream-servers", options->demand.stream_servers, "At least this many")
       ->check(CLI::Range(1, 200));
-  app.add_option("--studios", options->studios, "At least this many. A new folder has one")
-      ->check(CLI::Range(1, 10));
   app.add_flag("--tls", options->tls, "Serves viewers over TLS, with a self-signed certificate");
   return [options] { return run_up(*options); };
 }

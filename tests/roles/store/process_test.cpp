@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "adapters/net/http.h"
 #include "base/core/file.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/scratch_folder.h"
@@ -233,6 +234,12 @@ TEST(OldFolder, ConvoyUpStartsItAsItIsWithEveryPosition) {
               HasSubstr("backed up 126 positions"));
   EXPECT_THAT(positions({"restore", SAMPLES "/format-2/positions.backup", "--without-ledger"}),
               HasSubstr("left out 3 positions, as their students were erased"));
+  const Address edge = load_config(home / "convoy.toml").cluster.edges.front();
+  const std::string studios =
+      net::fetch_blocking({.url = "http://" + edge + "/v1/studios"}).response.value().body;
+  ASSERT_THAT(studios, ::testing::MatchesRegex(R"(\["http://[0-9.:]+"\])"));
+  const std::string course = studios.substr(2, studios.size() - 4) + "/v1/studio/course";
+  EXPECT_EQ(net::fetch_blocking({.url = course}).response.value().status, 401);
   EXPECT_EQ(read_file(home / "convoy.toml"), read_file(SAMPLES "/up-0.4.0/convoy.toml"));
   up.signal(SIGINT);
   EXPECT_EQ(up.wait(), 0);
