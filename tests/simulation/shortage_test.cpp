@@ -214,7 +214,21 @@ TEST_P(Overstated, ShedsTheNewestAndThenRefusesNewcomers) {
   EXPECT_EQ(crowded.count(&EdgeStats::let_go_for), let_go);
   EXPECT_GE(crowded.playing(), 0.7 * (kNodes - 1) * kNodeHolds);
   EXPECT_GT(crowded.count(&EdgeStats::refused_for), kNodeHolds);
+  EXPECT_GT(let_go, 0);
   crowded.simulation.finish();
+  EXPECT_THAT(crowded.simulation.broken_invariants(), IsEmpty());
+  EXPECT_GT(crowded.simulation.findings(crowded.early).frames_shown, 0);
+  EXPECT_EQ(total(crowded.cluster, &EdgeStats::interrupted), 0);
+  const auto early = crowded.simulation.verdict(crowded.early).violations;
+  const auto late = crowded.simulation.verdict(crowded.late).violations;
+  EXPECT_EQ(early[check::Promise::kStart], 0);
+  EXPECT_EQ(early[check::Promise::kFraction], 0);
+  EXPECT_EQ(late[check::Promise::kFraction], 0);
+  // On an edge's link the other promises are known bugs, below.
+  if (GetParam().role == NodeRole::kStream) {
+    EXPECT_THAT(crowded.simulation.broken_promises(crowded.early), IsEmpty());
+    EXPECT_EQ(late.total(), late[check::Promise::kRate]);
+  }
   // They may dial anew while the link overflows, but none is let go.
   for (const check::Outage& outage : crowded.simulation.findings(crowded.early).outages) {
     EXPECT_TRUE(outage.continued);
@@ -225,6 +239,12 @@ TEST_P(Overstated, ShedsTheNewestAndThenRefusesNewcomers) {
 INSTANTIATE_TEST_SUITE_P(Table, Overstated,
                          ::testing::Values(kOverstatedEdgeLink, kOverstatedServerLink));
 
+// As many come in each second as the link holds.
+TEST(Shortage, ASteepRushOnAServersStatedLinkCostsEarlierViewersNothing) {
+  Crowded crowded(kServerLink, 1, 30);
+  finish_with_no_harm_to(crowded.simulation, {crowded.early});
+}
+
 // By the time that the edge can tell its full link from a hiccup, too many have come.
 TEST(KnownBug, ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate) {
   Crowded crowded(kOverstatedEdgeLink, 1);
@@ -232,6 +252,18 @@ TEST(KnownBug, ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate) {
   const check::Verdict early = crowded.simulation.verdict(crowded.early);
   EXPECT_EQ(early.violations.total(), early.violations[check::Promise::kRate]);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
+}
+
+// Saves go unacknowledged while the links overflow, and those who dial anew are sent back.
+TEST(KnownBug, EdgesSlowerThanStatedBreakMoreThanTheRate) {
+  using enum check::Promise;
+  Crowded crowded(kOverstatedEdgeLink);
+  crowded.simulation.finish();
+  const auto early = crowded.simulation.verdict(crowded.early).violations;
+  const auto late = crowded.simulation.verdict(crowded.late).violations;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early[kOrder], 0), "kOrder");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early[kResume], 0), "kResume");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.total(), late[kRate]), "kRate");
 }
 
 // As with TCP, one edge's flow bears the whole of the server's backlog.
