@@ -3,6 +3,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "adapters/auth/key_folder.h"
 #include "base/core/file.h"
 #include "end_to_end/harness.h"
 #include "tools/load/measurement.h"
@@ -110,6 +111,44 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   const Outcome check =
       convoy({"edge", "--name", "edge-1", "--check", "--config", cluster_.config_file()});
   EXPECT_EQ(check.exit_code, 0) << check.errors;
+}
+
+TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
+  for (const char* name : {"keys", "tokenless"})
+    auth::KeyFolder{folder_.path() / name}.create_missing();
+  std::filesystem::remove(folder_.path() / "tokenless/token.keys");
+  local::PortPool ports(0);
+  const auto address = [&] { return fmt::format("127.0.0.1:{}", ports.take_pair()); };
+  const std::string common = fmt::format(
+      "version = 1\nlibrary.folder = '.'\ncluster.directors = ['{}']\n"
+      "store.shards = [['{}', '{}', '{}']]\n",
+      address(), address(), address(), address());
+  const std::vector<std::array<std::string, 3>> mistakes{
+      {"edge", "keys.folder = 'keys'\nedge.policy = 'nonsense'", "nonsense"},
+      {"edge", "keys.folder = 'keys'\ntls = {certificate = 'no.crt', private_key = 'keys/tls.key'}",
+       "no.crt"},
+      {"edge", "keys.folder = 'absent'", "cluster.secret"},
+      {"edge", "keys.folder = 'tokenless'", "token.keys"},
+      {"stream", "", "keys.folder"},
+      {"stream", "keys.folder = 'absent'", "cluster.secret"},
+      {"stream", "keys.folder = 'tokenless'", "token.keys"}};
+  for (const auto& [role, settings, message] : mistakes) {
+    SCOPED_TRACE(fmt::format("{} with {}", role, settings));
+    std::vector<std::string> arguments{role,
+                                       "--name",
+                                       "new",
+                                       "--listen",
+                                       address(),
+                                       "--config",
+                                       write("c.toml", common + settings)};
+    const Outcome started = convoy(arguments);
+    arguments.emplace_back("--check");
+    const Outcome checked = convoy(arguments);
+    EXPECT_EQ(started.exit_code, 2);
+    EXPECT_THAT(started.errors, testing::HasSubstr(message));
+    EXPECT_EQ(checked.exit_code, 2);
+    EXPECT_THAT(checked.errors, testing::HasSubstr(message));
+  }
 }
 
 TEST_F(Operations, OptionsThatWouldDoNothingAreRefused) {

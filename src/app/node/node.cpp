@@ -106,6 +106,11 @@ Node::Node(const std::string& name, const Config& config, const NodeConfig& addr
   loop_.on_signal([this] { begin_drain(); });
 }
 
+void Node::check_keys(const Config& config) {
+  auth::read_cluster_secret(keys_of(config).cluster_secret());
+  const auth::TokenKeyFile tokens(keys_of(config).token_keys());
+}
+
 void Node::run() {
   const NodeConfig& at = context_.addresses;
   spdlog::info("{} {} listens on {} as {}, with its admin port on {}", at.role, context_.name,

@@ -11,6 +11,9 @@ class Node final : private Actor {
   Node(const std::string& name, const Config& config, const NodeConfig& addresses,
        MakeService make_service);
 
+  // Reads the cluster secret and the token keys as the constructor does, and throws likewise.
+  static void check_keys(const Config& config);
+
   // Returns after SIGTERM or SIGINT and a drain. A second signal cuts the drain short.
   void run();
 

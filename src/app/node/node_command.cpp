@@ -6,6 +6,8 @@
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/node/node.h"
+#include "app/node/node_identity.h"
+#include "app/node/planner_settings.h"
 #include "app/node/room_readings.h"
 
 namespace convoy::node {
@@ -33,13 +35,24 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   return node;
 }
 
+// It takes no port and writes no file, so it can run beside the node.
 void check(const Config& config, const std::string& name, const NodeConfig& node) {
+  Node::check_keys(config);
+  std::string loaded = "config, cluster secret, token keys";
+  if (node.role == "edge" || node.role == "studio") {
+    if (make_viewer_tls(config, with_defaults(node))) loaded += ", TLS certificate";
+  }
+  if (node.role == "edge") {
+    planner_settings(config);
+    loaded += ", merging settings";
+  }
   if (node.role == "stream" || node.role == "edge") {
     const auto [interface, mbit_s] = link_of(config, node);
     fmt::print("{} sends on {}{}.\n", name, interface.empty() ? "loopback" : interface,
                mbit_s > 0 ? fmt::format(" at up to {} Mbit/s", mbit_s) : "");
   }
-  fmt::print("The settings of {} are in order.\n", name);
+  fmt::print("Loaded: {}.\n", loaded);
+  fmt::print("Nothing else was checked, such as addresses, the library or other nodes.\n");
 }
 
 // A thread that waits for a lecture's file may never come back, and has nothing to save.
@@ -72,7 +85,7 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
                                             "restart. Default: the folder that systemd gives it");
   }
   const CLI::Option* only_check = app.add_flag("--check")->description(
-      "Start nothing, and check the node's settings and its link on this machine");
+      "Start nothing. Load the node's config and keys on this machine, and say what was checked");
   return [=] {
     const Config config = read_config();
     if (*only_check) {
