@@ -45,7 +45,8 @@ class Viewer {
 
  private:
   void write_front() {
-    socket_.async_write(asio::buffer(*queue_.front()), [this](auto error, std::size_t /*bytes*/) {
+    const std::string_view whole = queue_.front()->part_from(0);  // The feed's are in one part.
+    socket_.async_write(asio::buffer(whole), [this](auto error, std::size_t /*bytes*/) {
       queue_.pop_front();
       if (!error && !queue_.empty()) write_front();
     });

@@ -54,7 +54,7 @@ void send_through_ring(const SenderSettings& settings) {
   Ring ring(sockets);
   std::deque<std::string> frames;
   Feed feed(settings.feed, [&](std::size_t stream, const Bytes& message) {
-    frames.push_back(websocket_frame(*message));
+    frames.push_back(websocket_frame(message->joined()));
     for (int index = first_of_stream[stream]; index < first_of_stream[stream + 1]; ++index) {
       ring.send(index, frames.back());
     }
