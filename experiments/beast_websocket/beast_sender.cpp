@@ -38,6 +38,7 @@ class Viewer {
     return std::stoul(target.substr(target.find('=') + 1));
   }
 
+  // Requires a message that is in one part.
   void send(Bytes message) {
     queue_.push_back(std::move(message));
     if (queue_.size() == 1) write_front();
@@ -45,7 +46,7 @@ class Viewer {
 
  private:
   void write_front() {
-    const std::string_view whole = queue_.front()->part_from(0);  // The feed's are in one part.
+    const std::string_view whole = queue_.front()->part_from(0);
     socket_.async_write(asio::buffer(whole), [this](auto error, std::size_t /*bytes*/) {
       queue_.pop_front();
       if (!error && !queue_.empty()) write_front();
@@ -72,7 +73,8 @@ void serve(const SenderSettings& settings, Wrap wrap) {
     viewers.at(stream).push_back(std::move(viewer));
   }
   Feed feed(settings.feed, [&](std::size_t stream, const Bytes& message) {
-    for (const auto& viewer : viewers[stream]) viewer->send(message);
+    const Bytes whole = make_bytes(message->joined());
+    for (const auto& viewer : viewers[stream]) viewer->send(whole);
   });
   run_turns([&](Time now) {
     const Time next = feed.poll(now);
