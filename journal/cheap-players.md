@@ -56,9 +56,13 @@ The rest was again mostly cache misses. The builds ran side by side with 2,900 v
 | Change | The generator's time, in each run |
 |---|---|
 | **The memory of 16 ready players is fetched together**, one pointer deep at a time, and small frames are compared with vector instructions | −4%, −4%, on overloaded cores |
-| **Huge pages.** This time we checked: the machine gives them only on request | −8%, −6%, −7%. The edges took 6 to 7% less too. The generator grows by 24 MB |
+| **Huge pages.** This time we checked: the machine gives them only on request | −8%, −6%, −7%. The edges took 6 to 7% less too. The generator grows by 24 MB. **Taken out again**, see below |
 | One thread in place of two | −16%, −5%, with violations on those crowded cores. **So threads are capped only at one for each core**, over all the parts on a machine |
 | Turns of 2 ms in place of 1 | −1%, +12% |
 
 A large night had about 60 threads, each with four more for handshakes. It now has 30 and none. Stored frames are hashed with XXH3, which we did not time.
 Every frame and promise is checked as before.
+
+Huge pages made a fresh cluster's first starts late. With TLS on two cores, the slowest of the first 268 took 76 to 402 ms with them, and 22 to 91 ms
+without, in seven alternating pairs. Four audit runs of four with TLS broke the start promise in their first second, with up to 930 ms.
+We did not measure the edges' part and the generator's apart.

@@ -15,23 +15,6 @@ namespace {
 
 constexpr int kUsageOrFailure = 2;  // 1 is kept for "a promise was broken".
 
-#ifdef CONVOY_HAS_MIMALLOC
-void set_up_allocator(int argc, char** argv, char** /*environment*/) {
-  // Each stream reads a block every second. Memory that went back to the system sooner would have
-  // to be faulted in again for the next.
-  mi_option_set(mi_option_decommit_delay, 2000);
-  // These visit thousands of viewers in turn. Huge pages save them 7% of their time, for about
-  // 25 MB (journal/cheap-players.md).
-  const std::string_view command = argc > 1 ? argv[1] : "";
-  if (command != "edge" && command != "load" && command != "bench") return;
-  mi_option_enable(mi_option_large_os_pages);
-  mi_option_set(mi_option_eager_commit_delay, 0);
-}
-
-// The libraries' constructors would otherwise take the main thread's first 32 MB as they are.
-[[gnu::used, gnu::section(".preinit_array")]] const auto kBeforeAllElse = set_up_allocator;
-#endif
-
 int run(int argc, char** argv) {
   CLI::App app("Convoy: video on demand that merges nearby streams of a lecture.", "convoy");
   app.set_version_flag("--version", CONVOY_VERSION);
@@ -52,6 +35,11 @@ int run(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
+#ifdef CONVOY_HAS_MIMALLOC
+  // Each stream reads a block every second. Memory that went back to the system sooner would have
+  // to be faulted in again for the next.
+  mi_option_set(mi_option_decommit_delay, 2000);
+#endif
   try {
     std::signal(SIGPIPE, SIG_IGN);
     // Standard output carries results alone.
