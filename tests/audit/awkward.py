@@ -11,12 +11,19 @@ from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START
 
 
+def widen_window(viewer: Viewer) -> None:
+    """TCP does not announce a window of less than one segment, so nothing more might arrive."""
+    viewer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+    viewer.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 65535)
+
+
 def slow_reader(stage: Stage, edge: str) -> str:
     with closing(Viewer(stage.cluster, "slow", edge, window=1024)) as viewer:
         viewing = viewer.play(frame=1000)["viewing"]
         for _ in range(10):
             time.sleep(3)
             viewer.send("beat")
+        widen_window(viewer)
         message = viewer.expect("detached", within=3)
         require(message["reason"] == "slow_reader", f"got {message}")
         detached = viewer.frames
@@ -86,9 +93,7 @@ def silent_companion(stage: Stage, edge: str) -> str:
     with closing(Viewer(stage.cluster, "companion", edge, window=1024)) as viewer:
         join_class(stage, viewer)
         time.sleep(22)
-        # TCP does not announce a window of less than one segment, so the close could not arrive.
-        viewer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
-        viewer.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 65535)
+        widen_window(viewer)
         viewer.expect("closed", within=2)
         return "closed"
 
