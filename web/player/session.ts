@@ -315,6 +315,7 @@ export class Session implements Environment {
       device: this.device,
       client,
       from: () => this.from,
+      isBehind: (from) => this.others.isBehind(this.device?.id, from),
       onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
       onTrouble,
     });

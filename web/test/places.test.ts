@@ -369,3 +369,25 @@ describe("after a final refusal has ended a paused viewing", () => {
     await assertKeeps(page, session, [position]);
   });
 });
+
+test("only a save that needs a ticket, or is the last, asks not to be gathered", async (t) => {
+  const page = returning(t);
+  const awaited = (): boolean[] => page.saves.map((save) => save.awaited === true);
+  const continued = await page.open();
+  await play(page, continued);
+  await pause(page, continued);
+  const routine = awaited().length;
+  assert(routine > 0 && !awaited().includes(true));
+
+  const linked = await pausedAt(page, 100);
+  assert(awaited()[routine]);
+  const untilFirst = awaited().length;
+  await play(page, linked);
+  await pause(page, linked);
+  assert(awaited().length > untilFirst && !awaited().includes(true, untilFirst));
+
+  await play(page, linked);
+  linked.close();
+  await page.run(100);
+  assert(awaited().at(-1));
+});

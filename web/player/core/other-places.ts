@@ -39,6 +39,13 @@ export class OtherPlaces {
     this.overtaken = this.ownWasFirst && !ownIsFirst;
   }
 
+  /** Whether the first place is neither the viewing `own`'s, nor the one that it replaces. */
+  isBehind(own?: number, from?: number): boolean {
+    const [first] = this.kept;
+    if (!first || (this.ownWasFirst && !this.overtaken)) return false;
+    return first.viewing !== own && first.frame !== from;
+  }
+
   /** For a student at `position`, in the viewing `own`, which is to replace the place `from`. */
   offers(position: number, own?: number, from?: number): Offer[] {
     const offers: Offer[] = [];

@@ -32,7 +32,7 @@ export interface Save {
   client?: number;
   /** Since the press of play, until a save is stored. */
   pressed_ms?: number;
-  /** The screen waits for its answer. */
+  /** It is not to be gathered with routine saves. */
   awaited?: boolean;
 }
 

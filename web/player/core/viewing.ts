@@ -57,6 +57,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   near: number;
   /** The kept place from which it continues, if that may not be where it starts. */
   from?: () => number | undefined;
+  /** Whether it needs a ticket to go first, as far as the page knows. */
+  isBehind?: (from?: number) => boolean;
   /** When the student asked to play, if that was before now. */
   actedAt?: number;
   speed: number;
@@ -861,7 +863,11 @@ export class Viewing implements FeedListener {
   private sendSave(): void {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
-      if (save) this.feed.save({ ...save, awaited: this.place.gated || undefined });
+      if (!save) return;
+      // A ticket that comes after a pause is of no use, and the next page reads the last save.
+      const needsTicket = save.claim && this.options.isBehind?.(save.from);
+      const awaited = this.place.gated || needsTicket || this.stopped || undefined;
+      this.feed.save({ ...save, awaited });
     } else if (
       !this.feed.asking &&
       (this.jump || !this.supply.lost || this.connectAt < this.askAt)
