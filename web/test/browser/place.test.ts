@@ -378,6 +378,8 @@ test("a moment to start at belongs to one lecture", async (t) => {
   async function leaveAtStart(student: string): Promise<void> {
     const viewer = await embed(t, `lecture="4" token="${student}" start="0"`);
     await viewer.play();
+    // One that is paused before its ticket arrives is kept second.
+    await viewer.until(() => player.diagnostics?.saved !== undefined);
     await viewer.page.evaluate(() => {
       player.pause();
       player.currentTime = 0;
