@@ -64,5 +64,5 @@ A large night had about 60 threads, each with four more for handshakes. It now h
 Every frame and promise is checked as before.
 
 Huge pages made a fresh cluster's first starts late. With TLS on two cores, the slowest of the first 268 took 76 to 402 ms with them, and 22 to 91 ms
-without, in seven alternating pairs. Four audit runs of four with TLS broke the start promise in their first second, with up to 930 ms.
+without, in seven alternating pairs. Four audit runs of five with TLS broke the start promise in their first second, with up to 930 ms.
 We did not measure the edges' part and the generator's apart.

@@ -67,3 +67,8 @@ run the host took a tenth of the processor time.
 
 The committing thread fills at about 100,000 saves a second. Five replicas have been run only with 90,000 viewers, 30 edges and 1 million positions, on four cores in all.
 Each used 43–45% of a core, where each of three used 46–49%, and the p99 was 27–28 ms against 24–31 ms.
+
+## A viewing's first save
+
+It was gathered too, at first, and the figures above are from then. But a second device then got its ticket after up to 0.3 s, and if it had paused by then, the older place stayed first.
+An independent tester (a model) saw that in 10 of 20 pauses at 0.2 s. So a first save now leaves at once. What that costs the store was not measured by itself.

@@ -49,7 +49,8 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
-  if (save.awaited || save.interrupted || in_haste_) hurry();
+  // A viewing's first may need a ticket, which must come before a pause does.
+  if (save.awaited || save.interrupted || in_haste_ || began_at_) hurry();
   if (!busy_) begin_next(now);
 }
 
