@@ -21,6 +21,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Time-shift](time-shift.md) | A lone viewer halts, and waits for another's stream for as long as their buffer lasts |
 | [Send-ahead](send-ahead.md) | Frames go early in batches, as a debt that the planner repays within 10 s |
 | [A simulator without frames](simulator.md) | `convoy sim` shares the planner, time-shift and placement code, and models the rest |
+| [Long messages](long-messages.md) | Light video goes nine frames a message, paid for by running 1% fast. It replaces the batching of send-ahead |
 
 ## The rate promise
 
@@ -169,3 +170,4 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Release night](release-night.md) | 0.3.0's runs with TLS and a lossy tenth. None at full size kept the rate promise |
 | [A calm release night](calm-release-night.md) | Seven full-size runs with the new capacity and spreading. A premiere passed, and no night did |
 | [Release night on one machine](one-machine-night.md) | Two runs of three with 53,400 viewers had no violation |
+| [Towards the full night](towards-the-full-night.md) | Shortened nights at a scale of 1, beside 0.4.0 |

@@ -50,3 +50,20 @@ A second tester, also a model, read these. The resume checker, the verdict, `sta
 | The model for `spin` | Its check of liveness, and foreign tickets. `ownership_test` covers both in the production code |
 | The seeded test of erasures after a loss | 100 seeds in place of 300. It has 300 again |
 | `Failure.FramesWaitForTheAcknowledgement` | Its viewer now saves once first, since a first save takes two rounds |
+
+## With the speed work, the studio and the students' pages
+
+Testers (models) who had not written the changes found the others as strict as before. These are weaker, or were not checked.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Unstated.StopsAdmissionsBeforeEarlierViewersNotice`, now `Overstated.*` | A link's rate is no longer inferred. On an edge's link, early viewers now lose the rate, saves and order | Weaker. A `KnownBug` shows the rest |
+| Three `KnownBug` tests of unstated links | Deleted with the mechanism | One new test stands for them |
+| `Coincidences.ABurstFromASuccessor…` | Allows any slow window, which the checker used to excuse. The window grew from 5.2% to 7.1% slow | Weaker. It has a `KnownBug` twin |
+| `Replicas.FailingOneAfterAnother…DelayNoSave` | Its 50 ms hold only with no gathering. A twin allows 800 ms with it | Weaker, by design |
+| "a moment to start at belongs to one lecture" | Waits for the first save before it pauses | Same assertions. `Saving.OnlyASaveThatNobodyWaitsForIsGathered` guards what it found |
+| The `OneStudent` fixture, and two tests of steering | Keep the lead of 170 ms, which is no longer the default | Not checked |
+| Two `Braking` tests | The longest gap is one message: 360 ms, from 205 | Not checked |
+| `AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit` | Any of the first ten must have switched, not the first | Not checked |
+| `AChaserStopsBatchingInTimeToTurnAtFullSpeed` | Replaced with its mechanism | Not checked |
+| `Ownership.PlantedBugsLoseAPlace` | Searches on past a planted bug's other symptoms, and still requires a loss | Not checked |
