@@ -12,4 +12,5 @@ Only an edge with a read or a save waiting dials anew, so a quiet one may learn 
 **No fix was tried,** as it was found after the code was frozen.
 
 **Test.** `KnownBug.AHealthyEdgeIsDrainedAsACutOfTheStoreHeals`. One edge's held messages go at once, and the others' a second later. With no such backoff nobody is drained.
+Only 2 of 40 moments of healing showed it, so the test tries 50.
 A first scenario held every edge's messages equally and gave one edge a viewer, and did not show it.

@@ -113,7 +113,7 @@ TEST(Stranded, NoEdgeIsDrainedWhenTheStoreGoesOrComesBackForAll) {
 }
 
 // It heals for all at once. TCP happens to resend one edge's probes then, and the others' later.
-int edges_drained_as_a_cut_of_the_store_heals(Duration backoff) {
+int edges_drained_as_a_cut_of_the_store_heals(Duration at, Duration backoff) {
   Simulation simulation(kSeed, {});
   Cluster& cluster = simulation.cluster();
   World& world = simulation.world();
@@ -123,7 +123,7 @@ int edges_drained_as_a_cut_of_the_store_heals(Duration backoff) {
     for (const EdgeNode& edge : cluster.edges) world.cut(edge.name(), replica);
     for (const StreamNode& relay : cluster.stream_servers) world.cut(relay.name(), replica);
   }
-  simulation.run_until(10100ms);
+  simulation.run_until(at);
   for (const auto& replica : cluster.replicas) world.heal(cluster.edges[0].name(), replica.name());
   simulation.run_until(cluster.elapsed() + 10ms);
   world.heal_all_with_backoff(backoff);
@@ -138,8 +138,11 @@ int edges_drained_as_a_cut_of_the_store_heals(Duration backoff) {
 }
 
 TEST(KnownBug, AHealthyEdgeIsDrainedAsACutOfTheStoreHeals) {
-  EXPECT_EQ(edges_drained_as_a_cut_of_the_store_heals(/*backoff=*/0s), 0);
-  const int drained = edges_drained_as_a_cut_of_the_store_heals(/*backoff=*/1s);
+  int drained = 0;
+  for (Duration at = 7900ms; at < 10400ms; at += 50ms) {  // Only a few moments show it.
+    EXPECT_EQ(edges_drained_as_a_cut_of_the_store_heals(at, /*backoff=*/0s), 0) << at / 1ms;
+    drained += edges_drained_as_a_cut_of_the_store_heals(at, /*backoff=*/1s);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drained, 0), "drained");
 }
 
