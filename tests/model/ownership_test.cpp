@@ -363,6 +363,8 @@ TEST(Ownership, PlantedBugsLoseAPlace) {
     Totals totals;
     for (std::uint32_t seed = 0; seed < 2000 && totals.problems.empty(); ++seed) {
       Race(seed, {.bug = bug, .devices = 3}).run(totals);
+      // The bug's lesser symptoms do not end the search.
+      std::erase_if(totals.problems, [](auto& text) { return text.find("is lost") == text.npos; });
     }
     ASSERT_THAT(totals.problems, ::testing::ElementsAre(::testing::HasSubstr("is lost")));
     fmt::print("caught by {}\n", totals.problems[0]);

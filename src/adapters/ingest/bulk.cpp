@@ -187,10 +187,7 @@ class ListRun {
     const Fingerprint file = Fingerprint::of(request.file);
     const bool repeated = conversions_.contains(file.digest);
     if (repeated) {
-      const std::shared_future<void> earlier = conversions_.at(file.digest);
-      lock.unlock();
-      earlier.get();
-      lock.lock();
+      await_earlier_row(file, lock);
       // Two rows may publish within one tick of a file system's clock.
       if (traces_of(file).empty()) scanner_.distrust_mark();
     }
@@ -218,6 +215,18 @@ class ListRun {
     }
     lock.lock();
     return settle(request, file, traces_of(file));
+  }
+
+  // The rows of one recording go in the list's order, and fail if its conversion did.
+  void await_earlier_row(const Fingerprint& file, std::unique_lock<std::mutex>& lock) {
+    std::shared_future<void> earlier = conversions_.at(file.digest);
+    std::packaged_task<void()> pass_on([earlier] { earlier.get(); });
+    conversions_.at(file.digest) = pass_on.get_future();
+    lock.unlock();
+    earlier.wait();
+    lock.lock();
+    pass_on();
+    earlier.get();
   }
 
   // A row whose recording is or was a lecture.
