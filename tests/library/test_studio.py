@@ -18,7 +18,7 @@ from unittest import mock
 
 from store import Cluster, Store, free_ports, wait_until
 
-CONVOY, WEED = os.path.abspath(sys.argv[1]), sys.argv[2]
+CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 PART = {"Content-Type": "application/offset+octet-stream"}
 CUES = "WEBVTT\n\n00:01.000 --> 00:03.000\nsecret start\n\n00:05.000 --> 00:06.000\nkept\n\n00:07.500 --> 00:09.000\nsecret end\n"
 

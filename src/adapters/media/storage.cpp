@@ -30,11 +30,13 @@ UnknownOutcome::UnknownOutcome(LectureId id, std::string_view problem)
 Storage::Draft::Draft(const Storage& storage)
     : writers_lock_(drafts_lock(storage.local_folder()), O_RDWR | O_CREAT) {
   const fs::path drafts = storage.local_folder() / "drafts";
-  // Every live writer shares the lock, so whatever its sole holder finds is abandoned.
-  if (writers_lock_.lock(LOCK_EX | LOCK_NB)) {
-    for (const auto& abandoned : fs::directory_iterator(drafts)) fs::remove_all(abandoned);
-  }
+  // Every live writer shares the lock, so whatever its sole holder has found is abandoned. It
+  // shares the lock again at once, as all others wait meanwhile.
+  std::vector<fs::path> abandoned(fs::directory_iterator(drafts), fs::directory_iterator{});
+  if (!abandoned.empty() && !writers_lock_.lock(LOCK_EX | LOCK_NB)) abandoned.clear();
   writers_lock_.lock(LOCK_SH);
+  std::error_code left_for_the_next_writer;
+  for (const fs::path& each : abandoned) fs::remove_all(each, left_for_the_next_writer);
   std::random_device random;
   do {
     path_ = fs::absolute(drafts / fmt::format("{:08x}", random()));

@@ -80,6 +80,23 @@ TEST_F(UploadsTest, GoesOnAfterAFailureAtAnyStepWithPartsOfAnotherSize) {
   }
 }
 
+TEST_F(UploadsTest, WritersTakeAFrozenOnesTurnAwayAndLoseNoChange) {
+  const std::string id = begin(1);
+  const fs::path frozen = folder.local_folder() / "uploads.turn" / "frozen";
+  fs::create_directories(frozen);
+  write_file(frozen / "object", "late");
+  std::vector<std::jthread> writers;
+  while (writers.size() < 4) {
+    writers.emplace_back([&] {
+      for (int i = 0; i < 25; ++i)
+        uploads.change(id, [](Upload& upload) { return ++upload.beat > 0; });
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(uploads.find(id).value().beat, 100U);
+  EXPECT_FALSE(fs::exists(frozen));
+}
+
 TEST_F(UploadsTest, ALateRequestChangesNothing) {
   const std::string id = begin(4);
   uploads.append(id, 0, "abcd");
