@@ -10,9 +10,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
+| [freeze-raises-room](freeze-raises-room.md) | After a freeze of 0.6 s, an edge reckons its room about 6% larger | open | The edge may admit a few more viewers than it should, out of the fifth of its processor that it keeps free |
 | [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
+| [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | open | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
@@ -38,8 +40,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
+| [refused-play-keeps-old-route](refused-play-keeps-old-route.md) | A play that was refused tries again with its old route | open | none |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
+| [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | open | none |
 | [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
 | [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
@@ -173,6 +177,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | fixed | none |
 | [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
+| [frozen-studio-holds-up-others](frozen-studio-holds-up-others.md) | A frozen studio could stop every other studio of a folder | fixed | none |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
 | [full-link-refuses-for-processor](full-link-refuses-for-processor.md) | An edge whose link was full refused seeks and resumes for want of an idle processor | fixed | None |
