@@ -246,7 +246,10 @@ test("a launch whose cookie is dropped uses the platform's storage, if that is o
   for (const storage of ["_parent", "kept", "late", "missing", undefined]) {
     const [, frame] = await launch("ada", { course: "17", storage }, viewer);
     const works = storage !== undefined && storage !== "missing";
-    await frame.getByText(works ? "Algebra" : "blocks its cookie").waitFor();
+    await frame
+      .getByText(works ? "Algebra" : "blocks its cookie")
+      .first()
+      .waitFor();
   }
   await viewer.page.setExtraHTTPHeaders({});
   const [, frame] = await launch("ada", { course: "17", storage: "missing" }, viewer);
