@@ -18,4 +18,25 @@ Slices on six cores had promised much more. Probably nearly every stream was too
 At 7563d5a0, with standbys and shared syncs, a night at a scale of 1 passed for 400 s (seed 8602). A profiler ran for 10 s of it.
 Edges took 2,638 s, stream servers 270, the store 581 and the generator 1,983. The kernel had 61% of the edges' time.
 
-Two later changes give some of that back, for the sake of the promises: [huge pages](cheap-players.md) went, and a viewing's [first save](gathered-saves.md#a-viewings-first-save) is no longer gathered.
+## Beside 0.4.0
+
+`SEED=8611 UNTIL=420 FAULTS=350`, in three alternating runs each, on a machine that ran nothing else.
+
+| | 0.4.0 | d20a7ec9 |
+|---|---|---|
+| Rate violations | 629,434, 315,924, 595,880 | **638, 763**, 0 |
+| Late starts | 2,399, 641, 2,209 | 0 |
+| Resume violations | 1,050, 200, 794 | 0 |
+| Refused | 34, 4, 27 | 0 |
+| First frame at p99.9, ms | 934, 713, 971 | 28, 33, 25 |
+| Slowest recovery, ms | 5,033, 4,106, 5,437 | 1,286, 1,324, 1,279 |
+| Edges | 4,140, 4,319, 4,240 | 2,891, 2,974, 2,893 |
+| Stream servers | 369, 365, 370 | 337, 338, 339 |
+| Store | 684, 716, 700 | 612, 608, 613 |
+| Generator | 3,542, 3,729, 3,643 | 2,387, 2,452, 2,391 |
+| Waiting for the host, s | 1,180, 439, 983 | 235, 641, 140 |
+
+In both failures the first bad windows end at 421.3 s, just after the trace does. So the way in which a run ends may be the cause, but we did not trace it.
+0.4.0 was overloaded before any fault, which flatters the ratios.
+
+Two later changes give some of the gain back, for the sake of the promises: [huge pages](cheap-players.md) went, and a viewing's [first save](gathered-saves.md#a-viewings-first-save) is no longer gathered.
