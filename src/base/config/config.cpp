@@ -112,6 +112,8 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("studio", "waiting_jobs", config.studio.waiting_jobs, Range{1, 10'000});
   setting("studio", "conversions", config.studio.conversions, Range{0, 256});
   setting("studio", "memory_mib", config.studio.memory_mib, Range{64, 1'000'000});
+  setting("studio", "course_quota_mib", config.studio.course_quota_mib, Range{1, 1'000'000'000});
+  setting("studio", "summary_days", config.studio.summary_days, Range{0, 90});
 }
 
 void for_each_node_setting(auto& node, auto&& setting) {

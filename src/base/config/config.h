@@ -110,6 +110,8 @@ struct Config {
     std::uint32_t waiting_jobs = 200;  // In the whole library. One course may have a quarter.
     std::uint32_t conversions = 1;     // At once, on each studio.
     std::uint32_t memory_mib = 8'192;  // For each process of a conversion.
+    std::uint32_t course_quota_mib = 2'000'000;
+    std::uint32_t summary_days = 14;  // 0 keeps no summaries of viewings.
   } studio;
   std::map<std::string, NodeConfig> nodes;
 };

@@ -49,6 +49,14 @@ static_assert(kNames<EdgeMessage>.size() == std::variant_size_v<EdgeMessage>);
 template <typename Actual, typename Message>
 concept Is = std::same_as<std::remove_const_t<Actual>, Message>;
 
+void fields(auto& io, Is<Seen> auto& seen) {
+  io.optional("after", seen.after);
+  io.optional("runs", seen.runs);
+  io.optional("starts_ms", seen.starts);
+  io.optional("freezes_ms", seen.freezes);
+  io.check(seen.runs.size() % 2 == 0, "\"runs\" must hold pairs of frames");
+}
+
 void fields(auto& io, Is<Save> auto& save) {
   io.required("sequence", save.sequence);
   io.required("position", save.position);
@@ -59,6 +67,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("client", save.client);
   io.optional("pressed_ms", save.pressed_ago);
   io.optional("awaited", save.awaited);
+  io.optional("seen", save.seen);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -85,6 +94,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("save", play.save);
   io.optional("acknowledged", play.acknowledged);
   io.optional("pass", play.pass);
+  io.optional("waited_ms", play.waited);
   io.check(is_offered_speed(play.speed), "\"speed\" must be 75, 100, 125, 150, 175 or 200");
   io.check(play.rendition <= kLastRendition, "\"rendition\" must be from 0 to 15");
   io.check(play.reason == PlayReason::kStart || play.viewing != 0,
@@ -128,6 +138,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("stamp", admitted.stamp);
   io.optional("pass", admitted.pass);
   io.optional("standby", admitted.standby);
+  io.optional("seen", admitted.seen);
 }
 
 void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }

@@ -27,6 +27,14 @@ inline constexpr std::size_t kLeadInPartBytes = 16 << 10;
 // A message of frames names its rendition in four bits.
 inline constexpr Rendition kLastRendition = 15;
 
+// What the screen has done since the viewing's last such report.
+struct Seen {
+  std::optional<Frame> after;     // Where the last run that was reported ended.
+  std::vector<Frame> runs;        // For each in turn, its first frame and the one after its last.
+  std::vector<Duration> starts;   // From an action to its first frame.
+  std::vector<Duration> freezes;  // Between two frames.
+};
+
 struct Save {
   std::uint64_t sequence = 0;
   Frame position = 0;
@@ -37,6 +45,7 @@ struct Save {
   std::uint32_t client = 0;
   std::optional<Duration> pressed_ago;
   bool awaited = false;  // The screen waits for the answer.
+  std::optional<Seen> seen;
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -68,6 +77,7 @@ struct Play {
   std::optional<Save> save;
   std::optional<Frame> acknowledged;
   std::string pass;
+  Duration waited{};  // The screen has been owed a frame for this long.
 };
 
 struct Halt {
@@ -135,6 +145,7 @@ struct Admitted {
   std::string pass;
   Stamp stamp = 0;       // For a play that reports.
   bool standby = false;  // The player should keep a connection to this edge's successor.
+  bool seen = false;     // Saves should have `seen`.
 };
 
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.
