@@ -49,7 +49,8 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
 
 void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
   wire::Save within = save;
-  within.position = std::min(save.position, viewer.lecture.frames);
+  // The lecture's end is no bound, as a trim can be undone.
+  within.position = std::min(save.position, kNoPosition - 1);
   Recovery::on_save(now, viewer, within);
   viewer.writer->save(now, within);
 }

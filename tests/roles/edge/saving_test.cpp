@@ -139,6 +139,20 @@ TEST_F(Saving, AGatheredSaveLeavesOnceAnotherWaitsBehindItOrItsPageCloses) {
   EXPECT_EQ(store.hurries, 2);
 }
 
+TEST_F(Saving, APlacePastTheEndIsKeptForWhenATrimIsUndone) {
+  Client& client = watch_and_save(100);
+  const Frame past = client.told<wire::Admitted>().at(0).frames + 500;
+  save(client, past);
+  EXPECT_EQ(client.told<wire::Saved>().back().position, past);
+  EXPECT_THAT(places(), ElementsAre(past));
+  EXPECT_EQ(continues_at(), 0);
+}
+
+TEST_F(Saving, TheLargestPositionIsNotTakenForNone) {
+  save(watch_and_save(100), kNoPosition);
+  EXPECT_THAT(places(), ElementsAre(kNoPosition - 1));
+}
+
 TEST_F(Saving, ContinuesFromTheLatestPositionNotTheLargest) {
   EXPECT_EQ(continues_at(), 0U);
   watch_and_save(5000).save(300);
