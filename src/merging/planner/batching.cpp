@@ -10,6 +10,8 @@ namespace {
 // pays for its lead all the time, and a fast one only when it turns slow.
 constexpr double kSlowShare = 0.006;
 constexpr double kFastShare = 0.016;
+// A short chase is seldom cut short, however far away the other neighbour is.
+constexpr double kMostRoomInChases = 8;
 // Each further frame would cost as much speed, and save few messages.
 constexpr Duration kLongestSlowLead = 130ms;
 // A chaser from further back, in seconds, is not worth any messages.
@@ -44,15 +46,18 @@ void Batching::observe(Lineup& lineup) {
 // k frames a message cost k - 1 steps of speed and save viewers × (1 - 1/k) messages, so the best k
 // grows as the root of the viewers. Speed matters less where neighbours are far apart, as most
 // chases there are cut short by a pause or a seek.
-Duration Batching::lead(const Lineup& lineup, const Stream& stream, Heading heading) const {
+Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
+  // The policy's, as a hurry is over sooner than a long lead is repaid.
+  const Heading heading = stream.heading;
   const double ahead = stream.ahead != nullptr ? lineup.gap_ahead(stream) : 0;
   const double behind = stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0;
-  if (heading == Heading::kNominal || stream.heading == Heading::kNominal ||
-      (heading == Heading::kSlow && behind > kFarChaser)) {
+  if (heading == Heading::kNominal || (heading == Heading::kSlow && behind > kFarChaser)) {
     return kLongestLead;
   }
   if (stream.needs.frugal) return heading == Heading::kSlow ? kShortLead : kLongestLead;
-  const double weight = std::max(ease_ * (ahead + behind) * std::sqrt(stream.viewers), 0.0);
+  const double chase = heading == Heading::kSlow ? behind : ahead;
+  const double room = std::min(ahead + behind, kMostRoomInChases * chase);
+  const double weight = std::max(ease_ * room * std::sqrt(stream.viewers), 0.0);
   if (heading == Heading::kSlow)
     return std::min(from_seconds(kSlowShare * weight), kLongestSlowLead);
   return std::max(from_seconds(kFastShare * weight), ahead > kGapWorthPairs ? kLeadOfAPair : 0us);

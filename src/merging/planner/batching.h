@@ -10,7 +10,7 @@ class Batching {
  public:
   // Call it after each change to the group.
   void observe(Lineup& lineup);
-  Duration lead(const Lineup& lineup, const Stream& stream, Heading heading) const;
+  Duration lead(const Lineup& lineup, const Stream& stream) const;
 
  private:
   double ease_ = 1;  // Less for a group that is near the promised fraction of streams.

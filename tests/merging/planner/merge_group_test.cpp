@@ -128,6 +128,22 @@ TEST_F(MergeGroupTest, MessagesGrowWithTheAudienceAndTheGap) {
   EXPECT_NEAR(steers_[2].drift, 0.041, 1e-3);
 }
 
+TEST_F(MergeGroupTest, AShortChaseHasFullSpeedBetweenFarNeighboursAndAfterAHurry) {
+  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+  StreamId id = 0;
+  for (const double position : {30'007, 30'000, 15'000, 45'000}) {
+    group_->add(kStart, ++id, position, 1);
+  }
+  advance(0s);
+  EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
+  EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
+  group_->set_needs(kStart + 1s, 1, {.hurried = true});
+  advance(1s);
+  group_->set_needs(kStart + 2s, 1, {});
+  advance(2s);
+  EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
+}
+
 TEST_F(MergeGroupTest, ALoneStreamPaysForLongMessagesByRunningALittleFast) {
   const auto course = [&](double bytes_per_second, const Needs& needs) {
     group_ = std::make_unique<MergeGroup>(for_video({}, bytes_per_second), kFrames, kNormalSpeed);
@@ -142,8 +158,7 @@ TEST_F(MergeGroupTest, ALoneStreamPaysForLongMessagesByRunningALittleFast) {
 }
 
 TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
-  group_ =
-      std::make_unique<MergeGroup>(PlannerSettings{.max_lead = kShortLead}, kFrames, kNormalSpeed);
+  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
   group_->add(kStart, 1, 1150, 1);
   group_->add(kStart, 2, 1000, 1);
   Duration now{};
@@ -162,17 +177,19 @@ TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
 }
 
 TEST_F(MergeGroupTest, FrugalStreamsSendFiveFramesAMessageAndStillSteer) {
-  group_ =
-      std::make_unique<MergeGroup>(PlannerSettings{.max_lead = kShortLead}, kFrames, kNormalSpeed);
-  group_->add(kStart, 1, 1150, 1);
-  group_->add(kStart, 2, 1000, 1);
-  advance(0s);
-  for (const StreamId stream : {1, 2}) group_->set_needs(kStart + 1s, stream, {.frugal = true});
-  advance(1s);
-  EXPECT_EQ(steers_[1].batch, 5);
-  EXPECT_EQ(steers_[2].batch, 5);
-  EXPECT_NEAR(steers_[1].drift, -0.006, 5e-4);
-  EXPECT_NEAR(steers_[2].drift, 0.037, 5e-4);
+  for (const auto& [lead, chasers_batch, chasers_drift] :
+       {std::tuple(kShortLead, 5, 0.037), std::tuple(kLongestLead, 9, 0.041)}) {
+    group_ = std::make_unique<MergeGroup>(PlannerSettings{.max_lead = lead}, kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 1150, 1);
+    group_->add(kStart, 2, 1000, 1);
+    advance(0s);
+    for (const StreamId stream : {1, 2}) group_->set_needs(kStart + 1s, stream, {.frugal = true});
+    advance(1s);
+    EXPECT_EQ(steers_[1].batch, 5);
+    EXPECT_EQ(steers_[2].batch, chasers_batch);
+    EXPECT_NEAR(steers_[1].drift, -0.006, 5e-4);
+    EXPECT_NEAR(steers_[2].drift, chasers_drift, 5e-4);
+  }
 }
 
 TEST_F(MergeGroupTest, AStreamRemovedJustAfterAnUnreportedMeetingIsNotMerged) {
