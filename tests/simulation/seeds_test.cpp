@@ -1,8 +1,6 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
-#include <array>
-
 #include "simulation/harness/random_run.h"
 
 namespace convoy::testing {
@@ -10,43 +8,10 @@ namespace {
 
 constexpr std::uint32_t kShards = 32;
 
-// See refused-play-keeps-old-route and seed-5572 in journal/bugs. These runs must have exactly
-// these problems, so a change that mends one, or gives it another course, removes its lines.
-struct KnownBug {
-  std::uint32_t seed;
-  Weather weather;
-  const char* problem;
-};
-
-constexpr std::array kKnownBugs = {
-    KnownBug{481, Weather::kNoQuorum,
-             "start at 31.704 s: a play was refused after 898 ms (lecture 0, student \"b13\")"},
-    KnownBug{
-        4721, Weather::kNoQuorum,
-        "start at 28.287 s: a play had reached no edge after 4000 ms (lecture 0, student \"a17\")"},
-    KnownBug{
-        4721, Weather::kNoQuorum,
-        "start at 26.380 s: a play had reached no edge after 4000 ms (lecture 2, student \"b4\")"},
-    KnownBug{5572, Weather::kRough,
-             "start at 31.337 s: a resume still had no frame at the chosen speed after 512 ms "
-             "(lecture 0, student \"a15\", edge \"edge3\")"},
-    KnownBug{
-        5871, Weather::kNoQuorum,
-        "start at 31.736 s: a play had reached no edge after 80 ms (lecture 0, student \"b9\")"},
-};
-
-std::vector<std::string> known_problems(std::uint32_t seed, Weather weather) {
-  std::vector<std::string> problems;
-  for (const KnownBug& bug : kKnownBugs) {
-    if (bug.seed == seed && bug.weather == weather) problems.emplace_back(bug.problem);
-  }
-  return problems;
-}
-
 void expect_a_good_run(std::uint32_t seed, Weather weather) {
   const RunResult result = run_seed(seed, weather);
   EXPECT_GT(result.frames_shown, 0);
-  EXPECT_EQ(result.problems, known_problems(seed, weather)) << fmt::format(
+  EXPECT_TRUE(result.problems.empty()) << fmt::format(
       "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
       "With {} weather: {}\nProblems:\n{}",
       seed, name_of(weather), fmt::join(result.story, "\n"), fmt::join(result.problems, "\n"));

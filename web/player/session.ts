@@ -412,7 +412,9 @@ export class Session implements Environment {
       this.choose(this.bufferedQuality);
     }
     this.options.onTrouble(trouble);
-    if (trouble.reason === "unreachable" || trouble.reason === "edge_full") this.explainStall();
+    const exhausted = trouble.reason === "unreachable" || trouble.reason === "edge_full";
+    // Only an edge that has admitted the viewer keeps their route fresh.
+    if (exhausted || (trouble.retrying && !this.viewing?.feed.edge)) this.explainStall();
   }
 
   private async fetchRoute(): Promise<void> {

@@ -285,7 +285,7 @@ test("an edge is not taken for deaf while its answer may be behind a lead-in", (
   const rig = new Rig(0);
   const watch = new EdgeWatch(rig, rig.routes);
   const talking = { silence: { exceeds: () => false } } as unknown as Link;
-  watch.onAdmitted();
+  watch.onAdmitted(Infinity);
   watch.onSaveSent(1);
   for (let part = 0; part < 20; part++) {
     rig.freeze(300);

@@ -73,6 +73,20 @@ test("a route whose edges are all draining is fetched anew", async (t) => {
   await assertPlaysWithin(page, session, 1500);
 });
 
+test("a start that is being refused keeps its route fresh", async (t) => {
+  const page = new Page(t);
+  page.route = routeTo("a");
+  const session = await page.open(1000);
+  page.a.refusal = "no_quorum";
+  session.play();
+  await page.run(1000);
+  page.route = routeTo("a", "b");
+  await page.run(10_000);
+  page.a.state = "frozen";
+  await assertPlaysWithin(page, session, 8000);
+  assert(!page.troubles.some((trouble) => "reason" in trouble && trouble.reason === "unreachable"));
+});
+
 test("a refused start leaves the position alone, and the next still continues from it", async (t) => {
   const page = new Page(t);
   page.store.saveElsewhere(9000);

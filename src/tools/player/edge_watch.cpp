@@ -24,7 +24,7 @@ Time EdgeWatch::silence_deadline(const EdgeLink& link) const {
 Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
   if (doubted_) return kNever;
   return std::min(silence_deadline(link),
-                  after(flowing ? first_frame_due_ : kNever, first_frame_hedge()));
+                  after(flowing ? first_frame_due_ : kNever, first_frame_hedge_));
 }
 
 // Most screens will stall, so they have two thirds of the time.
@@ -47,13 +47,6 @@ void EdgeWatch::on_standing_by(Time now) {
   if (standby_due_ <= now) standby_due_ = now + timing::kStandbyBeat;
 }
 
-// A distant viewer must ask sooner for a rival to answer in time, unless none could.
-Duration EdgeWatch::first_frame_hedge() const {
-  const Duration left =
-      timing::kAnswerBy - context_.round_trip - context_.handshake_time() - wire::kShortestAnswer;
-  return left < timing::kHedge / 4 ? timing::kHedge : std::min(left, timing::kHedge);
-}
-
 void EdgeWatch::on_save_sent(Time now, std::uint64_t sequence) {
   save_sent_ = std::min(save_sent_, now);
   last_save_ = sequence;
@@ -63,9 +56,14 @@ void EdgeWatch::on_save_answered(Time now, std::uint64_t sequence) {
   if (save_sent_ != kNever) save_sent_ = sequence < last_save_ ? now : kNever;
 }
 
-void EdgeWatch::expect_first_frame(Time now, Time due) {
+void EdgeWatch::expect_first_frame(Time now, Time due, Time answer_by) {
+  using timing::kHedge;
   admitted_ = now;
   first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever;
+  if (first_frame_due_ == kNever) return;
+  // It shares what is left of the action's time with a rival, unless none could answer in that.
+  const Duration left = answer_by - due - context_.handshake_time();
+  first_frame_hedge_ = left < kHedge / 4 ? kHedge : std::clamp(left / 2, kHedge / 4, kHedge);
 }
 
 void EdgeWatch::on_lead_in(Time now) {

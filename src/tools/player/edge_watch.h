@@ -29,8 +29,8 @@ class EdgeWatch {
   void expect_answer(bool expected) { expects_answer_ = expected; }
   void on_save_sent(Time now, std::uint64_t sequence);
   void on_save_answered(Time now, std::uint64_t sequence);
-  // `due` is kNever if it is not to be timed.
-  void expect_first_frame(Time now, Time due);
+  // `due` is kNever if it is not to be timed, and `answer_by` if no action waits for it.
+  void expect_first_frame(Time now, Time due, Time answer_by);
   // A part of the first frame's lead-in shows how fast the link is.
   void on_lead_in(Time now);
   void on_frames();
@@ -39,13 +39,13 @@ class EdgeWatch {
  private:
   Time after(Time since, Duration limit) const;
   Time silence_deadline(const EdgeLink& link) const;
-  Duration first_frame_hedge() const;
 
   Context& context_;
   Time standby_due_ = kNever;
   Duration turn_{};  // Spreads the dials of one silence.
   Time admitted_;
   Time first_frame_due_ = kNever;
+  Duration first_frame_hedge_{};
   // Until then answers may queue behind a lead-in, or behind the frames that it has held up.
   Time backlog_until_ = Time::min();
   Time save_sent_ = kNever;  // Since then the edge has owed a save's answer, and given none.

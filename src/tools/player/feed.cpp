@@ -94,7 +94,6 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   }
   const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (control && awaits_proof(now, speaker, *control)) return speaker.unproven.push_back(*control);
-  for (const auto& earlier : std::exchange(speaker.unproven, {})) on_control(now, link, earlier);
   if (is_present(link)) watch_.on_heard();
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
@@ -102,6 +101,7 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
       return lose_link(now, "silent");
     end_doubt(now);
   }
+  for (const auto& earlier : std::exchange(speaker.unproven, {})) on_control(now, link, earlier);
   if (binary) return on_frames(now, link, message);
   if (control) on_control(now, link, *control);
 }
@@ -110,7 +110,7 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
 bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message) {
   if (!link.unproven.empty()) return is_any_of<wire::Source, wire::Route>(message);
   const auto* admitted = std::get_if<wire::Admitted>(&message);
-  if (admitted == nullptr || is_present(link.id()) || !requester_.has_asked(&link)) return false;
+  if (admitted == nullptr || !requester_.has_asked(&link)) return false;
   const Request& request = *requester_.request();
   return request.needs_its_rivals(now) && request.play().feed && !request.play().book &&
          admitted->due_in == 0s && request.play().lecture < kSyntheticLectures;
@@ -208,7 +208,8 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   // overdue.
   const bool timed = reception_.owed_first_frame() && play.lecture < kSyntheticLectures;
   watch_.expect_first_frame(now,
-                            timed ? now + admitted.due_in + context_.path.usual_delay() : kNever);
+                            timed ? now + admitted.due_in + context_.path.usual_delay() : kNever,
+                            admission->answer_by);
   listener_.on_admitted(now, play, admitted);
   report_edge(now);
 }
@@ -237,7 +238,10 @@ void Feed::deliver(Time now, const wire::Frames& frames) {
 }
 
 void Feed::tell(Time now, const std::optional<Requester::Refusal>& refusal) {
-  if (refusal) listener_.on_refused(now, *refusal);
+  if (!refusal) return;
+  // Only an edge that has admitted the viewer keeps their route fresh.
+  if (!connected()) chooser_.distrust_route();
+  listener_.on_refused(now, *refusal);
 }
 
 void Feed::report_edge(Time now, std::string_view server) {

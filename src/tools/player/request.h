@@ -24,6 +24,8 @@ class Request {
 
   const wire::Play& play() const { return play_; }
   bool is_timed() const { return play_.reason == wire::PlayReason::kHandover && play_.feed; }
+  // kNever unless an action waits for it.
+  Time answer_by() const { return answer_by_; }
   bool started() const { return next_edge_ > 0; }
   // No edge is left to answer, or one was full and the rest have had their time.
   bool exhausted(Time now) const;

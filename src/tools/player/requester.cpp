@@ -55,7 +55,7 @@ void Requester::withdraw_handover() {
 std::optional<Requester::Admission> Requester::on_admitted(Time now, LinkId link,
                                                            const wire::Admitted& admitted) {
   if (!request_ || request_->play().request != admitted.request) return std::nullopt;
-  Admission admission{request_->play(), request_->release(link)};
+  Admission admission{request_->play(), request_->release(link), request_->answer_by()};
   // If the winner fails too, the victim has no time to wait for these again.
   for (const Address& edge : request_->silent_edges(now - timing::kSilence))
     chooser_.suspect(now, edge);

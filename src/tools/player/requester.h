@@ -12,6 +12,7 @@ class Requester {
   struct Admission {
     wire::Play play;
     std::unique_ptr<EdgeLink> link;  // Null for the present one.
+    Time answer_by;
   };
   struct Refusal {
     std::optional<wire::RefusalReason> reason;  // Absent if no edge could be reached.

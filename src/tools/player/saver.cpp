@@ -49,13 +49,14 @@ wire::Save Saver::take(Time now) {
     on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, awaited_sequence_, position);
   }
-  return {
-      .sequence = awaited_sequence_,
-      .position = position,
-      .epoch = epoch_,
-      .claim = claiming_,
-      .from = from_,
-      .pressed_ago = pressed_at_ > now - 24h ? std::optional(now - *pressed_at_) : std::nullopt};
+  return {.sequence = awaited_sequence_,
+          .position = position,
+          .epoch = epoch_,
+          .claim = claiming_,
+          .from = from_,
+          .pressed_ago = pressed_at_ > now - 24h ? std::optional(now - *pressed_at_) : std::nullopt,
+          // A ticket that comes after a pause is of no use.
+          .awaited = claiming_ && behind_};
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
@@ -66,6 +67,7 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
   if (saved.sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
+  behind_ = false;
   from_.reset();
   std::erase_if(on_their_way_, [&](const auto& sent) { return sent.first <= saved.sequence; });
   epoch_ = std::max(epoch_, saved.epoch);
@@ -92,6 +94,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   lacks_quorum_ = !superseded;
   if (superseded) {
     superseded_ = true;
+    behind_ = unsaved.kept;
     erased_ = !unsaved.kept;
     if (erased_) wanted_.reset();
   } else if (unsaved.sequence == awaited_sequence_) {
@@ -101,6 +104,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
 
 // A device that has stopped playing leaves the ticket unused, and saves again without claiming.
 void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
+  behind_ = true;
   if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
   if (ticket.sequence != awaited_sequence_) return;
   send_at_ = now;

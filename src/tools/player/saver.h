@@ -59,6 +59,7 @@ class Saver {
   std::optional<Frame> from_;
   bool claiming_ = false;       // Playing, and not acknowledged since that press.
   std::uint64_t ticketed_ = 0;  // This save needs only to be sent again.
+  bool behind_ = false;         // The latest answer had another place first.
   bool superseded_ = false;
   bool erased_ = false;  // Nothing is saved until the next press.
   bool lacks_quorum_ = false;

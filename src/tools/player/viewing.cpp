@@ -150,17 +150,21 @@ void Viewing::play_meanwhile(Time now) {
   const Jump wish = *jump_;
   const Frame target = *wish.target;
   const bool only_speed = wish.optional() && target == screen_.position();
-  if (!only_speed && !frame_to_book(wish)) return;
+  const std::optional<Frame> book_from = frame_to_book(wish);
+  if (!only_speed && !book_from) return;
   context_.events.on_speed_deferred(now, only_speed ? speed_ : granted_speed_);
   if (only_speed) {
     context_.events.on_absorbed(now);
     if (!gated()) run_screen(now);
   } else {
-    // The resume or the seek is made at the old speed, which leaves only a change of speed.
-    use_buffer(now, {target, granted_speed_, wish.optional() ? Need::kOptional : Need::kNeeded});
-    if (jump_) return;
-    const Jump faster{target, wish.speed, Need::kOptional};
-    ask_jump(now, faster, frame_to_book(faster));
+    // The resume or the seek is made at the old speed, which leaves only a change of speed. The
+    // booking stands, as its answer may be on its way.
+    if (supply_.lost()) context_.events.on_feed_halted(now);
+    feed_.abandon_frames(now);
+    supply_.reset();
+    if (buffer_.recall(target, *book_from - target)) screen_.forget_arrival();
+    absorb(now, target, granted_speed_);
+    jump_ = {target, wish.speed, Need::kOptional};
   }
   jump_->enter(Stage::kPlayingMeanwhile);
 }
@@ -606,7 +610,8 @@ void Viewing::send_save(Time now) {
   if (feed_.connected()) {
     wire::Save save = saver_.take(now);
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
-    save.awaited = gated();
+    // The next page reads the last save.
+    save.awaited |= gated() || !watching();
     return feed_.send(now, save);
   }
   if (needs_link_for_saving() && connect_at_ <= now) connect_for_saving(now);

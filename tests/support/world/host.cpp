@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include <cstdlib>
 #include <utility>
 
 #include "support/world/world.h"
@@ -5,7 +8,10 @@
 namespace convoy::testing {
 namespace {
 constexpr std::size_t kKernelBufferBytes = 32 << 10;
-}
+
+// This student's text messages are printed, for looking into a seed that failed.
+const char* const kFollowedStudent = std::getenv("CONVOY_SIMULATION_STUDENT");
+}  // namespace
 
 Time Host::now() const { return world_.now() + clock_offset_; }
 
@@ -64,6 +70,8 @@ LinkId Host::dial_edge(const Address& address, const std::string& token,
   World::Packet dial{World::Packet::Kind::kViewerDial, Encoding::kText, make_bytes(token)};
   dial.greeter = &world_.host(address.substr(0, slash)).machine();
   const LinkId link = world_.dial(*this, address.substr(slash + 1), handler, std::move(dial));
+  if (kFollowedStudent != nullptr && token == kFollowedStudent)
+    world_.pipes_.at(link).printed = world_.pipes_.at(link ^ 1).printed = true;
   if (!first_message.empty()) send(link, Encoding::kText, make_bytes(first_message));
   return link;
 }
@@ -72,6 +80,13 @@ void Host::send(LinkId link, Encoding encoding, Bytes message) {
   if (!links_.contains(link)) return;
   bytes_sent_ += message->size();
   machine_.work_on(message->size());
+  if (kFollowedStudent != nullptr && encoding == Encoding::kText) {
+    if (const auto pipe = world_.pipes_.find(link);
+        pipe != world_.pipes_.end() && pipe->second.printed) {
+      fmt::print("{:.3f} {} to {}: {}\n", to_seconds(world_.now().time_since_epoch() % 1h),
+                 address(), pipe->second.to->address(), message->joined());
+    }
+  }
   world_.push(link, {World::Packet::Kind::kMessage, encoding, std::move(message)});
 }
 

@@ -145,6 +145,7 @@ class World {
     std::size_t bytes = 0;
     std::size_t unacknowledged = 0;  // Though delivered.
     bool closed = false;
+    bool printed = false;
     PathState path;
     Time last_acknowledged;
   };

@@ -214,6 +214,30 @@ TEST_F(Failures, OnlyAPlayerThatIsPlayingTakesUpATicket) {
   EXPECT_FALSE(a.saves.back().claim);
 }
 
+TEST_F(Failures, AClaimThatNeedsATicketAndTheLastSaveAreAwaited) {
+  watch(0, 10);
+  a.acknowledges = false;
+  player->pause(now());
+  wait();
+  EXPECT_FALSE(a.saves.back().awaited);
+  a.say(wire::Unsaved{.sequence = a.saves.back().sequence,
+                      .reason = wire::UnsavedReason::kSuperseded,
+                      .kept = true});
+  wait();
+  player->resume(now());
+  wait();
+  a.admit();
+  stream(a, 5);
+  EXPECT_TRUE(a.saves.back().claim && a.saves.back().awaited);
+  a.acknowledge();
+  a.acknowledges = true;
+  stream(a, 130);
+  EXPECT_FALSE(a.saves.back().awaited);
+  player->stop(now());
+  wait();
+  EXPECT_TRUE(a.saves.back().awaited);
+}
+
 TEST_F(Failures, SavesNameTheirStartAndTheirPressUntilOneIsStored) {
   a.acknowledges = false;
   watch(100, 25);

@@ -1,7 +1,5 @@
 // Which edge a player asks, and when it asks again.
 
-#include <gtest/gtest-spi.h>
-
 #include "tools/player/player_fixture.h"
 
 namespace convoy::testing {
@@ -239,15 +237,28 @@ TEST_F(Requests, AnOpenConnectionTakesNoHandshakeFromTheEdgesTime) {
   EXPECT_EQ(a.plays.back().within, 300ms);
 }
 
-class KnownBugOfALateAdmission : public Requests {
+TEST_F(Requests, ARefusedPlayAsksAgainByANewRoute) {
+  bands = {{0, {"a"}}};
+  make_player();
+  player->play(now(), 7, std::nullopt);
+  wait();
+  a.refuse(wire::RefusalReason::kNoQuorum);
+  wait();
+  bands = {{0, {"a", "b"}}};
+  a.host.freeze();
+  wait(2s);
+  EXPECT_EQ(b.plays.size(), 1U);
+}
+
+class ALateAdmission : public Requests {
  protected:
-  // Edge `a` admits and is cut off at once. Edge `b` needs `work` to answer the next request.
+  // Edge `a` admits and is cut off at once. Edge `b` needs `work` to answer a request that stands.
   Duration time_to_first_frame(Time acted, Duration work) {
     a.admit();
     wait(100ms);
-    const std::size_t asked = b.plays.size();
-    while (b.plays.size() == asked && now() < acted + 1s) wait(1ms);
-    EXPECT_EQ(b.plays.size(), asked + 1);
+    const std::size_t withdrawn = b.plays.size() - (b.closed == b.link ? 0 : 1);
+    while (b.plays.size() == withdrawn && now() < acted + 1s) wait(1ms);
+    EXPECT_EQ(b.plays.size(), withdrawn + 1);
     wait(work);
     b.admit();
     stream(b, 5);
@@ -256,8 +267,8 @@ class KnownBugOfALateAdmission : public Requests {
   }
 };
 
-// The admission hangs up on the route's owner, whose handshake was nearly over.
-TEST_F(KnownBugOfALateAdmission, ASeekIsLateIfThePresentEdgeWinsItAndIsCutOff) {
+// The handshake with the route's owner is nearly over by then.
+TEST_F(ALateAdmission, ASeekIsOnTimeIfThePresentEdgeWinsItAndIsCutOff) {
   bands = {{0, {"a", "b"}}, {4000, {"b", "a"}}};
   play_from_afar();
   a.admit();
@@ -266,18 +277,15 @@ TEST_F(KnownBugOfALateAdmission, ASeekIsLateIfThePresentEdgeWinsItAndIsCutOff) {
   player->seek(acted, 5000);
   wait(195ms);
   ASSERT_EQ(a.plays.back().frame, 5000U);
-  const Duration took = time_to_first_frame(acted, 5ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, promise::kStart), "took");
+  EXPECT_LE(time_to_first_frame(acted, 5ms), promise::kStart);
 }
 
-// The wait for a first frame does not count the time that the admission took.
-TEST_F(KnownBugOfALateAdmission, AStartIsLateIfASlowEdgeAdmitsItAndIsCutOff) {
+TEST_F(ALateAdmission, AStartIsOnTimeIfASlowEdgeAdmitsItAndIsCutOff) {
   make_distant_player();
   const Time acted = now();
   player->play(acted, 7, 5000);
   wait(160ms);
-  const Duration took = time_to_first_frame(acted, 80ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, promise::kStart), "took");
+  EXPECT_LE(time_to_first_frame(acted, 80ms), promise::kStart);
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 import type { Environment } from "./environment.js";
 import type { Link } from "./link.js";
 import { Wait } from "./pacing.js";
-import { LEAST_WITHIN_MS } from "./request.js";
 import type { Routes } from "./routes.js";
 import {
-  ANSWER_BY_MS,
   BEAT_MS,
   HEDGE_MS,
   IDLE_SILENCE_MS,
@@ -30,6 +28,7 @@ export class EdgeWatch {
   private saveWait?: Wait;
   private lastSave = 0;
   private admittedAt = 0;
+  private answerBy = Infinity;
   /** Until then answers may queue behind a lead-in, or behind the frames that it has held up. */
   private backlogUntil = -Infinity;
   /** Each lengthens the wait, so that even one frame that takes seconds gets through in the end. */
@@ -108,7 +107,9 @@ export class EdgeWatch {
     this.saveWait ??= new Wait(this.environment);
   }
 
-  onAdmitted(): void {
+  /** `answerBy` is Infinity if no action waits for the first frame. */
+  onAdmitted(answerBy: number): void {
+    this.answerBy = answerBy;
     this.admittedAt = this.environment.now();
   }
 
@@ -144,9 +145,9 @@ export class EdgeWatch {
   }
 
   private awaitFirstFrame(admitted: number, due: number): void {
-    // A distant viewer must ask sooner for a rival to answer in time, unless none could.
-    const left = ANSWER_BY_MS - this.routes.roundTrip - this.routes.handshake - LEAST_WITHIN_MS;
-    const hedge = left < HEDGE_MS / 4 ? HEDGE_MS : Math.min(left, HEDGE_MS);
+    // It shares what is left of the action's time with a rival, unless none could answer in that.
+    const [left, least] = [this.answerBy - due - this.routes.handshake, HEDGE_MS / 4];
+    const hedge = left < least ? HEDGE_MS : Math.min(Math.max(left / 2, least), HEDGE_MS);
     const limit = due - this.environment.now() + hedge;
     this.firstFrame = { admitted, due, wait: new Wait(this.environment), limit };
   }

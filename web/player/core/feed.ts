@@ -200,7 +200,7 @@ export class Feed implements LinkEvents {
   private awaitsProof(link: Link, message: EdgeMessage | Frames): boolean {
     if (link.unproven.length > 0) return message.type === "source" || message.type === "route";
     const { request } = this.requester;
-    if (message.type !== "admitted" || link === this.link || !request?.wasPutTo(link)) return false;
+    if (message.type !== "admitted" || !request?.wasPutTo(link)) return false;
     // Rivals would crowd the link with their own copies of a large first frame.
     const small =
       this.listener.timeToCarry(request.play.rendition ?? STANDARD_RENDITION) < HEDGE_MS / 4;
@@ -264,9 +264,10 @@ export class Feed implements LinkEvents {
   }
 
   private onAdmitted(link: Link, admitted: Message<"admitted">): void {
-    const play = this.requester.onAdmitted(link, admitted);
+    const request = this.requester.onAdmitted(link, admitted);
     // A withdrawn request got in first, and has ended the frames that were flowing.
-    if (!play) return this.endFrames("stray");
+    if (!request) return this.endFrames("stray");
+    const { play, answerBy } = request;
     this.watch.wantStandby(admitted.standby ?? false);
     if (play.reason === "handover") return this.acceptHandover(play, link, admitted);
     this.endFrames("stopped");
@@ -277,7 +278,7 @@ export class Feed implements LinkEvents {
     }
     const { reception } = this;
     reception.onAdmitted(play, admitted, link);
-    this.watch.onAdmitted();
+    this.watch.onAdmitted(answerBy);
     this.stalledLink = undefined;
     if (play.feed !== false && admitted.frame < this.lectureFrames) this.flow = "flowing";
     if (reception.owesFirstFrame && this.flowing) {

@@ -17,7 +17,7 @@ import {
 
 // The range of `within_ms` in the protocol.
 const USUAL_WITHIN_MS = 300;
-export const LEAST_WITHIN_MS = 50;
+const LEAST_WITHIN_MS = 50;
 // Each costs a handshake in every round, also when no edge has room.
 const MOST_EXTRAS = 3;
 
@@ -43,7 +43,8 @@ export class Request {
   private readonly extras = new Set<string>();
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
-  private readonly answerBy: number;
+  /** Infinity unless an action waits for it. */
+  readonly answerBy: number;
   private refuseAt: number;
   private readonly began: number;
 

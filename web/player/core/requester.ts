@@ -126,20 +126,20 @@ export class Requester {
   }
 
   /** What has been admitted, unless it was withdrawn. */
-  onAdmitted(link: Link, admitted: Message<"admitted">): Play | undefined {
-    if (this.request?.id !== admitted.request) return undefined;
-    const { play } = this.request;
-    this.request.release(link);
+  onAdmitted(link: Link, admitted: Message<"admitted">): Request | undefined {
+    const { request } = this;
+    if (request?.id !== admitted.request) return undefined;
+    request.release(link);
     // If the winner fails too, the victim has no time to wait for these again.
-    for (const edge of this.request.silentEdges(SILENCE_MS)) this.routes.suspect(edge);
+    for (const edge of request.silentEdges(SILENCE_MS)) this.routes.suspect(edge);
     this.withdraw();
     this.onHeard();
-    if (play.feed !== false) {
+    if (request.play.feed !== false) {
       this.kept.onAdmitted();
       this.forgetFullCluster();
     }
     this.pass = admitted.pass ?? this.pass;
-    return play;
+    return request;
   }
 
   /**

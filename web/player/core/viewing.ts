@@ -581,9 +581,20 @@ export class Viewing implements FeedListener {
         speed: Math.min(speed, this.grantedSpeed),
         need: need === "optional" ? need : "needed",
       };
-      if (this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed)) === undefined) return;
-      this.useBuffer(slower);
-      if (speed > slower.speed) this.move(target, speed, true);
+      const end = this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed));
+      if (end === undefined) return;
+      const { booking } = this;
+      if (booking) {
+        // It stands, as its answer may be on its way.
+        this.feed.abandonFrames();
+        this.supply.reset();
+        this.buffer.recall(target, end - target);
+        this.absorb(slower);
+        this.jump = { ...booking, need: "optional" };
+      } else {
+        this.useBuffer(slower);
+        if (speed > slower.speed) this.move(target, speed, true);
+      }
     }
     if (!this.booking || this.place.gated) return;
     this.booking.stage = "playing meanwhile";
