@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <charconv>
 
 #include "adapters/media/in_parallel.h"
+#include "adapters/media/turn.h"
 
 namespace convoy::media {
 namespace {
@@ -30,10 +30,7 @@ std::vector<LectureId> ids_in(const fs::path& folder) {
 
 void sync_to_disk(const fs::path& path) { File(path, O_RDONLY).sync(); }
 
-void write_number(const fs::path& file, EditionNumber number) {
-  write_file(file, fmt::format("{}\n", number));
-  sync_to_disk(file);
-}
+std::string text_of(EditionNumber number) { return fmt::format("{}\n", number); }
 
 // 0 if the file is missing, or holds none.
 EditionNumber number_in(const fs::path& file) {
@@ -52,20 +49,18 @@ void make_durable(LectureId id, const std::vector<fs::path>& folders) {
   }
 }
 
-// The folder's conditional write: what its holder replaces is what it has read.
-struct EditLock {
-  explicit EditLock(const fs::path& root) : file(root / "edits.lock", O_RDWR | O_CREAT) {
-    file.lock(LOCK_EX);
-  }
-  File file;
-};
-
 // Empty if there is no such file.
 std::string stamp_of(const fs::path& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) return "";
   return fmt::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
                      status.st_ctim.tv_nsec);
+}
+
+std::vector<std::string> files_only_in(const Lecture& lecture, const Lecture& other) {
+  std::vector<std::string> files;
+  std::ranges::set_difference(lecture.files(), other.files(), std::back_inserter(files));
+  return files;
 }
 
 }  // namespace
@@ -175,28 +170,31 @@ LectureId MediaFolder::claim_id() const {
 }
 
 Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) const {
-  const EditLock lock(local_folder());
-  const Lecture before = describe(id);
-  const std::set<std::string> old_files = before.files();
-  Lecture lecture = before;
-  edit(lecture);
-  lecture.follow(before, generation());
-  const std::set<std::string> files = lecture.files();
-  for (const std::string& file : files) {
-    if (old_files.contains(file)) continue;
-    sync_to_disk(draft.path() / file);
-    fs::rename(draft.path() / file, path_of(id) / file);
+  Lecture before;
+  Lecture lecture;
+  for (;;) {
+    const EditionNumber its_generation = generation();
+    lecture = before = describe(id);
+    edit(lecture);
+    lecture.follow(before, its_generation);
+    const std::vector<std::string> added = files_only_in(lecture, before);
+    for (const std::string& file : added) {
+      sync_to_disk(draft.path() / file);
+      fs::rename(draft.path() / file, path_of(id) / file);
+    }
+    sync_to_disk(path_of(id));
+    const auto unchanged = [&] {
+      return encode(describe(id)) == encode(before) && generation() == its_generation;
+    };
+    if (write_if(*this, path_of(id) / kDescriptionFile, encode(lecture), unchanged)) break;
+    for (const std::string& file : added) fs::rename(path_of(id) / file, draft.path() / file);
   }
-  sync_to_disk(path_of(id));
-  // Passing through `lectures` moves that folder's time, which is the change mark.
-  const fs::path description = local_folder() / "lectures" / "edited";
-  write_file(description, encode(lecture));
-  sync_to_disk(description);
-  fs::rename(description, path_of(id) / kDescriptionFile);
+  // That folder's time is the change mark. Without it nodes see the change at their next listing.
+  ::utimensat(AT_FDCWD, (local_folder() / "lectures").c_str(), nullptr, 0);
   make_durable(id, {path_of(id)});
-  for (const std::string& file : old_files) {
+  for (const std::string& file : files_only_in(before, lecture)) {
     std::error_code error;
-    if (!files.contains(file)) fs::remove(path_of(id) / file, error);
+    fs::remove(path_of(id) / file, error);
     if (error) {
       spdlog::warn("the unused file {} is left: {}", (path_of(id) / file).string(),
                    error.message());
@@ -206,25 +204,33 @@ Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) 
 }
 
 Edition MediaFolder::remove(LectureId id) const {
-  const EditLock lock(local_folder());
-  Lecture lecture{.id = id};
-  try {
-    lecture = describe(id);
-  } catch (const std::exception&) {
-    if (!fs::exists(path_of(id))) throw;  // A damaged lecture must be removable all the same.
-  }
-  const Edition removal = lecture.removal(generation()).edition;
-  const Draft bin(*this);
+  const auto present = [&] {
+    try {
+      return describe(id);
+    } catch (const std::exception&) {
+      if (!fs::exists(path_of(id))) throw;  // A damaged lecture must be removable all the same.
+      return Lecture{.id = id};
+    }
+  };
   const fs::path removed = local_folder() / "removed";
-  fs::create_directories(removed);
-  for (const std::string& note : removal_notes(lecture))
-    write_number(removed / note, removal.number);
-  sync_to_disk(removed);
-  sync_to_disk(local_folder());
-  fs::create_directories(local_folder() / "ids" / std::to_string(id));
-  fs::rename(path_of(id), bin.path() / "removed");
-  make_durable(id, {local_folder() / "lectures"});
-  return removal;
+  for (;;) {
+    const EditionNumber its_generation = generation();
+    const Lecture lecture = present();
+    const auto unchanged = [&] {
+      return present().edition.number == lecture.edition.number && generation() == its_generation;
+    };
+    const Edition removal = lecture.removal(its_generation).edition;
+    fs::create_directories(removed);
+    for (const std::string& note : removal_notes(lecture))
+      write_if(*this, removed / note, text_of(removal.number), unchanged);
+    sync_to_disk(removed);
+    sync_to_disk(local_folder());
+    fs::create_directories(local_folder() / "ids" / std::to_string(id));
+    const Turn turn(*this, "");
+    if (!unchanged() || !turn.remove(path_of(id))) continue;
+    make_durable(id, {local_folder() / "lectures"});
+    return removal;
+  }
 }
 
 // A damaged file gives 0, which costs nothing: nodes keep the highest that they have seen.
@@ -234,17 +240,18 @@ EditionNumber MediaFolder::generation() const {
 
 EditionNumber MediaFolder::begin_generation(EditionNumber known, LectureId taken) const {
   if (change_mark().empty()) throw std::runtime_error(name() + " has no lectures");
-  const EditLock lock(local_folder());
   if (taken > highest_id()) {
     fs::create_directories(local_folder() / "ids" / std::to_string(taken));
     sync_to_disk(local_folder() / "ids");
   }
-  const EditionNumber number = number_after(std::max(known, generation()));
-  const Draft draft(*this);
-  write_number(draft.path() / kGenerationFile, number);
-  fs::rename(draft.path() / kGenerationFile, local_folder() / kGenerationFile);
-  sync_to_disk(local_folder());
-  return number;
+  for (;;) {
+    const EditionNumber before = generation();
+    const EditionNumber number = number_after(std::max(known, before));
+    const auto unchanged = [&] { return generation() == before; };
+    if (!write_if(*this, local_folder() / kGenerationFile, text_of(number), unchanged)) continue;
+    sync_to_disk(local_folder());
+    return number;
+  }
 }
 
 }  // namespace convoy::media

@@ -3,7 +3,8 @@
 #include <fcntl.h>
 
 #include <fstream>
-#include <thread>
+
+#include "adapters/media/turn.h"
 
 namespace convoy::uploads {
 namespace {
@@ -11,61 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kPatience = 10s;
-constexpr auto kLongestTurn = 2s;
-constexpr auto kTryEvery = 1ms;
-
-// One writer's turn, which others can take away, so that a frozen one holds nobody up. It is a
-// folder inside uploads.turn, put there by a rename that fails while another is there. A change is
-// a rename out of that folder or into it, which fails once the folder has been deleted.
-class Turn {
- public:
-  Turn(const media::Storage& storage, std::string_view bytes)
-      : draft_(storage), own_(storage.local_folder() / "uploads.turn" / draft_.path().filename()) {
-    const fs::path staged = draft_.path() / "turn" / own_.filename();
-    fs::create_directories(staged);
-    File file(staged / "object", O_WRONLY | O_CREAT);
-    file.append(bytes);
-    file.sync();
-    while (
-        !rename_unless(std::errc::directory_not_empty, staged.parent_path(), own_.parent_path())) {
-      for (const auto& other : fs::directory_iterator(own_.parent_path())) outwait(other);
-    }
-  }
-  Turn(const Turn&) = delete;
-  Turn& operator=(const Turn&) = delete;
-  ~Turn() {
-    std::error_code left_for_the_next_writer;
-    fs::remove_all(own_, left_for_the_next_writer);
-  }
-
-  // Each is false, and changes nothing, if the turn was taken away.
-  bool write(const fs::path& file) const { return rename_unless(kGone, own_ / "object", file); }
-  bool remove(const fs::path& file) const { return rename_unless(kGone, file, own_ / "removed"); }
-
- private:
-  static constexpr auto kGone = std::errc::no_such_file_or_directory;
-
-  static bool rename_unless(std::errc refusal, const fs::path& from, const fs::path& to) {
-    std::error_code error;
-    fs::rename(from, to, error);
-    if (error == std::errc::file_exists) return false;  // XFS says this of a folder with entries.
-    if (error && error != refusal) throw fs::filesystem_error("cannot rename", from, to, error);
-    return !error;
-  }
-
-  static void outwait(const fs::path& other) {
-    const auto end = std::chrono::steady_clock::now() + kLongestTurn;
-    while (fs::exists(other) && std::chrono::steady_clock::now() < end)
-      std::this_thread::sleep_for(kTryEvery);
-    std::error_code error;
-    fs::remove_all(other, error);
-    if (error && error != kGone && error != std::errc::directory_not_empty)
-      throw fs::filesystem_error("cannot remove", other, error);
-  }
-
-  const media::Storage::Draft draft_;
-  const fs::path own_;
-};
 
 // An object's tag is its content.
 class FolderObjects final : public Objects {
@@ -87,15 +33,21 @@ class FolderObjects final : public Objects {
     return tags;
   }
 
+  std::vector<std::string> names(const std::string& folder) const override {
+    std::vector<std::string> names;
+    if (!fs::exists(root_ / folder)) return names;
+    for (const auto& file : fs::directory_iterator(root_ / folder))
+      names.push_back(file.path().filename());
+    std::ranges::sort(names);
+    return names;
+  }
+
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const override {
-    bool expected = true;
-    for (bool written = false; expected && !written;) {
-      const Turn turn(storage_, bytes);
+    const bool expected = write_if(storage_, root_ / key, bytes, [&] {
       fs::create_directories((root_ / key).parent_path());
-      expected = content_of(root_ / key) == tag;
-      written = expected && turn.write(root_ / key);
-    }
+      return content_of(root_ / key) == tag;
+    });
     // Also for the one that was there, whose writer may have died before this.
     for (fs::path folder = key; !folder.empty();) {
       folder = folder.parent_path();
@@ -106,7 +58,7 @@ class FolderObjects final : public Objects {
 
   void remove(const std::string& key) const override {
     while (fs::exists(root_ / key)) {
-      if (Turn(storage_, "").remove(root_ / key)) return;
+      if (media::Turn(storage_, "").remove(root_ / key)) return;
     }
   }
 
@@ -137,6 +89,12 @@ class BucketObjects final : public Objects {
     std::map<std::string, std::string> tags;
     for (const auto& [key, tag] : client_.list(folder)) tags[key.substr(folder.size())] = tag;
     return tags;
+  }
+
+  std::vector<std::string> names(const std::string& folder) const override {
+    std::vector<std::string> names;
+    for (const auto& [name, tag] : list(folder)) names.push_back(name);
+    return names;
   }
 
   bool put_if(const std::string& key, std::string_view bytes,

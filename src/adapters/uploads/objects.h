@@ -17,6 +17,8 @@ class Objects {
   virtual std::optional<Object> get(const std::string& key) const = 0;
   // The tag of each object, by its name in `folder`, which ends in "/".
   virtual std::map<std::string, std::string> list(const std::string& folder) const = 0;
+  // The same names, in order. It reads no object.
+  virtual std::vector<std::string> names(const std::string& folder) const = 0;
   // A whole and durable write, over the object with that tag or, with no tag, where there is none.
   // False if another is there, which may have followed this very write.
   virtual bool put_if(const std::string& key, std::string_view bytes,

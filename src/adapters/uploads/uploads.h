@@ -31,7 +31,7 @@ struct Upload {
   // Set before the lecture is published, and never changed. So it is published only once.
   LectureId lecture = 0;
   std::vector<std::string> warnings;
-  std::string problem;
+  std::string problem;  // Empty once it is a lecture.
 
   bool pending() const { return state < State::kDone; }
 };

@@ -370,31 +370,27 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_GT(publish(1), later);
 }
 
-TEST_F(CatalogueScannerTest, ARemovalThatOneNodeSeesReachesAnOldCopy) {
-  const LectureId id = publish(1);
-  const MediaFolder copy(scratch / "copy");
-  fs::copy(scratch / "media", copy.local_folder(), fs::copy_options::recursive);
-  CatalogueScanner current(folder);
-  CatalogueScanner stale(copy);
-  current.scan();
-  ASSERT_TRUE(stale.scan()->find(id));
-  folder.remove(id);
-  stale.learn(*soon(current)->editions);
-  EXPECT_FALSE(stale.scan()->find(id));
-}
+class OldCopyTest : public CatalogueScannerTest {
+ protected:
+  void expect_it_hears_of_removal(LectureId id) {
+    const MediaFolder copy(scratch / "copy");
+    fs::copy(scratch / "media", copy.local_folder(), fs::copy_options::recursive);
+    CatalogueScanner current(folder);
+    CatalogueScanner stale(copy);
+    current.scan();
+    ASSERT_TRUE(stale.scan()->find(id));
+    folder.remove(id);
+    stale.learn(*soon(current)->editions);
+    EXPECT_FALSE(stale.scan()->find(id));
+  }
+};
 
-TEST_F(CatalogueScannerTest, ARemovalAfterARestoreReachesAnOldCopy) {
+TEST_F(OldCopyTest, HearsOfARemovalThatOneNodeSees) { expect_it_hears_of_removal(publish(1)); }
+
+TEST_F(OldCopyTest, HearsOfARemovalAfterARestore) {
   const LectureId id = publish(1);
   folder.begin_generation(folder.describe(id).edition.number, 0);
-  const MediaFolder copy(scratch / "copy");
-  fs::copy(scratch / "media", copy.local_folder(), fs::copy_options::recursive);
-  CatalogueScanner current(folder);
-  CatalogueScanner stale(copy);
-  current.scan();
-  ASSERT_TRUE(stale.scan()->find(id));
-  folder.remove(id);
-  stale.learn(*soon(current)->editions);
-  EXPECT_FALSE(stale.scan()->find(id));
+  expect_it_hears_of_removal(id);
 }
 
 TEST_F(CatalogueScannerTest, ARemovalThatARestoreUndidDoesNotSpreadFromACopyThatLags) {

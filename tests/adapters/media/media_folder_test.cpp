@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <future>
 
 #include "adapters/media/scratch.h"
 #include "adapters/media/syncs.h"
@@ -52,6 +53,30 @@ TEST_F(MediaFolderTest, ConcurrentEditsLoseNothing) {
     }
   }
   EXPECT_EQ(folder.describe(id).title, std::string(12, 'x'));
+}
+
+TEST_F(MediaFolderTest, AnEditorThatFreezesAtAnyStepHoldsNobodyUpAndLosesNothing) {
+  for (int step = 0; step < 4; ++step) {
+    const LectureId id = publish(1, {.title = ""});
+    std::future<Lecture> other;
+    const SyncWatch watch([&, left = step](const fs::path&) mutable {
+      if (left-- != 0) return true;
+      other = std::async(std::launch::async, [&] {
+        return folder.change(id, Storage::Draft(folder),
+                             [](Lecture& lecture) { lecture.title += 'x'; });
+      });
+      EXPECT_EQ(other.wait_for(30s), std::future_status::ready);
+      return true;
+    });
+    const Storage::Draft draft(folder);
+    write_file(draft.path() / "new.poster.jpg", "picture");
+    folder.change(id, draft, [](Lecture& lecture) {
+      lecture.title += 'x';
+      lecture.recording.poster_file = "new.poster.jpg";
+    });
+    EXPECT_EQ(folder.describe(id).title, "xx");
+    EXPECT_EQ(folder.read(id, "new.poster.jpg"), "picture");
+  }
 }
 
 TEST_F(MediaFolderTest, NumbersEachChangeAndMarksThoseThatShutSomebodyOut) {

@@ -82,7 +82,7 @@ TEST_F(UploadsTest, GoesOnAfterAFailureAtAnyStepWithPartsOfAnotherSize) {
 
 TEST_F(UploadsTest, WritersTakeAFrozenOnesTurnAwayAndLoseNoChange) {
   const std::string id = begin(1);
-  const fs::path frozen = folder.local_folder() / "uploads.turn" / "frozen";
+  const fs::path frozen = folder.local_folder() / "writers.turn" / "frozen";
   fs::create_directories(frozen);
   write_file(frozen / "object", "late");
   std::vector<std::jthread> writers;
