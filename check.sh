@@ -43,7 +43,7 @@ fi
 if touches '^(src|tests/end_to_end)/'; then test_clusters; fi
 if touches '^(packaging|scripts/hosts|tests/shipping)/'; then test_shipping; fi
 steps=()
-if touches '^(src/adapters/(media|s3|sandbox|uploads)|src/app/studio|tests/library)/'; then steps+=(test_bucket); fi
+if touches '^(src/adapters/(media|s3|sandbox|uploads)|src/app/studio|src/protocol/viewings|tests/library)/'; then steps+=(test_bucket); fi
 if touches '^(web|src/app/site|src/protocol/wire)/'; then steps+=(test_browsers); fi
 side_by_side "${steps[@]}"
 say "The change passed"

@@ -139,6 +139,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} could not convert a teacher's upload. Its log says why."
+      - alert: ConvoyStudioUnreached
+        expr: convoy_studio_unreached > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No studio takes the notes on viewings from {{ $labels.node }}. Its log says why."
       - alert: ConvoyStoreDiskFails
         expr: increase(convoy_disk_errors_total[1h]) > 0 or increase(convoy_salvages_total[1h]) > 0
         labels: {severity: ticket}

@@ -56,6 +56,18 @@ TEST_F(StoreCommands, PositionsSurviveTheReplacementOfEveryReplica) {
   }
 }
 
+TEST_F(StoreCommands, AReplicaIsForgottenOnlyOnceItHasNoSeat) {
+  const auto forget = [&] {
+    return convoy({"forget", "store-1", "--config", cluster_.config_file()});
+  };
+  wait_until("the director knows it",
+             [&] { return operate({"status"}).find("store-1") != std::string::npos; });
+  destroy("store-1");
+  EXPECT_THAT(forget().errors, ::testing::HasSubstr("still has its seat"));
+  operate({"positions", "replace", cluster_.probe().address_of("store-1"), start_spare()});
+  wait_until("it is forgotten", [&] { return forget().exit_code == 0; });
+}
+
 // store-2 holds all of store-1's votes at its orderly stop, and may miss a whole run of it.
 TEST_F(StoreCommands, AnEmptyDiskIsNotFilledFromOnePeerThatMissedItsLastRun) {
   const auto serves_soon = [&] {

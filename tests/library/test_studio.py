@@ -68,10 +68,10 @@ class InAFolder(unittest.TestCase):
     def token(self, name, course, *more):
         return self.cluster.run("token", f"{name}-{self.course}", "--course", course, *more).stdout.strip()
 
-    def start_studio(self, name, **settings):
+    def start_studio(self, name, launcher=(), **settings):
         port, admin = free_ports(2)
         variables = {f"CONVOY_STUDIO_{key.upper()}": str(value) for key, value in {"conversions": 1, **settings}.items()}
-        command = [CONVOY, "studio", "--config", self.cluster.config, "--name", name]
+        command = [*launcher, CONVOY, "studio", "--config", self.cluster.config, "--name", name]
         command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}"]
         process = subprocess.Popen(command, env={**os.environ, **variables}, stderr=subprocess.DEVNULL)
         process.port = port
@@ -181,6 +181,16 @@ class InAFolder(unittest.TestCase):
             self.assertEqual(self.ask("HEAD", upload).status, 404)
         self.assertEqual(self.create(3).status, 201)
 
+    def test_a_courses_lectures_and_failed_uploads_count_against_its_quota(self):
+        self.restart(course_quota_mib=1)
+        failed = self.upload(b"my notes" * 100_000)
+        self.outcome(failed)
+        self.assertEqual(self.create(300_000).json["code"], "over_quota")
+        self.ask("DELETE", failed)
+        self.lecture()
+        self.assertEqual(self.create(2**20 - len(self.video)).status, 507)
+        self.assertEqual(self.ask("DELETE", self.create(300_000).getheader("Location")).status, 204)
+
     def test_a_teacher_is_told_what_is_wrong_with_a_file(self):
         secret = self.cluster.folder / "keys/cluster.secret"
         for data, state, code in (
@@ -208,7 +218,8 @@ class InAFolder(unittest.TestCase):
         owners = [("PATCH", f"/v1/studio/lectures/{lecture}?", {name: value}) for name, value in
                   {"title": "x", "chapters": [], "downloads": True, "trim": None, "removed": True}.items()]
         owners += [("GET", captions, None), ("PUT", captions, CUES), ("DELETE", captions, None)]
-        members = [("PATCH", f"/v1/studio/lectures/{lecture}?", {name: value}) for name, value in
+        members = [("GET", f"/v1/studio/lectures/{lecture}/{name}?", None) for name in ("figures", "figures.csv")]
+        members += [("PATCH", f"/v1/studio/lectures/{lecture}?", {name: value}) for name, value in
                    {"release": "never", "order": 1, "unlink": True}.items()]
         courses = [("GET", "/v1/studio/course?", None), ("POST", "/v1/studio/take-over?from=other&", None)]
         uploads = [(method, f"{upload}?", None) for method in ("HEAD", "GET", "PATCH", "POST", "DELETE")]
@@ -304,6 +315,30 @@ class InABucket(InAFolder):
         store = cls.store = Store(WEED, cls.folder / "store")
         cls.addClassCleanup(store.stop)
         return Cluster(CONVOY, cls.folder / "cluster", SimpleNamespace(port=store.port, store_port=store.port), stream_servers=2)
+
+    def test_on_a_full_disk_a_teacher_still_lists_trims_and_removes(self):
+        folder = self.folder / "small"
+        folder.mkdir()
+        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs -o size=300m none "$0" && exec "$@"', folder]
+        if subprocess.run([*launcher, "true"]).returncode != 0:
+            self.skipTest("this user may not mount a small disk")
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+            self.restart(launcher=launcher)
+        disk = Path(f"/proc/{self.studio.pid}/root{folder}")
+        (disk / "ids/300000").mkdir(parents=True)
+        lecture = self.outcome(self.upload(self.video))["lecture"]
+        unfinished = self.create(3).getheader("Location")
+        with self.assertRaises(OSError):
+            (disk / "filler").write_bytes(bytes(300 << 20))
+        self.assertEqual([each["id"] for each in self.overview()["lectures"]], [lecture])
+        self.assertEqual([self.create(3).status, self.send(unfinished, 0, b"abc").status], [507, 507])
+        self.assertEqual(self.edit(lecture, {"trim": {"first": 50, "end": 200}}).status, 200)
+        self.assertEqual(len(list(disk.glob("lectures/*/*poster.jpg"))), 1)
+        self.assertEqual([self.edit(lecture, {"removed": True}).status, self.ask("DELETE", unfinished).status], [200, 204])
+        with self.assertRaises(OSError):
+            (disk / "more").write_bytes(bytes(30 << 20))
+        self.assertEqual(len(self.overview(token=self.token("cy", self.course, "--teacher"))["removed"]), 1)
+        self.assertEqual(self.edit(lecture, {"removed": False}).json["code"], "no_room")
 
     def test_a_copy_from_a_folder_brings_the_original_and_a_removal_deletes_it(self):
         folder = self.folder / "earlier"

@@ -1,7 +1,17 @@
 import { LANGUAGE } from "../player/words/words.js";
 import { exactTime, readChapters, readTime, writeChapters } from "./chapter-text.js";
 import type { Edit, Lecture } from "./client.js";
-import { outcomeOf, type Page, part, releaseOf, setText, showList, WORDS } from "./page.js";
+import { Figures } from "./figures.js";
+import {
+  offerFile,
+  outcomeOf,
+  type Page,
+  part,
+  releaseOf,
+  setText,
+  showList,
+  WORDS,
+} from "./page.js";
 
 const field = (name: string): HTMLInputElement => part(`#editor [name=${name}]`);
 
@@ -23,8 +33,10 @@ export class Editor {
   private lecture!: Lecture;
   /** The last that the player showed. */
   private frame = 0;
+  private readonly figures: Figures;
 
   constructor(private readonly page: Page) {
+    this.figures = new Figures(page);
     const onSubmit = (form: string, work: () => Promise<string>): void => {
       part(form).onsubmit = (event) => {
         event.preventDefault();
@@ -71,11 +83,13 @@ export class Editor {
     field("language").value = LANGUAGE;
     [part("#course").hidden, part("#editor").hidden] = [true, false];
     this.showTrim();
+    this.figures.open(lecture);
     part("#back").focus();
     scrollTo(0, 0);
   }
 
   private close(): void {
+    this.figures.close();
     part("#stage").replaceChildren();
     [part("#course").hidden, part("#editor").hidden] = [false, true];
     document.querySelector<HTMLElement>(`#lectures [data-row="${this.lecture.id}"] .edit`)?.focus();
@@ -176,12 +190,7 @@ export class Editor {
   }
 
   private async downloadCaptions(language: string): Promise<void> {
-    const href = URL.createObjectURL(
-      new Blob([await this.askCaptions("GET", language)], { type: "text/vtt" }),
-    );
-    Object.assign(document.createElement("a"), {
-      href,
-      download: `${this.lecture.title}.${language}.vtt`,
-    }).click();
+    const text = await this.askCaptions("GET", language);
+    offerFile(`${this.lecture.title}.${language}.vtt`, "text/vtt", text);
   }
 }

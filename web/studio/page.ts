@@ -61,6 +61,11 @@ export function showList<Item>(
   list.closest(".optional")?.toggleAttribute("hidden", items.length === 0);
 }
 
+export function offerFile(name: string, type: string, text: string): void {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+}
+
 export function explain({ code }: Finding): string {
   return WORDS.findings[code as keyof Words["findings"]] ?? WORDS.findings.other;
 }

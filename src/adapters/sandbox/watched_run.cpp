@@ -74,7 +74,8 @@ class Child {
 
 Ending run_watched(std::vector<std::string> command, const Patience& patience,
                    const std::stop_token& stop,
-                   const std::function<void(std::string_view)>& on_line) {
+                   const std::function<void(std::string_view)>& on_line,
+                   const std::function<void()>& check) {
   using Clock = std::chrono::steady_clock;
   const Child child(std::move(command));
   const auto began = Clock::now();
@@ -90,6 +91,7 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
         line.push_back(letter);
       }
     }
+    if (check) check();
     if (stop.stop_requested()) return Ending::kStopped;
     if (Clock::now() > std::min(began + patience.in_all, heard + patience.for_a_line)) {
       return Ending::kOutOfTime;

@@ -19,16 +19,21 @@ constexpr int kNotElected = 503;
 
 }  // namespace
 
-std::vector<Address> configured_directors(const Config& config) {
+std::vector<Address> admin_addresses(const Config& config, std::string_view role,
+                                     const std::vector<Address>& listed) {
   std::vector<Address> addresses;
-  for (const std::string& name : nodes_with_role(config, "director")) {
+  for (const std::string& name : nodes_with_role(config, role)) {
     addresses.push_back(admin_address(config.nodes.at(name)));
   }
   if (!addresses.empty()) return addresses;
-  for (const Address& address : config.cluster.directors) {
+  for (const Address& address : listed) {
     addresses.push_back(admin_address(with_defaults({.listen = address})));
   }
   return addresses;
+}
+
+std::vector<Address> configured_directors(const Config& config) {
+  return admin_addresses(config, "director", config.cluster.directors);
 }
 
 AdminClient::AdminClient(const Config& config, std::vector<Address> directors)

@@ -14,6 +14,9 @@ struct AdminConflict : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Of the config's nodes with that role. If it has none, of those that listen at `listed`.
+std::vector<Address> admin_addresses(const Config& config, std::string_view role,
+                                     const std::vector<Address>& listed);
 // The admin addresses of the config's directors.
 std::vector<Address> configured_directors(const Config& config);
 

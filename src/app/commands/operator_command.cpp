@@ -6,39 +6,31 @@
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/commands/admin_client.h"
+#include "app/commands/store_console.h"
+#include "app/commands/table.h"
 
 namespace convoy {
 namespace {
 
 using nlohmann::json;
 
-std::function<AdminClient()> add_client_options(CLI::App& app) {
+struct ClientOptions {
+  AdminClient operator()() const { return {config(), *directors}; }
+
+  std::function<Config()> config;
+  std::shared_ptr<std::vector<Address>> directors;
+};
+
+ClientOptions add_client_options(CLI::App& app) {
   auto directors = std::make_shared<std::vector<Address>>();
   app.add_option("--director", *directors, "A director's admin address. Default: the config's")
       ->allow_extra_args(false)
       ->check([](const std::string& address) { return check_address(address); });
-  return [config = add_config_option(app), directors] { return AdminClient(config(), *directors); };
+  return {add_config_option(app), directors};
 }
 
 std::string text(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
-void print_table(const std::vector<std::vector<std::string>>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const auto& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  for (const auto& row : rows) {
-    fmt::print("\n");
-    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
-      fmt::print("{:<{}}  ", row[column], widths[column]);
-    }
-    fmt::print("{}", row.back());
-  }
-  fmt::print("\n");
 }
 
 void print_status(const json& status) {
@@ -46,7 +38,7 @@ void print_status(const json& status) {
   for (const json& trouble : status.at("troubles")) fmt::print("TROUBLE  {}\n", text(trouble));
   fmt::print("Director {}, map version {}\n", text(status.at("director")),
              text(status.at("map_version")));
-  fmt::print("{} viewers connected, {} receiving, on {} streams\n", text(totals.at("viewers")),
+  fmt::print("{} viewers connected, {} receiving, on {} streams\n\n", text(totals.at("viewers")),
              text(totals.at("receiving")), text(totals.at("streams")));
 
   std::vector<std::vector<std::string>> nodes{{"NODE", "ROLE", "STATE", "LOAD", "ADDRESS"}};
@@ -65,7 +57,9 @@ void print_status(const json& status) {
                         text(group.at("receiving")), text(group.at("streams")),
                         text(group.at("edges"))});
   }
-  if (lectures.size() > 1) print_table(lectures);
+  if (lectures.size() == 1) return;
+  fmt::print("\n");
+  print_table(lectures);
 }
 
 Command::Action define_status(CLI::App& app) {
@@ -166,7 +160,13 @@ Command::Action define_forget(CLI::App& app) {
   app.add_option("node", *name, "The node's name")->required();
   return [make_client = add_client_options(app), name] {
     AdminClient client = make_client();
-    client.call("GET", drain_path(*name));  // Fails for a mistyped name.
+    const json node = client.call("GET", drain_path(*name));  // Fails for a mistyped name.
+    if (node.at("role") == "store" &&
+        store::find_layout(make_client.config()).seat_of(node.at("address"))) {
+      throw std::runtime_error(
+          "that replica still has its seat: first give it to another, with `convoy positions "
+          "replace`");
+    }
     give_order(client, "DELETE", "/v1/admin/nodes/" + net::percent_encode(*name));
     fmt::print("{} is forgotten\n", *name);
     return 0;

@@ -12,6 +12,8 @@
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/store_console.h"
+#include "app/commands/student_viewings.h"
+#include "app/commands/tell_edges.h"
 #include "roles/store/backup.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/restore.h"
@@ -88,14 +90,40 @@ struct LedgerOptions {
   bool lost = false;
 };
 
-std::string export_data(Console& console, const Student& student) {
-  const std::uint64_t name = auth::name_of_student(without_prefix(student.stored_id));
-  return console.run(export_student(console.session(), student, name));
+// The store's part of a command stands, and is shown, though no studio answers.
+[[noreturn]] void fail_after(const std::string& done, const char* undone,
+                             const std::exception& why) {
+  std::cout << done << '\n';
+  throw std::runtime_error(
+      fmt::format("the summaries of viewings are {}, as {}. Run this again", undone, why.what()));
 }
 
-std::string erase_data(Console& console, const Student& student, const LedgerOptions& options) {
+std::string export_data(Console& console, const Config& config, const std::string& issuer,
+                        const Student& student) {
+  const StudentId id(without_prefix(student.stored_id));
+  const std::string places =
+      console.run(export_student(console.session(), student, auth::name_of_student(id)));
+  auto all = nlohmann::ordered_json::parse(places);
+  try {
+    if (auto found = find_viewings(config, issuer, id); !found.empty())
+      all["viewings"] = std::move(found);
+  } catch (const std::exception& error) {
+    fail_after(places, "left out", error);
+  }
+  return all.dump(2);
+}
+
+std::string erase_data(Console& console, const Config& config, const std::string& issuer,
+                       const Student& student, const LedgerOptions& options) {
   Ledger ledger = open_ledger(options.path);
-  return console.run(erase_student(console.session(), student, ledger, options.lost));
+  std::string message =
+      console.run(erase_student(console.session(), student, ledger, options.lost));
+  try {
+    erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)));
+  } catch (const std::exception& error) {
+    fail_after(message, "not erased", error);
+  }
+  return message;
 }
 
 // Trouble with the ledger stops no backup.
@@ -120,17 +148,8 @@ std::string write_backup(Console& console, const std::string& path, const Ledger
   return {};
 }
 
-std::uint64_t store_identity(const Config& config) {
-  Console console(config);
-  const auto find = [&]() -> Session::Command {
-    co_await console.session().find_layout();
-    co_return "";
-  };
-  console.run(find());
-  return console.session().layout().store;
-}
-
 void tell_director_of_backup(const Config& config) try {
+  if (!has_director(config)) throw std::runtime_error("no director is running");
   AdminClient(config).call("PUT", "/v1/admin/backup");
 } catch (const std::exception& error) {
   std::cerr << "the backup is whole, but alerts will not know of it: " << error.what() << '\n';
@@ -142,9 +161,9 @@ std::string back_up(const Config& config, const std::string& target,
   if (keep && !rotates)
     throw std::runtime_error("--keep needs a folder, which " + target + " is not");
   const std::string path =
-      rotates
-          ? dated_backup(target, store_identity(config), std::chrono::system_clock::now()).string()
-          : target;
+      rotates ? dated_backup(target, find_layout(config).store, std::chrono::system_clock::now())
+                    .string()
+              : target;
   Console console(config);
   std::string message = write_backup(console, path, options);
   if (keep) rotate_backups(path, *keep);
@@ -251,8 +270,8 @@ Command::Action define(CLI::App& app) {
     const std::string message =
         *get ? console.run(
                    show_position(console.session(), {student.stored_id, options->key.lecture}))
-        : *show     ? export_data(console, student)
-        : *erase    ? erase_data(console, student, options->ledger)
+        : *show     ? export_data(console, config, options->issuer, student)
+        : *erase    ? erase_data(console, config, options->issuer, student, options->ledger)
         : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
                     : reshape(console);

@@ -52,4 +52,14 @@ class Console final : public Actor {
   Time next_report_ = net::EventLoop::now() + kReportPeriod;
 };
 
+inline Layout find_layout(const Config& config) {
+  Console console(config);
+  const auto find = [&]() -> Session::Command {
+    co_await console.session().find_layout();
+    co_return "";
+  };
+  console.run(find());
+  return console.session().layout();
+}
+
 }  // namespace convoy::store

@@ -32,11 +32,6 @@ Address door_of(const Address& admin, const Address& advertised) {
                                                                                 : admin;
 }
 
-bool has_director(const Config& config) {
-  return std::ranges::any_of(configured_directors(config), may_be_running) ||
-         std::ranges::any_of(config.cluster.directors, may_be_running);
-}
-
 std::vector<std::string> running(const Edges& edges) {
   std::vector<std::string> names;
   for (const auto& [name, address] : edges) names.push_back(name);
@@ -103,6 +98,11 @@ bool tell_edges(const Config& config, const std::string& order) {
 }
 
 }  // namespace
+
+bool has_director(const Config& config) {
+  return std::ranges::any_of(configured_directors(config), may_be_running) ||
+         std::ranges::any_of(config.cluster.directors, may_be_running);
+}
 
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition) {
   if (edition.removed) return tell_edges(config, fmt::format("{}/removes/{}", edition.closed, id));

@@ -9,6 +9,9 @@
 
 namespace convoy {
 
+// False if every director's machine says at once that none runs.
+bool has_director(const Config& config);
+
 // Each waits until every running edge goes by that edition. Otherwise it names the others on
 // standard error, and returns false.
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition);

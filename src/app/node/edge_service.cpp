@@ -12,6 +12,7 @@
 #include "app/node/proxy_watch.h"
 #include "app/node/room_readings.h"
 #include "app/node/viewer_api.h"
+#include "app/node/viewing_courier.h"
 #include "app/site/lecture_site.h"
 #include "app/site/studio_pages.h"
 #include "roles/edge/edge.h"
@@ -76,6 +77,7 @@ class EdgeService final : public Service {
                  .library = &library_}),
         gauges_(make_gauges(context)),
         multicast_(make_multicast(context.config.multicast, loop_)),
+        courier_(context),
         edge_(loop_, positions_, member_, library_,
               {.capacity = context.capacity(),
                .planner = planner_settings(context.config),
@@ -83,7 +85,8 @@ class EdgeService final : public Service {
                .sign = pass_signer(context.config),
                .multicast = multicast_.get(),
                // The other files are for handshakes under way, pages and other nodes.
-               .most_connections = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4 * 3},
+               .most_connections = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4 * 3,
+               .observer = courier_.log()},
               std::random_device()()),
         door_(context, store_, edge_),
         api_(std::bind_front(&Doorkeeper::judge, &door_), member_, library_, positions_),
@@ -112,6 +115,7 @@ class EdgeService final : public Service {
     if (multicast_) loop_.add(*multicast_);
     loop_.add(positions_);
     loop_.add(store_);
+    loop_.add(courier_);
   }
 
   // It serves on with its last map while the directors are away, so they are no condition.
@@ -199,6 +203,7 @@ class EdgeService final : public Service {
     out.counter("launches", lti_.launches(), "Students signed in by an LTI launch");
     platform_keys_.measure(out);
     proxy_.measure(out);
+    courier_.measure(out);
     if (tls_) {
       out.gauge("certificate_expiry_timestamp_seconds",
                 std::chrono::system_clock::to_time_t(net::certificate_expiry(tls_)),
@@ -223,6 +228,7 @@ class EdgeService final : public Service {
   Member member_;
   machine::MachineGauges gauges_;
   std::unique_ptr<multicast::UdpSender> multicast_;
+  ViewingCourier courier_;
   Edge edge_;
   Doorkeeper door_;
   ViewerApi api_;

@@ -1,6 +1,7 @@
 #include <future>
 
 #include "adapters/auth/token_faults.h"
+#include "adapters/media/threads.h"
 #include "app/commands/tell_edges.h"
 #include "app/node/node_identity.h"
 #include "app/node/platform_key_follower.h"
@@ -14,7 +15,7 @@ namespace {
 // Longer than the store takes to give up, so it ends only when the loop has stopped.
 constexpr Duration kLongestLookUp = 5s;
 
-class StudioService final : public Service {
+class StudioService final : public Service, LinkHandler {
  public:
   explicit StudioService(const Context& context)
       : loop_(context.loop),
@@ -37,6 +38,8 @@ class StudioService final : public Service {
 
   std::uint64_t load() override { return studio_.converter().converting(); }
 
+  LinkHandler* admin_links() override { return this; }
+
   void measure(Readings& out, std::optional<LectureId> /*lecture*/) override {
     out.gauge("waiting_uploads", studio_.waiting(),
               "Uploads in the library that wait for a studio");
@@ -47,6 +50,23 @@ class StudioService final : public Service {
   }
 
  private:
+  void on_message(Time, LinkId link, Encoding, std::string_view message) override {
+    const auto question = std::make_shared<viewings::Question>();
+    if (!question->ParseFromArray(message.data(), static_cast<int>(message.size())))
+      return loop_.close(link);
+    questions_[link] = question;
+    answerers_.run({}, [this, link, awaited = std::weak_ptr(question)] {
+      const auto asked = awaited.lock();
+      if (!asked) return;
+      loop_.post(
+          [this, link, answer = make_bytes(studio_.desk().answer(*asked).SerializeAsString())] {
+            loop_.send(link, Encoding::kBinary, answer);
+          });
+    });
+  }
+
+  void on_close(Time, LinkId link) override { questions_.erase(link); }
+
   // On a connection's thread. Unlike a viewer, a teacher can wait to hear whether a link is spent.
   TokenVerdict judge(std::string_view token) {
     TokenVerdict verdict = tokens_.judge_viewer(token);
@@ -70,6 +90,9 @@ class StudioService final : public Service {
   PlatformKeyFollower platform_keys_;
   studio::Studio studio_;
   studio::HttpServer server_;
+  // One whose asker has given up is dropped, so none pile up while the library hangs.
+  std::map<LinkId, std::shared_ptr<const viewings::Question>> questions_;
+  media::Threads answerers_{4};
 };
 
 }  // namespace

@@ -132,7 +132,10 @@ bool Converter::attempt(const Upload& upload, const std::stop_token& stop) {
   }
   --converting_;
   if (!problem || ended.stop_requested()) {
-    change_own(upload, [&](Upload& own) { own.state = problem ? State::kWaiting : State::kDone; });
+    change_own(upload, [&](Upload& own) {
+      own.state = problem ? State::kWaiting : State::kDone;
+      own.problem.clear();
+    });
     return true;
   }
   const bool files_fault = kind_of(*problem) != "other";
@@ -150,6 +153,7 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   Workshop workshop(storage_, memory_mib_);
   const auto unless_stopped = [&] {
     if (stop.stop_requested()) throw Unconvertible("it was stopped");
+    workshop.require_room();
   };
   if (uploads_.copy_original(upload.id, workshop.input(), unless_stopped) != upload.length) {
     throw std::runtime_error("a part of its original is missing");

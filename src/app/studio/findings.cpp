@@ -1,10 +1,13 @@
 #include "app/studio/findings.h"
 
+#include "app/studio/disk_room.h"
+
 namespace convoy::studio {
 
 std::string kind_of(const std::string& message) {
   static constexpr std::pair<const char*, const char*> kKinds[]{
       // NOLINT(modernize-avoid-c-arrays)
+      {kNoRoom, "no_room"},
       {kOutOfTime, "too_long"},
       {"lasts more than 24 hours", "too_long"},
       {"not a whole video or sound file", "not_a_recording"},

@@ -9,6 +9,8 @@
 #include "adapters/ingest/trimmed_captions.h"
 #include "adapters/media/frame_file.h"
 #include "app/studio/course_routes.h"
+#include "app/studio/disk_room.h"
+#include "app/studio/figure_table.h"
 #include "app/studio/findings.h"
 #include "app/studio/lecture_edit.h"
 #include "app/studio/workshop.h"
@@ -42,7 +44,14 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
   const auto id = media::parse_lecture_id(rest.substr(0, rest.size() - part.size()));
   if (!id) throw no_such_route();
   const Lecture old = storage_.describe(*id);
+  if (method != "GET") require_disk_room(storage_.local_folder(), kBytesForAnEdit);
   if (part.empty() && method == "PATCH") return edit(call, course, old);
+  if ((part == "/figures" || part == "/figures.csv") && method == "GET") {
+    require_listed(old, course);
+    const json table = figure_table(archive_.figures_of(*id), old, course);
+    if (part == "/figures") return json_response(table);
+    return {.content_type = "text/csv", .body = as_csv(table)};
+  }
   if (part != "/captions") throw no_such_route();
   require_owned(old, course);
   const std::string language =

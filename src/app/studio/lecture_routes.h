@@ -4,20 +4,25 @@
 
 #include "adapters/media/storage.h"
 #include "app/studio/call.h"
+#include "app/studio/viewing_archive.h"
 
 namespace convoy::studio {
 
 inline constexpr std::string_view kLecturesPath = "/v1/studio/lectures/";
 
-// A teacher's changes to one lecture. Each is one conditional write, whose right is judged on the
-// description that it replaces. Any thread may call it.
+// One lecture's figures, and a teacher's changes to it. Each is one conditional write, whose right
+// is judged on the description that it replaces. Any thread may call it.
 class LectureRoutes {
  public:
   // Waits until the edges go by a closing. False if some have not confirmed it.
   using Enforce = std::function<bool(LectureId, const Edition&)>;
 
-  LectureRoutes(const media::Storage& storage, std::uint32_t memory_mib, Enforce enforce)
-      : storage_(storage), memory_mib_(memory_mib), enforce_(std::move(enforce)) {}
+  LectureRoutes(const media::Storage& storage, const ViewingArchive& archive,
+                std::uint32_t memory_mib, Enforce enforce)
+      : storage_(storage),
+        archive_(archive),
+        memory_mib_(memory_mib),
+        enforce_(std::move(enforce)) {}
 
   // For a path that begins with kLecturesPath. The caller teaches `course`. Throws Refusal.
   net::HttpResponse serve(const Call& call, const std::string& course);
@@ -32,6 +37,7 @@ class LectureRoutes {
                                  const std::string& language);
 
   const media::Storage& storage_;
+  const ViewingArchive& archive_;
   const std::uint32_t memory_mib_;
   const Enforce enforce_;
   std::mutex one_workshop_;

@@ -4,6 +4,7 @@
 
 #include "adapters/media/disk_library.h"
 #include "app/site/token_refusal.h"
+#include "app/studio/disk_room.h"
 #include "app/studio/rest.h"
 #include "app/studio/sweep.h"
 
@@ -28,9 +29,10 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
     : cluster_(std::move(cluster)),
       storage_(library_of(config)),
       objects_(uploads::open_objects(config.library, *storage_)),
+      archive_(*objects_, config.studio.summary_days),
       converter_(name, config.studio, *storage_, uploads_),
-      upload_routes_(config, uploads_, [this] { converter_.wake(); }),
-      lecture_routes_(*storage_, config.studio.memory_mib, cluster_.enforce),
+      upload_routes_(config, uploads_, shelves_, [this] { converter_.wake(); }),
+      lecture_routes_(*storage_, archive_, config.studio.memory_mib, cluster_.enforce),
       sweeper_(std::bind_front(&Studio::keep_sweeping, this)) {}
 
 net::HttpResponse Studio::serve(const net::HttpRequest& request, Body& body) {
@@ -55,6 +57,7 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   const auto* grant = std::get_if<Grant>(&verdict);
   if (grant == nullptr) return refuse_token(std::get<TokenFault>(verdict));
   if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
+  tend_spare_file(storage_->local_folder());
   return route({request, body, *grant});
 } catch (const Refusal& refusal) {
   return refuse(refusal);
@@ -90,8 +93,10 @@ void Studio::keep_sweeping(const std::stop_token& stop) {
   do {
     std::optional<std::string> trouble;
     try {
-      sweep_lectures(*storage_, *shelves_.look(), uploads_, std::time(nullptr));
-      sweep_uploads(uploads_, std::time(nullptr));
+      const auto catalogue = shelves_.look();
+      tend_spare_file(storage_->local_folder());
+      sweep_lectures(*storage_, *catalogue, uploads_, std::time(nullptr));
+      sweep_uploads(*storage_, uploads_, std::time(nullptr));
       if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
       waiting_ = std::ranges::count(uploads_.list(), uploads::Upload::State::kWaiting,
                                     &uploads::Upload::state);

@@ -4,6 +4,7 @@
 #include "app/studio/course_routes.h"
 #include "app/studio/lecture_routes.h"
 #include "app/studio/upload_routes.h"
+#include "app/studio/viewing_desk.h"
 
 namespace convoy::studio {
 
@@ -24,6 +25,7 @@ class Studio {
   // Why the library cannot be used, or nothing.
   std::optional<std::string> trouble() const;
   const Converter& converter() const { return converter_; }
+  const ViewingDesk& desk() const { return desk_; }
   // Of the whole library, at the last sweep.
   std::uint64_t waiting() const { return waiting_; }
 
@@ -38,6 +40,8 @@ class Studio {
   const uploads::Uploads uploads_{*objects_};
   const Visits visits_{*objects_, cluster_.withdrawal};
   Shelves shelves_{*storage_};
+  const ViewingArchive archive_;
+  const ViewingDesk desk_{*storage_, shelves_, archive_};
   Converter converter_;
   UploadRoutes upload_routes_;
   LectureRoutes lecture_routes_;

@@ -12,9 +12,17 @@ using State = uploads::Upload::State;
 // So long ago that no studio's clock allows an undo.
 constexpr std::int64_t kBeyondUndo = 1;
 
+bool lacks(const media::Storage& storage, LectureId id) try {
+  storage.describe(id);
+  return false;
+} catch (const media::NoSuchLecture&) {
+  return true;
+}
+
 }  // namespace
 
-void sweep_uploads(const uploads::Uploads& uploads, std::int64_t now) {
+void sweep_uploads(const media::Storage& storage, const uploads::Uploads& uploads,
+                   std::int64_t now) {
   const auto expire = [&](uploads::Upload& upload) {
     const bool old = (upload.state == State::kReceiving || upload.state == State::kDone) &&
                      now > upload.changed + kSecondsToUndo;
@@ -24,8 +32,12 @@ void sweep_uploads(const uploads::Uploads& uploads, std::int64_t now) {
   for (uploads::Upload& listed : uploads.list()) {
     const auto upload = expire(listed) ? uploads.change(listed.id, expire) : listed;
     if (!upload || upload->state != State::kDiscarded) continue;
-    // That a read does not find its lecture would prove nothing.
-    if (upload->lecture == 0) uploads.delete_original(upload->id);
+    // One that failed as it was published may be a lecture all the same. That a read does not find
+    // it proves something only long after.
+    const bool in_doubt = upload->lecture != 0 && !upload->problem.empty();
+    if (in_doubt && now <= upload->changed + kSecondsToUndo) continue;
+    if (upload->lecture == 0 || (in_doubt && lacks(storage, upload->lecture)))
+      uploads.delete_original(upload->id);
     uploads.delete_record(upload->id);
   }
 }

@@ -10,7 +10,8 @@ namespace convoy::studio {
 
 // Uploads that were discarded, or left unfinished for a week, and the records of old lectures'. An
 // original that is whole goes only on a teacher's word, and never while it has a lecture.
-void sweep_uploads(const uploads::Uploads& uploads, std::int64_t now);
+void sweep_uploads(const media::Storage& storage, const uploads::Uploads& uploads,
+                   std::int64_t now);
 
 // Lectures whose removal can no longer be undone, with their originals.
 void sweep_lectures(const media::Storage& storage, const media::Catalogue& catalogue,

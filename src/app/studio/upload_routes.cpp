@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "adapters/ingest/text.h"
+#include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
 #include "app/studio/lecture_edit.h"
 
@@ -58,6 +59,21 @@ std::string prefix_of(const Config& config) {
   return front.substr(std::min(front.find('/'), front.size()));
 }
 
+// Of the lectures that it owns and that were uploaded, with their originals.
+std::uint64_t bytes_stored_by(const std::string& course, const media::Catalogue& catalogue) {
+  std::uint64_t bytes = 0;
+  for (const auto* shelf : {&catalogue.lectures, &catalogue.binned}) {
+    for (const auto& [id, lecture] : *shelf) {
+      if (lecture->original.empty() || lecture->owning_course() != course) continue;
+      // A digest begins with the file's size.
+      if (!lecture->sources.empty())
+        bytes += std::strtoull(lecture->sources[0].c_str(), nullptr, 10);
+      for (const auto& rendition : lecture->recording.renditions) bytes += rendition.bytes;
+    }
+  }
+  return bytes;
+}
+
 net::HttpResponse status_of(const Upload& upload) {
   net::HttpResponse response = json_response(describe(upload));
   response.headers = {
@@ -85,12 +101,13 @@ nlohmann::json describe(const Upload& upload) {
       {"findings", findings(failed ? std::vector{upload.problem} : upload.warnings)}};
 }
 
-UploadRoutes::UploadRoutes(const Config& config, const uploads::Uploads& uploads,
+UploadRoutes::UploadRoutes(const Config& config, const uploads::Uploads& uploads, Shelves& shelves,
                            std::function<void()> on_waiting)
     : settings_(config.studio),
       library_(config.library),
       prefix_(prefix_of(config)),
       uploads_(uploads),
+      shelves_(shelves),
       on_waiting_(std::move(on_waiting)) {}
 
 net::HttpResponse UploadRoutes::serve(const Call& call) {
@@ -139,7 +156,10 @@ void UploadRoutes::require_room(const Upload& upload) const {
   std::size_t pending = 0;
   std::size_t of_course = 0;
   std::uint64_t to_come = upload.length;
+  std::uint64_t unconverted = upload.length;
   for (const Upload& other : uploads_.list()) {
+    if (other.course == upload.course && (other.pending() || other.state == State::kFailed))
+      unconverted += other.length;
     if (!other.pending()) continue;
     ++pending;
     if (other.course == upload.course) ++of_course;
@@ -148,11 +168,14 @@ void UploadRoutes::require_room(const Upload& upload) const {
   if (pending >= settings_.waiting_jobs || 4 * of_course >= settings_.waiting_jobs) {
     throw Refusal(429, "queue_full", "too many recordings are waiting to be converted");
   }
+  if (unconverted + bytes_stored_by(upload.course, *shelves_.look()) >
+      std::uint64_t{settings_.course_quota_mib} << 20) {
+    throw Refusal(507, "over_quota",
+                  fmt::format("a course may store {} MiB", settings_.course_quota_mib));
+  }
   // A conversion works on a copy.
   const std::uint64_t needed = upload.length + (library_.bucket.empty() ? to_come : 0);
-  if (std::filesystem::space(library_.folder).available < needed) {
-    throw Refusal(507, "no_room", "the server's disk has no room for this recording");
-  }
+  require_disk_room(library_.folder, needed + kBytesLeftFree);
 }
 
 net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) const try {
@@ -168,6 +191,7 @@ net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) 
   require_fit(call.body.length().value_or(0));
   for (std::string part; !(part = call.body.read(kPartBytes)).empty(); offset += part.size()) {
     require_fit(part.size());
+    if (library_.bucket.empty()) require_disk_room(library_.folder);
     uploads_.append(upload.id, offset, part);
   }
   if (offset == upload.length) on_waiting_();

@@ -2,6 +2,7 @@
 
 #include "adapters/uploads/uploads.h"
 #include "app/studio/call.h"
+#include "app/studio/shelves.h"
 
 namespace convoy::studio {
 
@@ -15,7 +16,7 @@ nlohmann::json describe(const uploads::Upload& upload);
 class UploadRoutes {
  public:
   // `on_waiting` is called when there is a new recording to convert.
-  UploadRoutes(const Config& config, const uploads::Uploads& uploads,
+  UploadRoutes(const Config& config, const uploads::Uploads& uploads, Shelves& shelves,
                std::function<void()> on_waiting);
 
   // For a path that begins with kUploadsPath. Throws Refusal.
@@ -33,6 +34,7 @@ class UploadRoutes {
   const Config::Library library_;
   const std::string prefix_;  // Under which a proxy has the cluster.
   const uploads::Uploads& uploads_;
+  Shelves& shelves_;
   const std::function<void()> on_waiting_;
   std::mutex creating_;
 };

@@ -1,6 +1,6 @@
 #include "app/studio/visits.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -37,7 +37,8 @@ std::map<std::string, Visit> unexpired(const std::optional<uploads::Objects::Obj
 
 }  // namespace
 
-void Visits::note(const Grant& grant, const std::string& course, const std::string& title) const {
+void Visits::note(const Grant& grant, const std::string& course, const std::string& title) const
+    try {
   const Visit visit{title, grant.proof.key, grant.proof.issued_us, grant.proof.expiry_s};
   for (;;) {
     const auto object = objects_.get(key_of(grant));
@@ -46,6 +47,8 @@ void Visits::note(const Grant& grant, const std::string& course, const std::stri
     const auto tag = object ? std::optional(object->tag) : std::nullopt;
     if (objects_.put_if(key_of(grant), json(visits).dump(), tag)) return;
   }
+} catch (const std::exception& error) {
+  spdlog::warn("cannot note a teacher's visit, which only a take-over needs: {}", error.what());
 }
 
 std::map<std::string, std::string> Visits::courses_of(const Grant& grant) const {

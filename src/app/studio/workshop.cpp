@@ -2,6 +2,7 @@
 
 #include "adapters/media/media_folder.h"
 #include "adapters/sandbox/watched_run.h"
+#include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
 
 namespace convoy::studio {
@@ -13,6 +14,7 @@ constexpr Duration kLongestConversion = 24h;
 constexpr Duration kLongestWithoutProgress = 30min;
 constexpr Duration kLongestSmallTask = 1min;
 constexpr std::uintmax_t kLargestSmallOutput = 16 << 20;
+constexpr std::ptrdiff_t kMostFiles = 10'000;
 constexpr std::size_t kMostWarnings = 50;
 constexpr std::size_t kLongestMessage = 1000;
 
@@ -23,15 +25,27 @@ void require_small(const fs::path& file) {
 
 }  // namespace
 
+void Workshop::require_room() const {
+  std::error_code changing;
+  if (fs::space(folder_.path(), changing).available < kBytesLeftFree) throw Unconvertible(kNoRoom);
+  std::ptrdiff_t files = 0;
+  for (fs::recursive_directory_iterator at(folder_.path(), changing); at != end(at);
+       at.increment(changing)) {
+    if (++files > kMostFiles) throw Unconvertible("what it becomes has too many files");
+  }
+}
+
 void Workshop::run(const std::vector<std::string>& task, Duration longest,
-                   const std::stop_token& stop, const std::function<void(double)>& progress) {
+                   const std::stop_token& stop, const std::function<void(double)>& progress,
+                   const std::function<void()>& check) {
   // This name stays with the running program through an upgrade.
   std::vector<std::string> command{"/proc/self/exe", "confined", folder_.path(),
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
   std::optional<std::string> problem = "its conversion broke off, perhaps for want of memory";
   const auto ending = sandbox::run_watched(
-      std::move(command), {longest, kLongestWithoutProgress}, stop, [&](std::string_view line) {
+      std::move(command), {longest, kLongestWithoutProgress}, stop,
+      [&](std::string_view line) {
         const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
         if (line == "done") problem.reset();
         if (line.starts_with("error ")) problem = text;
@@ -39,7 +53,8 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
           warnings_.push_back(text);
         if (line.starts_with("thousandths ") && progress)
           progress(std::clamp(std::stoi(text), 0, 1000) / 1000.0);
-      });
+      },
+      check);
   if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
   if (problem) throw Unconvertible(*problem);
 }
@@ -47,7 +62,7 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
 media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,
                                       const std::stop_token& stop,
                                       const std::function<void(double)>& progress) {
-  run({"lecture"}, kLongestConversion, stop, progress);
+  run({"lecture"}, kLongestConversion, stop, progress, [this] { require_room(); });
   const media::MediaFolder output(folder_.path() / kOutput);
   const fs::path files = output.path_of(media::kFirstIngestedLecture);
   require_small(files / "lecture.json");

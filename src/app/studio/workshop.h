@@ -22,6 +22,8 @@ class Workshop {
       : folder_(storage), memory_mib_(memory_mib) {}
 
   std::filesystem::path input() const { return folder_.path() / kInput; }
+  // Throws if the disk is nearly full, or the folder has more files than any recording needs.
+  void require_room() const;
 
   // Gives a lecture's recording, captions, chapters and sources, with their files in `draft`.
   media::Lecture make_lecture(const media::Storage::Draft& draft, const std::stop_token& stop,
@@ -35,7 +37,8 @@ class Workshop {
 
  private:
   void run(const std::vector<std::string>& task, Duration longest, const std::stop_token& stop = {},
-           const std::function<void(double)>& progress = {});
+           const std::function<void(double)>& progress = {},
+           const std::function<void()>& check = {});
   std::string small_output() const;
 
   media::Storage::Draft folder_;

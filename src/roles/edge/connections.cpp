@@ -36,7 +36,7 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       directory_(directory),
       library_(library),
       random_(seed),
-      sender_(network, stats_),
+      sender_(network, stats_, settings.observer),
       last_hop_(make_last_hop(sender_, settings.multicast)),
       table_(network, directory, library, settings.planner, sender_, *last_hop_, random_, *this),
       plays_(table_, sender_, random_, *this),
@@ -107,6 +107,7 @@ void Connections::on_message(Time now, LinkId link, Encoding encoding, std::stri
 void Connections::on_close(LinkId link) {
   Viewer* viewer = find(link);
   if (viewer == nullptr) return;
+  if (auto* observer = sender_.observer()) observer->on_close(link);
   Saving::hurry(*viewer);
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
@@ -131,6 +132,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (viewer.group && viewer.group->lecture != play.lecture) {
     return expel(now, viewer, {"malformed", "one connection serves one lecture"});
   }
+  if (auto* observer = sender_.observer()) observer->on_play(now, viewer, play);
   viewers_.insert(standbys_.extract(viewer.link));
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
@@ -246,7 +248,8 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .due_in = due_in,
                               .pass = entitlements_.on_admitted(now, viewer, request),
                               .stamp = play.reports ? wire::stamp_of(now) : 0,
-                              .standby = play.feed && asks_for_standbys()});
+                              .standby = play.feed && asks_for_standbys(),
+                              .seen = sender_.observer() != nullptr});
   routes_.send_if_owed(now, viewer);
 }
 
@@ -299,6 +302,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Halt& halt) {
 
 void Connections::handle(Time now, Viewer& viewer, const wire::Save& save) {
   if (!viewer.writer) return expel(now, viewer, {"malformed", "save comes after admitted"});
+  if (auto* observer = sender_.observer(); observer != nullptr && save.seen)
+    observer->on_seen(now, viewer, *save.seen);
   saving_.save(now, viewer, save);
 }
 

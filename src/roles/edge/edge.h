@@ -16,6 +16,7 @@
 namespace convoy {
 
 class Connections;
+class ViewingObserver;
 
 struct EdgeSettings {
   // New demand gets no place beyond this many viewers, whatever room there is. 0 for no ceiling.
@@ -28,6 +29,7 @@ struct EdgeSettings {
   // failure.
   std::size_t standbys_from = 200;
   std::size_t most_connections = SIZE_MAX;  // Beyond this, standbys are closed to make room.
+  ViewingObserver* observer = nullptr;      // Must outlive the edge.
 };
 
 // Owns viewers' connections and their merge groups. Listen for viewers with it, and add it as an

@@ -26,6 +26,7 @@ void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& mess
 }
 
 void Sender::tell(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
+  if (observer_ != nullptr) observer_->on_told(now, viewer, message);
   send(now, viewer, Encoding::kText, make_bytes(wire::encode(message)));
 }
 

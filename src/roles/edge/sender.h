@@ -4,16 +4,19 @@
 #include <unordered_map>
 
 #include "roles/edge/deadlines.h"
-#include "roles/edge/viewer.h"
+#include "roles/edge/viewing_observer.h"
 
 namespace convoy {
 
 // Sends to viewers, in order, and counts what is sent.
 class Sender {
  public:
-  Sender(Network& network, EdgeStats& stats) : network_(network), stats_(stats) {}
+  Sender(Network& network, EdgeStats& stats, ViewingObserver* observer = nullptr)
+      : network_(network), stats_(stats), observer_(observer) {}
 
   EdgeStats& stats() { return stats_; }
+  // Null if nobody listens.
+  ViewingObserver* observer() const { return observer_; }
 
   // One of many copies names the bytes that go before it, and waits until the link has had time for
   // those. So a class's batch does not overflow the link's queue, and none of it arrives later than
@@ -39,6 +42,7 @@ class Sender {
 
   Network& network_;
   EdgeStats& stats_;
+  ViewingObserver* observer_;
   double link_rate_ = std::numeric_limits<double>::infinity();
   // A viewer's next message pushes the waiting one out.
   std::unordered_map<LinkId, Waiting> waiting_;

@@ -176,8 +176,9 @@ std::vector<std::string> LocalCluster::command_of(const std::string& name) const
         program_, config_.nodes.at(name).role, "--config", config_file(), "--name", name};
     if (unsaved_studio_.empty()) return command;
     const NodeConfig& studio = config_.nodes.at(unsaved_studio_);
-    command.insert(command.begin(),
-                   {"env", fmt::format("CONVOY_CLUSTER_STUDIOS=[{:?}]", studio.listen)});
+    // `positions erase` would not find this studio, so it is sent no summaries.
+    command.insert(command.begin(), {"env", "CONVOY_STUDIO_SUMMARY_DAYS=0",
+                                     fmt::format("CONVOY_CLUSTER_STUDIOS=[{:?}]", studio.listen)});
     if (name == unsaved_studio_) {
       command.insert(command.end(),
                      {"--listen", studio.listen, "--admin-listen", studio.admin_listen});

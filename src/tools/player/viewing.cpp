@@ -20,6 +20,7 @@ Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Fr
       buffer_(context.settings),
       saver_(context) {
   saver_.press(now);
+  log_.on_action(now);
   ask_jump(now, {frame});
 }
 
@@ -80,6 +81,7 @@ void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bo
   const Need need = supply_.victim() ? Need::kOwed : Need::kNeeded;
   const Jump jump{target, speed, optional ? Need::kOptional : need};
   screen_.hold();
+  paused() ? log_.on_rest(now) : log_.on_action(now);
   if (!admitted() || !target) return ask_jump(now, jump);
   if (!paused() && *target >= feed_.lecture_frames()) {
     context_.events.on_ended(now);
@@ -210,6 +212,7 @@ void Viewing::ask_jump(Time now, const Jump& jump, std::optional<Frame> book_fro
   wire::Play play = identity();
   play.frame = jump.target;
   play.speed = jump.speed;
+  play.waited = log_.waited(now);
   play.after_failure = jump.need == Need::kOwed && !is_faster(jump.speed);
   if (book_from) {
     jump_->enter(Stage::kBooking, now + timing::kShowBy);
@@ -253,6 +256,7 @@ void Viewing::close(Time now, std::optional<Frame> position) {
   halt(now);
   jump_.reset();
   screen_.hold();
+  log_.on_rest(now);
   buffer_.clear();
   run_ = Run::kStarting;
   mode_ = Mode::kStopped;
@@ -296,6 +300,7 @@ Frame Viewing::standing_place() const {
 }
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
+  reports_seen_ = admitted.seen;
   if (id_ == 0) {
     id_ = context_.device.id = admitted.viewing;
     saver_.begin_at(admitted.frame);
@@ -525,7 +530,10 @@ void Viewing::rewind(Time now, Frame frame) {
 
 void Viewing::advance(Time now) {
   if (!feed_.flowing()) screen_.relax();
+  const Time due = screen_.next_due();
+  const Frame first = screen_.position();
   if (!screen_.advance(now, buffer_, context_.events)) return;
+  log_.on_shown(due, screen_.last_shown(), first, screen_.position());
   if (screen_.position() >= feed_.lecture_frames()) {
     context_.events.on_ended(screen_.last_shown());
     close(now, screen_.position());
@@ -585,6 +593,7 @@ void Viewing::extend(Time now, Duration patience) {
   wire::Play play = identity();
   play.frame = buffer_.end();
   play.patience = patience;
+  play.waited = log_.waited(now);
   // A crowded edge would otherwise leave it to the present one, which has just failed it.
   play.after_failure = ask_at_ != Time::min();
   supply_.begin_patience();
@@ -596,6 +605,7 @@ void Viewing::recover(Time now) {
   play.reason = wire::PlayReason::kRecover;
   play.frame = buffer_.end();
   play.stream = feed_.reception().stream();
+  play.waited = log_.waited(now);
   save(now, standing_place());
   saver_.fall_out_of_step();
   // A place that is acknowledged already must not wait for a store that may have no quorum.
@@ -612,6 +622,7 @@ void Viewing::send_save(Time now) {
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
     // The next page reads the last save.
     save.awaited |= gated() || !watching();
+    if (reports_seen_) save.seen = log_.take();
     return feed_.send(now, save);
   }
   if (needs_link_for_saving() && connect_at_ <= now) connect_for_saving(now);

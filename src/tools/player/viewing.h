@@ -4,6 +4,7 @@
 #include "tools/player/jump.h"
 #include "tools/player/saver.h"
 #include "tools/player/screen.h"
+#include "tools/player/screen_log.h"
 #include "tools/player/supply.h"
 
 namespace convoy::player {
@@ -113,6 +114,7 @@ class Viewing : private Feed::Listener {
   Feed feed_;
   FrameBuffer buffer_;
   Screen screen_;
+  ScreenLog log_;
   Saver saver_;
   Backoff backoff_;
   // Apart, so that refusals before a start do not delay a recovery after it.
@@ -132,6 +134,7 @@ class Viewing : private Feed::Listener {
   Time last_save_by_ = kNever;
   Mode mode_ = Mode::kPlaying;
   Run run_ = Run::kStarting;
+  bool reports_seen_ = false;  // As the latest admission asked.
   Supply supply_;
 };
 

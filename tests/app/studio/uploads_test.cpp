@@ -122,13 +122,29 @@ TEST_F(UploadsTest, OnlyWhatWasDiscardedOrLeftUnfinishedLosesItsOriginal) {
   const std::string unfinished = stored(State::kReceiving);
   const std::vector kept{stored(State::kWaiting), stored(State::kFailed),
                          stored(State::kDone, 100'000), stored(State::kDiscarded, 100'001)};
-  sweep_uploads(uploads, now + kSecondsToUndo);
+  sweep_uploads(folder, uploads, now + kSecondsToUndo);
   EXPECT_EQ(original(discarded), "");
   EXPECT_EQ(original(unfinished), "a");
-  sweep_uploads(uploads, now + 2 * kSecondsToUndo);
+  sweep_uploads(folder, uploads, now + 2 * kSecondsToUndo);
   EXPECT_EQ(original(unfinished), "");
   for (const std::string& id : kept) EXPECT_EQ(original(id), "a");
   EXPECT_EQ(uploads.list().size(), 2);
+}
+
+TEST_F(UploadsTest, OneThatFailedAsItWasPublishedKeepsItsOriginalOnlyIfItIsALecture) {
+  const std::vector ids{stored(State::kDiscarded, publish(1)), stored(State::kDiscarded, 100'001)};
+  for (const std::string& id : ids) {
+    uploads.change(id, [](Upload& upload) {
+      upload.problem = "the server could not store it";
+      return true;
+    });
+  }
+  sweep_uploads(folder, uploads, now + kSecondsToUndo);
+  EXPECT_EQ(original(ids[1]), "a");
+  sweep_uploads(folder, uploads, now + 2 * kSecondsToUndo);
+  EXPECT_EQ(original(ids[0]), "a");
+  EXPECT_EQ(original(ids[1]), "");
+  EXPECT_EQ(uploads.list().size(), 0);
 }
 
 TEST_F(UploadsTest, ARemovedLectureAndItsOriginalGoWhenThatCanNoLongerBeUndone) {

@@ -17,6 +17,16 @@ export interface KeptPlace {
   viewing: number;
 }
 
+/** What the screen has done since the viewing's last such report. */
+export interface Seen {
+  /** Where the last run that was reported ended. */
+  after?: number;
+  /** For each in turn, its first frame and the one after its last. */
+  runs?: number[];
+  starts_ms?: number[];
+  freezes_ms?: number[];
+}
+
 export interface Save {
   sequence: number;
   position: number;
@@ -34,6 +44,7 @@ export interface Save {
   pressed_ms?: number;
   /** It is not to be gathered with routine saves. */
   awaited?: boolean;
+  seen?: Seen;
 }
 
 export interface Play {
@@ -58,6 +69,7 @@ export interface Play {
   acknowledged?: number;
   due_in_ms?: number;
   pass?: string;
+  waited_ms?: number;
 }
 
 /** Each of these frames arrived as if it had left at its stamp and taken the quickest path. */
@@ -114,6 +126,7 @@ export type EdgeMessage =
       type: "admitted";
       /** The player should keep a connection to this edge's successor. */
       standby?: boolean;
+      seen?: boolean;
       request: number;
       frame: number;
       frames: number;

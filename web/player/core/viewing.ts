@@ -19,6 +19,7 @@ import {
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { type Device, Saver, type SaverOptions } from "./saver.js";
+import { ScreenLog } from "./screen-log.js";
 import { Supply } from "./supply.js";
 import {
   afterAction,
@@ -107,6 +108,9 @@ export class Viewing implements FeedListener {
   private mode: "playing" | "paused" | "stopped" = "playing";
   private lastSaveBy = Infinity;
   private readonly supply = new Supply();
+  private readonly log = new ScreenLog();
+  /** As the latest admission asked. */
+  private reportsSeen = false;
   /** While interrupted, the frames before this one still come. */
   private heldUntil = 0;
   /** An edge has not found the lecture, so no frames are asked for while the buffer plays. */
@@ -129,6 +133,7 @@ export class Viewing implements FeedListener {
     this.backoff = new Backoff(environment);
     this.playingSpeed = this.grantedSpeed = speed;
     this.actedAt = options.actedAt ?? environment.now();
+    this.log.onAction(this.actedAt);
     this.askJump({ target: frame, speed, need: "needed" });
   }
 
@@ -231,6 +236,7 @@ export class Viewing implements FeedListener {
     this.mode = "playing";
     this.saver.press();
     this.actedAt = this.environment.now();
+    this.log.onAction(this.actedAt);
     const { jump, position: target, speed } = this;
     if (jump) return isRefused(jump) || jump.slow ? this.askJump(jump) : undefined;
     const sharper = this.options.still?.() && this.canShow(target) && this.goOn(target, speed);
@@ -241,6 +247,7 @@ export class Viewing implements FeedListener {
   seek(frame: number): void {
     this.connectAt = -Infinity;
     this.actedAt = this.environment.now();
+    this.log.onAction(this.actedAt);
     const target = Math.min(Math.max(frame, 0), this.options.lecture.frames);
     // A paused viewer still wants to see where they are.
     if (this.paused && target < this.options.lecture.frames && !this.canShow(target)) {
@@ -254,6 +261,7 @@ export class Viewing implements FeedListener {
   setSpeed(speed: number, actedAt = this.environment.now()): void {
     if (speed === this.speed) return;
     this.actedAt = Math.max(this.actedAt, actedAt);
+    this.log.onAction(this.environment.now());
     if (this.jump && !this.booking) return this.askJump({ ...this.jump, speed });
     this.move(this.position, speed, !this.paused);
   }
@@ -262,6 +270,7 @@ export class Viewing implements FeedListener {
   refetch(): void {
     this.outdated = true;
     this.actedAt = this.environment.now();
+    this.log.onAction(this.actedAt);
     if (this.jump && !this.booking) return this.askJump(this.jump);
     if (this.paused) return;
     this.stopAtPicture();
@@ -303,12 +312,14 @@ export class Viewing implements FeedListener {
   }
 
   tick(): void {
+    const now = this.environment.now();
+    if (this.paused) this.log.onRest(now);
+    else this.log.onTick(now);
     if (this.finished) return this.feed.close();
     if (this.resting) {
       this.halt();
       return this.feed.close();
     }
-    const now = this.environment.now();
     if (this.place.gated) this.tryGate();
     this.advanceScreen();
     // A pause can come before the first frame of a run has been shown.
@@ -336,6 +347,7 @@ export class Viewing implements FeedListener {
       recording: recording || undefined,
       speed: this.playingSpeed,
       rendition: this.rendition(),
+      waited_ms: this.log.waited(this.environment.now()),
     };
     if (this.id === 0) return { ...play, reason: "start", device: this.options.device.id };
     const { acknowledged } = this.saver;
@@ -347,6 +359,7 @@ export class Viewing implements FeedListener {
   }
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
+    this.reportsSeen = admitted.seen === true;
     if (this.id === 0) this.onBegun(play, admitted);
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
@@ -757,11 +770,12 @@ export class Viewing implements FeedListener {
 
   private advanceScreen(): void {
     if (!this.feed.flowing) this.playhead.relax();
-    const [now, { stalls }] = [this.environment.now(), this.playhead];
+    const [now, { stalls, position }] = [this.environment.now(), this.playhead];
     const advanced = this.place.advance(now, this.buffer.end);
     if (this.playhead.stalls > stalls && !this.supply.interrupted) this.ladder.noteStall(now);
     this.followScreen();
     if (!advanced) return;
+    this.log.onShown(now, position, this.playhead.position, this.playhead.period);
     if (this.ended) return this.pause();
     if (this.place.run !== "starting") return;
     this.place.run = "under way";
@@ -878,7 +892,7 @@ export class Viewing implements FeedListener {
       // A ticket that comes after a pause is of no use, and the next page reads the last save.
       const needsTicket = save.claim && this.options.isBehind?.(save.from);
       const awaited = this.place.gated || needsTicket || this.stopped || undefined;
-      this.feed.save({ ...save, awaited });
+      this.feed.save({ ...save, awaited, seen: this.reportsSeen ? this.log.take() : undefined });
     } else if (
       !this.feed.asking &&
       (this.jump || !this.supply.lost || this.connectAt < this.askAt)

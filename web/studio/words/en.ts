@@ -63,6 +63,15 @@ export const en = {
   opensAt: "Opens at this time, by your clock:",
   releaseTime: "Time of release",
   saveRelease: "Save release",
+  figures: "How it was watched",
+  tooFew: "These figures appear once five students of this course have watched.",
+  inAll: (time: string) =>
+    `Students have watched for ${time} in all. Click a plot to see that moment.`,
+  watched: "Times watched",
+  rewound: "Went back to here",
+  left: "Left here",
+  peak: (count: string, time: string) => `most: ${count}, at ${time}`,
+  csv: "Download as CSV",
   trim: "Trim",
   trimHint:
     "Students get only what lies between these times of the whole recording. The start may move a second or two later. You can always undo it.",
@@ -126,7 +135,9 @@ export const en = {
     late_chapter: "A chapter begins after the recording ends.",
     too_large: "That file is too large.",
     queue_full: "Too many recordings are waiting. Try again when some are ready.",
-    no_room: "The video service has no room for this recording. Please tell support.",
+    over_quota:
+      "This course has used up its storage. Delete failed uploads, or ask support for more.",
+    no_room: "The video service has no room for this. Please tell support.",
     no_studio: "Managing lectures is not set up here. Please tell support.",
     unavailable: "The video service cannot be reached right now.",
   },

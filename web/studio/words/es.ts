@@ -67,6 +67,15 @@ export const es: Words = {
   opensAt: "Se abre en este momento, según tu reloj:",
   releaseTime: "Fecha y hora de publicación",
   saveRelease: "Guardar publicación",
+  figures: "Cómo se ha visto",
+  tooFew: "Estas cifras aparecen cuando la hayan visto cinco estudiantes de este curso.",
+  inAll: (time: string) =>
+    `Los estudiantes han visto ${time} en total. Haz clic en un gráfico para ver ese momento.`,
+  watched: "Veces que se vio",
+  rewound: "Volvieron aquí",
+  left: "Lo dejaron aquí",
+  peak: (count: string, time: string) => `máximo: ${count}, en ${time}`,
+  csv: "Descargar como CSV",
   trim: "Recortar",
   trimHint:
     "Los estudiantes solo reciben lo que hay entre estos tiempos de la grabación completa. El inicio puede retrasarse uno o dos segundos. Siempre puedes deshacerlo.",
@@ -132,7 +141,9 @@ export const es: Words = {
     late_chapter: "Un capítulo empieza después del final de la grabación.",
     too_large: "Ese archivo es demasiado grande.",
     queue_full: "Hay demasiadas grabaciones en espera. Inténtalo cuando algunas estén listas.",
-    no_room: "El servicio de vídeo no tiene espacio para esta grabación. Avisa al soporte.",
+    over_quota:
+      "Este curso ha agotado su espacio. Elimina las subidas fallidas o pide más al soporte.",
+    no_room: "El servicio de vídeo no tiene espacio para esto. Avisa al soporte.",
     no_studio: "La gestión de clases no está configurada aquí. Avisa al soporte.",
     unavailable: "Ahora no se puede conectar con el servicio de vídeo.",
   },

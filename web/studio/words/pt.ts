@@ -66,6 +66,15 @@ export const pt: Words = {
   opensAt: "Abre neste momento, pelo seu relógio:",
   releaseTime: "Data e hora da publicação",
   saveRelease: "Salvar publicação",
+  figures: "Como foi assistida",
+  tooFew: "Estes números aparecem quando cinco estudantes deste curso tiverem assistido.",
+  inAll: (time: string) =>
+    `Os estudantes assistiram a ${time} no total. Clique em um gráfico para ver aquele momento.`,
+  watched: "Vezes assistida",
+  rewound: "Voltaram para cá",
+  left: "Saíram aqui",
+  peak: (count: string, time: string) => `máximo: ${count}, em ${time}`,
+  csv: "Baixar como CSV",
   trim: "Cortar",
   trimHint:
     "Os estudantes só recebem o que está entre estes tempos da gravação completa. O início pode avançar um ou dois segundos. Você sempre pode desfazer.",
@@ -132,7 +141,9 @@ export const pt: Words = {
     late_chapter: "Um capítulo começa depois do fim da gravação.",
     too_large: "Esse arquivo é grande demais.",
     queue_full: "Há gravações demais na fila. Tente de novo quando algumas estiverem prontas.",
-    no_room: "O serviço de vídeo não tem espaço para esta gravação. Avise o suporte.",
+    over_quota:
+      "Este curso esgotou o seu espaço. Exclua os envios que falharam ou peça mais ao suporte.",
+    no_room: "O serviço de vídeo não tem espaço para isso. Avise o suporte.",
     no_studio: "O gerenciamento de aulas não está configurado aqui. Avise o suporte.",
     unavailable: "Não é possível acessar o serviço de vídeo agora.",
   },

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import type { ChildProcess } from "node:child_process";
 import { createPublicKey, type JsonWebKey, verify } from "node:crypto";
-import { appendFile } from "node:fs/promises";
+import { appendFile, readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
@@ -109,7 +109,7 @@ after(async () => {
 });
 
 test(
-  "a teacher uploads through a lost connection, trims and releases, and a student plays",
+  "a teacher uploads through a lost connection, trims and releases, students play, and a plot shows it",
   IN_A_FRAME,
   async () => {
     const file = await cluster.record(12, "-c:a aac");
@@ -162,7 +162,27 @@ test(
       shown.map(({ pixels }) => pixels),
       shown.map(({ frame: number }) => number),
     );
-    await Promise.all([teacher.close(), student.close()]);
+
+    const classmates = [student];
+    await press(frame, "Edit", "These figures appear once five students");
+    for (const name of ["bea", "cy", "di", "eve"]) {
+      const [classmate, theirs] = await launch(name, { course: "17" });
+      await theirs.getByText("<b>Eigenvalues</b>").click();
+      await theirs.waitForFunction(() => painted.at(-1)?.frame === 174);
+      classmates.push(classmate);
+    }
+    await frame.locator("#left").getByText("most: 5, at 0:05").waitFor({ timeout: 120_000 });
+    await assertAccessible(frame);
+    const download = teacher.page.waitForEvent("download");
+    await press(frame, "Download as CSV");
+    assert.equal(
+      await readFile(await (await download).path(), "utf8"),
+      "from_s,to_s,watched,rewound,left\n0,5,1.000,0,0\n5,10,2.000,0,5\n10,12,0.000,0,0\n",
+    );
+    assert.match(await cluster.convoy("viewings", "student"), /edge-\d.* s of 21\dp/);
+    await cluster.convoy("positions", "erase", "student");
+    assert.match(await cluster.convoy("viewings", "student"), /No viewing/);
+    await Promise.all([teacher, ...classmates].map((each) => each.close()));
   },
 );
 

@@ -243,6 +243,7 @@ export class Connection implements Socket {
       viewing,
       due_in_ms,
       stamp: this.network.now(),
+      ...(this.network.wantsSeen && { seen: true }),
     });
     this.next = this.recovery = undefined;
     this.acknowledged = play.acknowledged ?? 0;
@@ -260,6 +261,7 @@ export class Connection implements Socket {
 }
 
 export class Network implements Environment {
+  wantsSeen = false;
   readonly a = new Edge("a");
   readonly b = new Edge("b");
   /** In no route, unless a test puts it in one. */

@@ -1,0 +1,124 @@
+#include "app/commands/student_viewings.h"
+
+#include <fmt/chrono.h>
+
+#include "adapters/auth/sign_in.h"
+#include "app/commands/studio_link.h"
+#include "roles/store/first_issuer.h"
+
+namespace convoy {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using viewings::Row;
+
+constexpr Duration kPatience = 30s;
+// Before its first admission a viewing has no id. Requests further apart than this are taken for
+// another's.
+constexpr std::int64_t kLongestRetryMs = 60'000;
+
+// As edges name them now, and as they did before `former_issuer` was set.
+std::set<std::uint64_t> names_of(const Config& config, const std::string& issuer,
+                                 const StudentId& student) {
+  const auto under = [&](const std::string& one) {
+    return auth::name_of_student(student) + store::id_of_issuer(one);
+  };
+  const Config::Platform& platform = config.platform;
+  if (!issuer.empty() && issuer != platform.issuer && issuer != platform.stored_issuer())
+    return {under(issuer)};
+  return {under(platform.issuer), under(platform.stored_issuer())};
+}
+
+// The sum of a viewing's rows.
+struct Viewing {
+  bool continues_with(const Row& row) const {
+    if (row.lecture() != sum.lecture()) return false;
+    if (row.viewing() != 0 && sum.viewing() != 0) return row.viewing() == sum.viewing();
+    // A second edge may be asked just after the one that admits it.
+    return row.began_ms() <= ended_ms + (sum.viewing() == 0 ? kLongestRetryMs : 0);
+  }
+
+  void add(const Row& row) {
+    if (edges.empty()) sum.set_began_ms(row.began_ms());
+    if (std::ranges::count(edges, row.edge()) == 0) edges.push_back(row.edge());
+    ended_ms = std::max(ended_ms, row.began_ms() + row.lasted_ms());
+    sum.set_lecture(row.lecture());
+    sum.set_viewing(std::max(sum.viewing(), row.viewing()));
+    sum.set_starts(sum.starts() + row.starts());
+    sum.set_slowest_start_ms(std::max(sum.slowest_start_ms(), row.slowest_start_ms()));
+    sum.set_freezes(sum.freezes() + row.freezes());
+    sum.set_frozen_ms(sum.frozen_ms() + row.frozen_ms());
+    sum.set_longest_wait_ms(std::max(sum.longest_wait_ms(), row.longest_wait_ms()));
+    for (const auto& [rendition, count] : row.frames()) frames[rendition] += count;
+    for (const auto& [reason, count] : row.refusals()) refusals[reason] += count;
+  }
+
+  Row sum;
+  std::int64_t ended_ms = 0;
+  std::vector<std::string> edges;
+  std::map<std::uint32_t, std::uint64_t> frames;
+  std::map<std::string, std::uint64_t> refusals;
+};
+
+std::string time_text(std::int64_t milliseconds) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(milliseconds / 1000));
+}
+
+std::string quality_of(const viewings::Answer::Lecture& lecture, int rendition) {
+  if (rendition >= lecture.heights_size()) return fmt::format("rendition {}", rendition);
+  return lecture.heights(rendition) == 0 ? "sound" : fmt::format("{}p", lecture.heights(rendition));
+}
+
+Json describe(const Viewing& viewing, const viewings::Answer::Lecture& lecture) {
+  std::map<std::string, double> shown;
+  for (const auto& [rendition, frames] : viewing.frames) {
+    shown[quality_of(lecture, static_cast<int>(rendition))] +=
+        static_cast<double>(frames) / kFramesPerSecond;
+  }
+  const Row& sum = viewing.sum;
+  return {{"began", time_text(sum.began_ms())},
+          {"ended", time_text(viewing.ended_ms)},
+          {"lecture", sum.lecture()},
+          {"title", lecture.title()},
+          {"edges", viewing.edges},
+          {"shown_s", shown},
+          {"starts", sum.starts()},
+          {"slowest_start_ms", sum.slowest_start_ms()},
+          {"freezes", sum.freezes()},
+          {"frozen_ms", sum.frozen_ms()},
+          {"longest_wait_ms", sum.longest_wait_ms()},
+          {"refusals", viewing.refusals}};
+}
+
+viewings::Answer ask(const Config& config, const viewings::Question& question) {
+  StudioLink studios(config);
+  return studios.has_studio() ? studios.ask(question, kPatience) : viewings::Answer();
+}
+
+}  // namespace
+
+Json find_viewings(const Config& config, const std::string& issuer, const StudentId& student) {
+  viewings::Question question;
+  for (const std::uint64_t name : names_of(config, issuer, student)) question.add_find(name);
+  viewings::Answer answer = ask(config, question);
+  std::vector<Row> rows(answer.rows().begin(), answer.rows().end());
+  std::ranges::sort(rows, {}, &Row::began_ms);
+  std::vector<Viewing> viewings;
+  for (const Row& row : rows) {
+    const auto same = std::find_if(viewings.rbegin(), viewings.rend(),
+                                   [&](const Viewing& each) { return each.continues_with(row); });
+    (same == viewings.rend() ? viewings.emplace_back() : *same).add(row);
+  }
+  Json list = Json::array();
+  for (const Viewing& viewing : viewings)
+    list.push_back(describe(viewing, (*answer.mutable_lectures())[viewing.sum.lecture()]));
+  return list;
+}
+
+void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student) {
+  viewings::Question question;
+  for (const std::uint64_t name : names_of(config, issuer, student)) question.add_erase(name);
+  ask(config, question);
+}
+
+}  // namespace convoy

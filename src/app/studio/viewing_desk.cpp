@@ -1,0 +1,77 @@
+#include "app/studio/viewing_desk.h"
+
+#include <spdlog/spdlog.h>
+
+#include "app/studio/disk_room.h"
+#include "app/studio/rest.h"
+#include "base/core/clock.h"
+
+namespace convoy::studio {
+namespace {
+
+constexpr Duration kShortestRest = 2s;
+constexpr Duration kLongestRest = 5min;
+// Filing many batches takes no more writes than filing one, so a busy studio does it less often.
+constexpr int kRestForEachOfWork = 9;
+
+}  // namespace
+
+ViewingDesk::ViewingDesk(const media::Storage& storage, Shelves& shelves,
+                         const ViewingArchive& archive)
+    : storage_(storage),
+      shelves_(shelves),
+      archive_(archive),
+      clerk_(std::bind_front(&ViewingDesk::keep_filing, this)) {}
+
+viewings::Answer ViewingDesk::answer(const viewings::Question& question) const try {
+  if (question.has_batch()) {
+    require_disk_room(storage_.local_folder());
+    archive_.receive(question.batch());
+    return {};
+  }
+  // It throws for a library that is not mounted, which would seem to hold nothing.
+  const auto catalogue = shelves_.look();
+  for (const std::uint64_t student : question.erase()) archive_.erase(student, std::time(nullptr));
+  viewings::Answer answer;
+  for (const std::uint64_t student : question.find()) {
+    for (viewings::Row& row : archive_.rows_of(student, std::time(nullptr)))
+      *answer.add_rows() = std::move(row);
+  }
+  for (const viewings::Row& row : answer.rows()) {
+    const auto found = catalogue->lectures.find(row.lecture());
+    if (found == catalogue->lectures.end()) continue;
+    auto& lecture = (*answer.mutable_lectures())[row.lecture()] = {};
+    lecture.set_title(found->second->title);
+    for (const auto& rendition : found->second->recording.renditions)
+      lecture.add_heights(rendition.height);
+  }
+  return answer;
+} catch (const std::exception& error) {
+  viewings::Answer answer;
+  answer.set_error(error.what());
+  return answer;
+}
+
+void ViewingDesk::keep_filing(const std::stop_token& stop) const {
+  Time next_forgetting = monotonic_now();
+  bool failing = false;
+  for (Duration pause = kShortestRest; rest(stop, pause);) {
+    pause = kShortestRest;
+    try {
+      if (monotonic_now() >= next_forgetting) {
+        next_forgetting = monotonic_now() + 1h;
+        archive_.forget_expired(std::time(nullptr));
+        archive_.forget_lectures(storage_.removed());
+      }
+      const Time began = monotonic_now();
+      if (!archive_.file_batches(std::time(nullptr), stop))
+        pause = std::clamp(kRestForEachOfWork * (monotonic_now() - began), pause, kLongestRest);
+      failing = false;
+    } catch (const std::exception& error) {
+      if (!std::exchange(failing, true))
+        spdlog::error("cannot file the notes on viewings: {}", error.what());
+    }
+  }
+}
+
+}  // namespace convoy::studio

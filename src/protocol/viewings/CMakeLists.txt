@@ -1,0 +1,1 @@
+convoy_library(viewings convoy_core)

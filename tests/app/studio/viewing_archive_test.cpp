@@ -1,0 +1,182 @@
+#include "app/studio/viewing_archive.h"
+
+#include <gmock/gmock.h>
+
+#include "adapters/media/scratch.h"
+#include "app/studio/figure_table.h"
+
+namespace convoy::studio {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::int64_t kNow = 1'800'000'000;
+constexpr std::int64_t kDay = 86'400;
+constexpr LectureId kLecture = 100'000;
+
+// Calls `before_write` before each change.
+struct WatchedObjects : uploads::Objects {
+  explicit WatchedObjects(const media::Storage& storage)
+      : real(uploads::open_objects({}, storage)) {}
+
+  std::optional<Object> get(const std::string& key) const override { return real->get(key); }
+  std::map<std::string, std::string> list(const std::string& folder) const override {
+    return real->list(folder);
+  }
+  std::vector<std::string> names(const std::string& folder) const override {
+    return real->names(folder);
+  }
+  bool put_if(const std::string& key, std::string_view bytes,
+              const std::optional<std::string>& tag) const override {
+    before_write();
+    return real->put_if(key, bytes, tag);
+  }
+  void remove(const std::string& key) const override {
+    before_write();
+    real->remove(key);
+  }
+  void remove_all(const std::string& folder) const override { real->remove_all(folder); }
+
+  std::unique_ptr<const Objects> real;
+  std::function<void()> before_write = [] {};
+};
+
+class ViewingArchiveTest : public media::ScratchTest {
+ protected:
+  ViewingArchiveTest() { folder.create(); }
+
+  // The student has watched the first five seconds, on a connection that began then.
+  viewings::Batch batch(std::uint64_t student, const std::string& course = "17",
+                        std::int64_t began = kNow) {
+    viewings::Batch made;
+    made.set_sender(1);
+    made.set_sequence(++sequence);
+    viewings::Row& row = *made.add_rows();
+    row.set_id(student + began);
+    row.set_revision(sequence);
+    row.set_student(student);
+    row.set_began_ms(began * 1000);
+    row.set_edge("edge of " + std::to_string(student));
+    viewings::Figures& figures = *made.add_figures();
+    figures.set_lecture(kLecture);
+    figures.set_course(course);
+    (*figures.mutable_spans())[0].set_frames(125);
+    (*figures.mutable_spans())[0].set_leavers(1);
+    count_student(figures, student);
+    return made;
+  }
+
+  nlohmann::json table(const std::string& course) const {
+    archive.file_batches(kNow);
+    return figure_table(archive.figures_of(kLecture),
+                        {.courses = {"17", "18"}, .recording = {.frames = 130}}, course);
+  }
+
+  bool any_file_holds(const std::string& text) const {
+    return std::ranges::any_of(
+        fs::recursive_directory_iterator(folder.local_folder()), [&](const auto& file) {
+          return file.is_regular_file() && read_file(file).find(text) != std::string::npos;
+        });
+  }
+
+  std::uint32_t sequence = 0;
+  WatchedObjects objects{folder};
+  const ViewingArchive archive{objects, 14};
+  const ViewingArchive other_studio{*objects.real, 14};
+};
+
+TEST_F(ViewingArchiveTest, ACourseSeesOnlyItsOwnTotalsAndOnlyOfFiveStudents) {
+  for (const int student : {1, 2, 3, 4, 4, 1}) archive.receive(batch(student));
+  archive.receive(batch(5, "18"));
+  EXPECT_EQ(table("17").dump(), R"({"hidden":true,"spans":[]})");
+  archive.receive(batch(6, ""));
+  EXPECT_EQ(as_csv(table("17")),
+            "from_s,to_s,watched,rewound,left\n0,5,7.000,0,7\n5,5.2,0.000,0,0\n");
+  EXPECT_EQ(table("18").at("hidden"), true);
+  EXPECT_THAT(archive.figures_of(kLecture).courses().at("").students(), SizeIs(1));
+  archive.receive(batch(7));
+  archive.file_batches(kNow);
+  EXPECT_THAT(archive.figures_of(kLecture).courses().at("17").students(), IsEmpty());
+}
+
+TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep) {
+  std::uint64_t students = 0;
+  for (const bool crashes : {true, false}) {
+    for (int step = 0; step < 5; ++step) {
+      archive.receive(batch(++students));
+      const viewings::Batch last = batch(++students);
+      archive.receive(last);
+      int left = step;
+      objects.before_write = [&] {
+        if (left-- != 0) return;
+        if (crashes) throw std::runtime_error("crashed");
+        other_studio.file_batches(kNow);
+      };
+      if (crashes) {
+        EXPECT_ANY_THROW(archive.file_batches(kNow));
+      }
+      archive.file_batches(kNow);
+      objects.before_write = [] {};
+      archive.receive(last);
+      archive.file_batches(kNow);
+    }
+  }
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), students);
+  while (students > 0) EXPECT_THAT(archive.rows_of(students--, kNow), SizeIs(1));
+}
+
+TEST_F(ViewingArchiveTest, TheLatestRevisionOfARowIsFoundBeforeItIsFiled) {
+  archive.receive(batch(1));
+  archive.file_batches(kNow);
+  archive.receive(batch(1));
+  EXPECT_THAT(archive.rows_of(1, kNow),
+              ElementsAre(testing::Property(&viewings::Row::revision, 2)));
+}
+
+TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
+  for (const int student : {1, 65}) archive.receive(batch(student, "17", kNow - kDay));
+  archive.file_batches(kNow);
+  archive.receive(batch(1));
+  // It comes while a studio is filing what it has read before.
+  objects.before_write = [&, first = true]() mutable {
+    if (!std::exchange(first, false)) return;
+    other_studio.erase(1, kNow);
+    EXPECT_FALSE(any_file_holds("edge of 1"));
+  };
+  archive.file_batches(kNow);
+  archive.receive(batch(1));
+  EXPECT_THAT(archive.rows_of(1, kNow), IsEmpty());
+  archive.file_batches(kNow);
+  EXPECT_FALSE(any_file_holds("edge of 1"));
+  EXPECT_THAT(archive.rows_of(65, kNow), SizeIs(1));
+  archive.receive(batch(1, "17", kNow + 2));
+  EXPECT_THAT(archive.rows_of(1, kNow + 2), SizeIs(1));
+}
+
+TEST_F(ViewingArchiveTest, SummariesExpireAndFiguresGoWithTheirLecture) {
+  archive.receive(batch(1));
+  archive.file_batches(kNow);
+  archive.erase(2, kNow);
+  archive.forget_expired(kNow + 14 * kDay - 1);
+  EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay - 1), SizeIs(1));
+  EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay), IsEmpty());
+  archive.forget_expired(kNow + 15 * kDay);
+  EXPECT_FALSE(any_file_holds("edge of 1") || any_file_holds("erased"));
+  archive.forget_lectures({{"a", kLecture + 1}});
+  EXPECT_THAT(archive.figures_of(kLecture).courses(), SizeIs(1));
+  archive.forget_lectures({{"a", kLecture}});
+  EXPECT_THAT(archive.figures_of(kLecture).courses(), IsEmpty());
+}
+
+TEST_F(ViewingArchiveTest, ADamagedBatchHoldsUpNoOther) {
+  objects.put_if("viewings/new/0", "\xff", std::nullopt);
+  archive.receive(batch(1));
+  archive.file_batches(kNow);
+  EXPECT_THAT(objects.names("viewings/new/"), IsEmpty());
+  EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace convoy::studio

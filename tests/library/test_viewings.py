@@ -1,0 +1,142 @@
+"""Teachers' figures and the summaries of viewings, on real clusters. Usage: test_viewings.py CONVOY WEED [TEST...]"""
+
+import csv
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+import urllib.request
+from collections import Counter
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+from store import KEY, SECRET, Cluster, Store, free_ports, wait_until
+
+CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
+WEB = Path(__file__).resolve().parents[2] / "web"
+SPAN = 125
+Row = tuple[float, str, str, object]
+
+
+class InAFolder(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.cluster = Cluster(CONVOY, self.folder / "cluster", SimpleNamespace(port=0, store_port=0), stream_servers=2)
+        self.cluster.near = {}
+        self.cluster.config.write_text('version = 1\nkeys.folder = "keys"\nlibrary.folder = "library"\n')
+        self.cluster.start()
+        self.addCleanup(self.cluster.stop)
+        video = self.folder / "talk.mp4"
+        subprocess.run([*"ffmpeg -v error -f lavfi -i testsrc=s=128x72 -t 60 -pix_fmt yuv420p".split(), video], check=True)
+        self.lecture = int(self.cluster.run("ingest", video, "--course", "17").stdout)
+        wait_until("every node", lambda: self.replay([(0, "first", "play", 0)], 1).wait() == 0)
+
+    def replay(self, rows: list[Row], until: int) -> Any:
+        trace = self.folder / "trace.csv"
+        lines = [f"{at:.3f},{who},{action},{self.lecture},{value}\n" for at, who, action, value in sorted(rows)]
+        trace.write_text("time,student,action,lecture,value\n" + "".join(lines))
+        events = self.folder / f"{time.monotonic_ns()}.events"
+        options = ["--trace", trace, "--until", until, "--record", events, "--student-prefix", ""]
+        return self.enterContext(self.cluster.begin("load", *options))
+
+    def on_screens(self) -> Counter[tuple[str, int]]:
+        """From the players' raw events, which know nothing of what they report to edges."""
+        totals: Counter[tuple[str, int]] = Counter()
+        for events in self.folder.glob("*.events"):
+            last: dict[str, int] = {}
+            for event in csv.DictReader(events.read_text().splitlines()):
+                if event["event"] == "shown":
+                    frame = int(event["a"])
+                    totals["watched", frame // SPAN] += 1
+                    totals["rewound", frame // SPAN] += frame + 25 <= last.get(event["student"], 0) + 1
+                    last[event["student"]] = frame
+            totals.update(("left", frame // SPAN) for frame in last.values())
+        return totals
+
+    def for_teacher(self) -> Counter[tuple[str, int]]:
+        token = self.cluster.run("token", "tom", "--course", "17", "--teacher").stdout.strip()
+        url = f"{json.loads(self.cluster.get('v1/studios'))[0]}/v1/studio/lectures/{self.lecture}/figures.csv?course=17"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            spans = list(csv.DictReader(response.read().decode().splitlines()))
+        scales = {"watched": SPAN, "rewound": 1, "left": 1}
+        return Counter({(name, at): round(float(span[name]) * scales[name]) for at, span in enumerate(spans) for name in scales})
+
+    def signal(self, role: str, number: int) -> None:
+        listing = subprocess.check_output(["ps", "--ppid", str(self.cluster.up.pid), "-o", "pid=,args="], text=True)
+        for pid, _, its_role, *_ in map(str.split, listing.splitlines()):
+            if its_role == role:
+                os.kill(int(pid), number)
+
+    def viewings(self, student: str) -> Any:
+        return self.cluster.json("viewings", student)["viewings"]
+
+    def test_figures_agree_with_a_replayed_trace_though_the_studio_was_frozen(self) -> None:
+        draw = random.Random(1)
+        rows: list[Row] = []
+        for who in map(str, range(40)):
+            steps: list[tuple[str, object]] = [("play", draw.randrange(40)), ("skip", draw.choice([-9, -3, 12]))]
+            steps += [("speed", draw.choice([1, 2])), ("pause", ""), ("resume", ""), ("seek", draw.randrange(60)), ("stop", "")]
+            rows += [(2.5 * at + 2 * draw.random(), who, *step) for at, step in enumerate(steps)]
+        self.signal("studio", signal.SIGSTOP)
+        self.replay(rows, 19).communicate()
+        self.signal("studio", signal.SIGCONT)
+        shown = self.on_screens()
+        self.assertGreater(sum(count for (name, _), count in shown.items() if name == "rewound"), 20)
+
+        def agrees() -> bool:
+            told = self.for_teacher()
+            return all(abs(told[key] - shown[key]) <= 0.02 * shown[key] for key in told | shown)
+
+        wait_until("figures within 2% in every span", agrees)
+
+    def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
+        watching = self.replay([(0, "ada", "play", 0)], 300)
+        self.addCleanup(watching.kill)
+        wait_until("her first frames", lambda: self.viewings("ada"))
+        self.signal("stream", signal.SIGSTOP)
+        self.replay([(0, "bea", "play", 0)], 23).communicate()
+        self.signal("stream", signal.SIGCONT)
+        ada = wait_until("her freeze", lambda: (one := self.viewings("ada")[0])["frozen_ms"] >= 21_000 and one)
+        self.assertEqual((ada["title"], list(ada["shown_s"])), ("talk", ["72p"]))
+        self.assertGreaterEqual(ada["longest_wait_ms"], 21_000)
+        self.assertRegex(self.cluster.run("viewings", "ada").stdout, r"edge-\d.* \d\d\.\d s .*no_stream_server")
+        (bea,) = self.viewings("bea")
+        self.assertEqual(bea["shown_s"], {})
+        self.assertGreater(bea["longest_wait_ms"], 12_000)
+
+        self.assertEqual(json.loads(self.cluster.run("positions", "export", "ada").stdout)["viewings"][0]["title"], "talk")
+        watching.kill()
+        self.cluster.run("positions", "erase", "ada")
+        self.assertEqual([len(self.viewings(who)) for who in ("ada", "bea")], [0, 1])
+        self.cluster.near = {"CONVOY_CLUSTER_STUDIOS": f'["127.0.0.1:{free_ports(1)[0] - 1000}"]'}
+        self.cluster.config.write_text(self.cluster.config.read_text().replace('role = "studio"', 'role = "stream"'))
+        for command in ("export", "erase"):
+            refusal = self.cluster.run("positions", command, "bea", check=False)
+            self.assertTrue(refusal.returncode != 0 and "no studio can answer" in refusal.stderr, refusal)
+
+
+class InABucket(unittest.TestCase):
+    def test_a_browser_goes_from_a_teachers_launch_to_their_plot(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        store = Store(WEED, folder / "store")
+        self.addCleanup(store.stop)
+        (folder / "key").write_text(f"{KEY} {SECRET}\n")
+        # The other browser tests may be compiling into web/dist.
+        (folder / "node_modules").symlink_to(WEB / "node_modules")
+        bundle = "esbuild test/browser/studio.test.ts --bundle --platform=node --format=esm --packages=external --log-level=error"
+        subprocess.run([*bundle.split(), f"--outfile={folder}/test.mjs"], cwd=WEB, check=True)
+        settings = {"CONVOY": CONVOY, "BUCKET": f"http://127.0.0.1:{store.port}/lectures", "BUCKET_KEY": str(folder / "key")}
+        command = ["node", "--test-reporter=spec", "--test-name-pattern=a teacher uploads", f"{folder}/test.mjs"]
+        subprocess.run(command, cwd=WEB, env={**os.environ, **settings}, check=True, timeout=400)
+        self.assertEqual(len(store.keys("figures/")), 1)
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1] + sys.argv[3:])
