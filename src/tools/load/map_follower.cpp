@@ -39,9 +39,11 @@ void MapFollower::on_answer(Time asked, const net::HttpResult& result) {
   for (const auto& [name, edge] : published->map.nodes) {
     if (std::ranges::find(edges_, edge.address) == edges_.end()) edges_.push_back(edge.address);
   }
-  next_fetch_ = asked + 1s;
+  const bool first = round_trip_ == Duration::max();
   const int round_trips = tls_ ? 3 : 2;
-  listener_({std::move(*published), now, (now - asked) / round_trips});
+  round_trip_ = std::min(round_trip_, (now - asked) / round_trips);
+  next_fetch_ = first ? now : asked + 1s;
+  if (!first) listener_({std::move(*published), now, round_trip_});
 }
 
 }  // namespace convoy::load

@@ -8,6 +8,7 @@ namespace convoy::load {
 struct HeardMap {
   PublishedMap published;
   Time heard;
+  // The least of two or more, as every player would take one delayed answer for a longer path.
   Duration round_trip{};
 };
 
@@ -33,6 +34,7 @@ class MapFollower : public Actor {
   Listener listener_;
   std::size_t source_ = 0;
   Time next_fetch_{};
+  Duration round_trip_ = Duration::max();
   std::string problem_ = "no edge has answered";
 };
 
