@@ -10,12 +10,12 @@ using nlohmann::json;
 
 // A crowd inside one minute of a lecture, so that steering, splits and waiting for a passing stream
 // all count within seconds.
-std::string make_crowded_trace(int viewers = 200, Duration arriving = 2s) {
+std::string make_crowded_trace(int viewers = 200, Duration arriving = 2s, Duration shift = 0s) {
   Random random(1);
   std::multimap<Duration, std::string> rows;
   for (int viewer = 0; viewer < viewers; ++viewer) {
     const auto add = [&](Duration time, const char* action, const std::string& value) {
-      rows.emplace(time, fmt::format("s{},{},1,{}", viewer, action, value));
+      rows.emplace(time + shift, fmt::format("s{},{},1,{}", viewer, action, value));
     };
     add(random_between(random, 0s, arriving), "play",
         fmt::format("{:.2f}", to_seconds(random_between(random, 100s, 160s))));
@@ -41,7 +41,30 @@ class Simulator : public ProcessTest, public testing::WithParamInterface<const c
   std::string trace_ = write("trace.csv", make_crowded_trace());
 };
 
-using SimulatorOfEdges = ProcessTest;
+// Where a crowd's start falls in the director's round decides its bands. So single runs differ by a
+// tenth either way, real or simulated, and only their means can be compared.
+class SimulatorOfEdges : public ProcessTest {
+ protected:
+  std::vector<json> run_over_a_round(int runs, const std::vector<std::string>& command) {
+    std::vector<json> reports;
+    for (int run = 0; run < runs; ++run) {
+      const Duration shift = 1000ms * run / runs;
+      std::vector<std::string> arguments = command;
+      arguments.insert(arguments.end(), {"--json", "--edges", "5", "--trace",
+                                         write("trace.csv", make_crowded_trace(1000, 14s, shift)),
+                                         "--from", std::to_string(to_seconds(18s + shift)), "--to",
+                                         std::to_string(to_seconds(25s + shift))});
+      reports.push_back(json::parse(convoy(arguments).output));
+    }
+    return reports;
+  }
+
+  static double mean(const std::vector<json>& reports, const char* pointer) {
+    double sum = 0;
+    for (const json& report : reports) sum += report.at(json::json_pointer(pointer)).get<double>();
+    return sum / static_cast<double>(reports.size());
+  }
+};
 
 TEST_P(Simulator, AgreesWithRealPlayersWithinFivePercent) {
   const double simulated = streams("sim");
@@ -51,20 +74,13 @@ TEST_P(Simulator, AgreesWithRealPlayersWithinFivePercent) {
 
 // Too many for one edge's share, so the lecture is cut into bands and some streams are moved.
 TEST_F(SimulatorOfEdges, AgreesWithARealClusterOnStreamsMovesAndConnections) {
-  const std::string trace = write("trace.csv", make_crowded_trace(1000, 14s));
-  const json real = json::parse(
-      convoy({"bench", "--json", "--trace", trace, "--from", "18", "--to", "25", "--edges", "5"})
-          .output);
-  const json simulated = json::parse(
-      convoy({"sim", "--json", "--trace", trace, "--from", "18", "--to", "25", "--edges", "5",
-              "--edge-capacity", real.at("cluster").at("edge_capacity").dump()})
-          .output);
+  const std::vector<json> real = run_over_a_round(3, {"bench"});
+  const std::vector<json> simulated = run_over_a_round(
+      10, {"sim", "--edge-capacity", real.front().at("cluster").at("edge_capacity").dump()});
   const auto ratio = [&](const char* pointer) {
-    const json::json_pointer field(pointer);
-    return real.at(field).get<double>() / simulated.at(field).get<double>();
+    return mean(real, pointer) / mean(simulated, pointer);
   };
-  EXPECT_GE(simulated.at("top_lecture").at("edges"), 3);
-  // Real reports come at random points of a second, and so real runs differ by a tenth.
+  for (const json& report : simulated) EXPECT_GE(report.at("top_lecture").at("edges"), 3);
   EXPECT_NEAR(ratio("/streams_per_playing_viewer"), 1, 0.2);
   EXPECT_NEAR(ratio("/connections_opened"), 1, 0.2);
   EXPECT_NEAR(ratio("/handovers/completed"), 1, 0.6);
