@@ -51,7 +51,11 @@ export class WebKit {
 
   async close(): Promise<void> {
     await this.command("DELETE", "").catch(() => undefined);
-    for (const program of this.programs.reverse()) if (program.kill()) await once(program, "exit");
+    for (const program of this.programs.reverse()) {
+      // The browser's helpers hold this pipe too, and may outlive it.
+      program.stdout!.destroy();
+      if (program.kill("SIGKILL")) await once(program, "exit");
+    }
     await rm(this.folder, { recursive: true, maxRetries: 5 });
   }
 
@@ -100,7 +104,8 @@ export class WebKit {
   }
 
   private async start(): Promise<void> {
-    const screen = this.run("Xvfb", "-displayfd", "1", "-nolisten", "tcp");
+    // That leaves an abstract socket. A file in /tmp could be another network's display.
+    const screen = this.run("Xvfb", "-displayfd", "1", "-nolisten", "tcp", "-nolisten", "unix");
     this.env.DISPLAY = `:${parseInt(String(await once(screen.stdout!, "data")))}`;
     this.run(
       ...["pulseaudio", "-n", "--exit-idle-time=-1", "--load=module-null-sink norewinds=1"],
