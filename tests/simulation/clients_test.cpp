@@ -95,6 +95,11 @@ TEST(BadClient, ThatVanishesHoldsNothingForLongAndDelaysNoRecovery) {
 // One student, whose actions a test lists.
 class OneStudent : public ::testing::Test {
  protected:
+  explicit OneStudent(const PlannerSettings& planner = {})
+      : simulation(kSeed,
+                   {.edge = {.planner = planner}, .lecture_frames = kFrames, .frame_bytes = 1024}) {
+  }
+
   void act(Duration time, Action action, std::int32_t value = TraceRow::kNoValue) {
     builder.add(time, student, action, 0, value);
   }
@@ -107,15 +112,17 @@ class OneStudent : public ::testing::Test {
   Tap dial_counter{[this](std::string&) { dials.push_back(simulation.cluster().elapsed()); }};
   std::vector<Duration> dials;
   std::function<Network&(Network&)> adapt = dial_counter.adapter();
-  // With short messages a lone stream runs at nominal, so positions follow from the times.
-  Simulation simulation{kSeed,
-                        {.edge = {.planner = {.max_lead = kShortLead}},
-                         .lecture_frames = kFrames,
-                         .frame_bytes = 1024}};
+  Simulation simulation;
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder{kSeed};
   std::uint32_t student = builder.add_student();
   std::size_t audience = 0;
+};
+
+// With short messages a lone stream runs at nominal, so positions follow from the times.
+class OneTimedStudent : public OneStudent {
+ protected:
+  OneTimedStudent() : OneStudent({.max_lead = kShortLead}) {}
 };
 
 PositionRecord OneStudent::stored() {
@@ -131,7 +138,7 @@ PositionRecord OneStudent::stored() {
   return record;
 }
 
-TEST_F(OneStudent, ARefusedPlayLeavesThePositionAlone) {
+TEST_F(OneTimedStudent, ARefusedPlayLeavesThePositionAlone) {
   act(0s, Action::kPlay, 500);
   act(1s, Action::kStop);
   act(4s, Action::kPlay, 0);
@@ -144,7 +151,7 @@ TEST_F(OneStudent, ARefusedPlayLeavesThePositionAlone) {
   EXPECT_EQ(saved_position(), 525);
 }
 
-TEST_F(OneStudent, LeavingBeforeTheFirstFrameLeavesThePositionAlone) {
+TEST_F(OneTimedStudent, LeavingBeforeTheFirstFrameLeavesThePositionAlone) {
   act(0s, Action::kPlay, 500);
   act(1s, Action::kStop);
   for (int wait_us = 0; wait_us < 800; wait_us += 100) {
@@ -156,7 +163,7 @@ TEST_F(OneStudent, LeavingBeforeTheFirstFrameLeavesThePositionAlone) {
   EXPECT_EQ(saved_position(), 525);
 }
 
-TEST_F(OneStudent, ContinuingTwiceCountsNoOffsetTwice) {
+TEST_F(OneTimedStudent, ContinuingTwiceCountsNoOffsetTwice) {
   act(0s, Action::kPlay, 500);
   for (const Duration time : {1s, 3s, 5s}) {
     act(time, Action::kStop);
@@ -169,7 +176,7 @@ TEST_F(OneStudent, ContinuingTwiceCountsNoOffsetTwice) {
   EXPECT_EQ(saved_position(), 600);
 }
 
-TEST_F(OneStudent, SeeksToAndPastTheEndAndBackNeverStick) {
+TEST_F(OneTimedStudent, SeeksToAndPastTheEndAndBackNeverStick) {
   act(0s, Action::kPlay, 0);
   act(1s, Action::kSeek, kFrames - 1);
   act(2s, Action::kPlay, kFrames + 50);
@@ -186,7 +193,7 @@ TEST_F(OneStudent, SeeksToAndPastTheEndAndBackNeverStick) {
 }
 
 // Their retries are random, so either may be the first to claim.
-TEST_F(OneStudent, OfTwoDevicesThatBeganInOneOutageTheLaterToClaimIsFirstAndBothAreKept) {
+TEST_F(OneTimedStudent, OfTwoDevicesThatBeganInOneOutageTheLaterToClaimIsFirstAndBothAreKept) {
   act(2s, Action::kPlay, 0);
   const std::size_t laptop = simulation.add({builder.build(), 30s, 0s, /*other_devices=*/true});
   TraceBuilder later(kSeed);
@@ -213,7 +220,7 @@ TEST_F(OneStudent, OfTwoDevicesThatBeganInOneOutageTheLaterToClaimIsFirstAndBoth
   EXPECT_GT(places[phone_was_later ? 1 : 0].frame, 700);
 }
 
-TEST_F(OneStudent, TheNewerOfTwoDevicesOwnsThePosition) {
+TEST_F(OneTimedStudent, TheNewerOfTwoDevicesOwnsThePosition) {
   act(0s, Action::kPlay, 0);
   act(20s, Action::kStop);
   const std::size_t laptop = simulation.add({builder.build(), 21s, 0s, /*other_devices=*/true});
