@@ -28,13 +28,17 @@ def stall(stage: Stage, *nodes: str) -> None:
 
 
 def stalls(stage: Stage) -> None:
-    """None comes before the cluster has settled, as edges that fill unevenly move viewers."""
     stage.at(SETTLED + RECORD_LAG)
     stall(stage, stage.carrier("stream"))
     stage.at(SETTLED + GAP / 2)
     stall(stage, "director-1", "etcd", "store-1")
     stage.at(SETTLED + GAP + RECORD_LAG)
     stall(stage, stage.carrier("edge"))
+
+
+def stall_while_filling(stage: Stage) -> None:
+    stage.at(SETTLED - RECOVERY_LIMIT)
+    stall(stage, "director-1", "etcd", "store-1")
 
 
 def nobody_moved(stage: Stage, viewers: list[Findings]) -> list[Violation]:

@@ -98,6 +98,7 @@ SCENARIOS = {
     "stream-cuts": in_turn(*((how, "stream") for how in CUTS)),
     "edge-cuts": in_turn(*((how, "edge") for how in CUTS)),
     "stalls": Scenario(calm.STALLS_END, calm.stalls, check=calm.nobody_moved),
+    "early-stall": Scenario(SETTLED + GAP, calm.stall_while_filling, check=calm.nobody_moved),
     "compound": Scenario(SETTLED + 3 * GAP, scripts.compound),
     "tls": Scenario(SETTLED + GAP + 2, partial(fail_carriers, [("kill", "edge")]), with_tls),
     "tls-cuts": in_turn(*((how, "edge") for how in ("freeze", *CUTS)), adapt=with_tls),
@@ -127,6 +128,7 @@ SCENARIOS = {
     "clocks": Scenario(43, scripts.clocks, prepare=scripts.give_own_clocks),
     "resume": Scenario(41, scripts.resume, check=checks.expired_players_backed_off),
     "clients": Scenario(53, scripts.awkward_clients, check=checks.memory_stayed_bounded),
+    "early-companion": Scenario(43, scripts.early_companion),
     "overload": Scenario(42, adapt=overload, check=partial(checks.were_refused, "no_slot")),
     "rewinds": Scenario(66, adapt=rewinds, check=partial(checks.were_refused, "no_slot")),
     "overload-faults": Scenario(

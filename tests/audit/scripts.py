@@ -232,8 +232,12 @@ def awkward_clients(stage: Stage) -> None:
     for client in awkward.CLIENTS:
         stage.begin(client, stage.carrier("edge"))
     stage.begin(resuming.two_devices, stage.carrier("edge"))
-    # An edge that filled unevenly hands viewers over, and for 5 s more nobody joins their streams.
     stage.at(SETTLED + 3)
+    stage.begin(awkward.silent_companion, stage.carrier("edge"))
+
+
+def early_companion(stage: Stage) -> None:
+    stage.at(10)
     stage.begin(awkward.silent_companion, stage.carrier("edge"))
 
 
