@@ -20,6 +20,8 @@ using WallClock = std::chrono::system_clock;
 constexpr Duration kMapPatience = 10s;
 constexpr Duration kThreadStartUp = 200ms;
 constexpr Duration kTick = 100ms;
+// A stop costs about a second of play, so a crowd's must be spread (journal/the-end-of-a-run.md).
+constexpr Duration kBetweenStops = 100us;
 // Under half a core, so that a burst finds room.
 constexpr std::size_t kViewersPerThread = 1500;
 
@@ -165,6 +167,8 @@ class LoadRun final : Actor {
     for (std::uint32_t thread = 0; thread < threads; ++thread) {
       SwarmSettings settings{.start = start_,
                              .end = end_,
+                             .wind_down = std::max<Duration>(
+                                 kShortestWindDown, audience_.peak_viewers * kBetweenStops),
                              .share = {part.index + part.count * thread, part.count * threads},
                              .timeshift = options_.timeshift,
                              .round_trip = map.round_trip,

@@ -147,7 +147,7 @@ Time Swarm::poll(Time now) {
   if (done_) return kNever;
   const Time next =
       std::min({measure_lag(now), replay_rows(now), stop_viewers(now), ring_alarms(now)});
-  const Time overdue = settings_.start + settings_.end + kWindDown + kLastSaves;
+  const Time overdue = settings_.start + settings_.end + settings_.wind_down + kLastSaves;
   if (next_to_stop_ < viewers_.size() || now < settings_.start + settings_.end) return next;
   if (active_ > 0 && now < overdue) return next;
   finish(now);
@@ -190,7 +190,7 @@ Time Swarm::stop_viewers(Time now) {
   // for the answer to the last row.
   const Time begin = settings_.start + settings_.end + check::kStartLimit;
   for (; next_to_stop_ < viewers_.size(); ++next_to_stop_) {
-    const Time due = begin + (kWindDown - check::kStartLimit) *
+    const Time due = begin + (settings_.wind_down - check::kStartLimit) *
                                  static_cast<std::int64_t>(next_to_stop_) / std::ssize(viewers_);
     if (due >= now) return due + 1ms;
     if (viewers_[next_to_stop_]) viewers_[next_to_stop_]->stop(now);

@@ -26,9 +26,12 @@ struct Share {
   std::uint32_t count = 1;
 };
 
+inline constexpr Duration kShortestWindDown = 2s;
+
 struct SwarmSettings {
   Time start;      // When the trace's time is 0.
-  Duration end{};  // From then on those still watching stop, spread over kWindDown.
+  Duration end{};  // From then on those still watching stop, spread over `wind_down`.
+  Duration wind_down = kShortestWindDown;
   Share share;
   Duration timeshift = kDefaultTimeshift;
   Duration round_trip{};
@@ -53,8 +56,6 @@ struct Lag {
 //   check::Verdict verdict = check::judge(swarm.findings(), faults);
 class Swarm : public Actor {
  public:
-  static constexpr Duration kWindDown = 2s;
-
   Swarm(Network& network, const Trace& trace, Page& page, SwarmSettings settings);
   Swarm(const Swarm&) = delete;
   Swarm& operator=(const Swarm&) = delete;

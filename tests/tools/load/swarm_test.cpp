@@ -91,6 +91,21 @@ TEST_F(SwarmTest, PartsMergeWithoutCountingASharedStreamTwice) {
   EXPECT_EQ(report["peak_streams"], 3);
 }
 
+TEST_F(SwarmTest, ThoseWhoStopLastAreJudgedUntilTheyDo) {
+  start(1);
+  use_trace("0,a,play,7,0\n0,b,play,7,0\n");
+  const Swarm& swarm = launch({.end = 20s, .wind_down = 10s, .timeshift = 0s});
+  world.run_for(23s);
+  EXPECT_EQ(swarm.viewers(), 1);
+  edge_host.freeze();
+  world.run_for(650ms);
+  edge_host.wake();
+  world.run_for(5s);
+  const Report report = make_report(measure(swarm, 20s), {});
+  EXPECT_GT(report["violations"]["rate"], 0);
+  for (const Report& example : report["examples"]) EXPECT_EQ(example["student"], "b");
+}
+
 TEST_F(SwarmTest, OnlyTheHarnessCanExcuseAStall) {
   start(1);
   use_trace("0,a,play,7,0\n");
