@@ -34,6 +34,15 @@ test("saves report each frame once, and each goes on where the last ended", () =
   assert.deepEqual(all(rig, "freezes_ms"), []);
 });
 
+test("steady play is reported in every fourth save, and when the page may vanish", () => {
+  const rig = reporting();
+  rig.run(60_000);
+  assert.equal(rig.saves.filter(({ seen }) => seen).length, 4);
+  rig.viewing.savePlace();
+  rig.viewing.tick();
+  assert.equal(all(rig, "runs").at(-1), rig.viewing.position);
+});
+
 test("an outage is told in requests while it lasts, and as a freeze afterwards", () => {
   const rig = reporting();
   const { state } = rig.a;

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMostRuns = 32;
 constexpr std::size_t kMostWaits = 16;
 constexpr Duration kLongWait = 1s;
+constexpr Frame kSteadyFramesAReport = 18 * kFramesPerSecond;
 
 }  // namespace
 
@@ -53,8 +54,10 @@ Duration ScreenLog::waited(Time now) const {
 }
 
 std::optional<wire::Seen> ScreenLog::take() {
+  const bool steady = seen_.runs.empty() && seen_.starts.empty() && seen_.freezes.empty();
+  if (steady && end_ - first_ < (owed_since_ == kNever ? 1 : kSteadyFramesAReport))
+    return std::nullopt;
   end_run();
-  if (seen_.runs.empty() && seen_.starts.empty() && seen_.freezes.empty()) return std::nullopt;
   return std::exchange(seen_, {.after = seen_.runs.empty() ? seen_.after : seen_.runs.back()});
 }
 

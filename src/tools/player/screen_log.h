@@ -20,6 +20,7 @@ class ScreenLog {
 
   // For a frame that is still owed. 0 unless that is long.
   Duration waited(Time now) const;
+  // Nothing while there is only a little steady play to report.
   std::optional<wire::Seen> take();
 
  private:

@@ -25,6 +25,17 @@ TEST(ScreenLog, ReportsEachRunAndWaitOnce) {
   EXPECT_THAT(log.take().value(), FieldsAre(125, ElementsAre(0, 25), ElementsAre(0s), IsEmpty()));
 }
 
+TEST(ScreenLog, SteadyPlayIsGatheredUntilItEnds) {
+  ScreenLog log;
+  log.on_shown(Time(0s), Time(15s), 0, 375);
+  EXPECT_FALSE(log.take());
+  log.on_shown(Time(15s), Time(20s), 375, 500);
+  EXPECT_THAT(log.take().value().runs, ElementsAre(0, 500));
+  log.on_shown(Time(20s), Time(20s), 500, 501);
+  log.on_rest(Time(20s));
+  EXPECT_THAT(log.take().value().runs, ElementsAre(500, 501));
+}
+
 TEST(ScreenLog, AFreezeGoesOnThroughSeeksUntilTheStudentGivesUp) {
   ScreenLog log;
   log.on_shown(Time(0s), Time(1s), 0, 25);

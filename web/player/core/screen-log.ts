@@ -1,15 +1,18 @@
 import { SLEEP_MS } from "./playhead.js";
-import { LONGEST_DURATION_MS, type Seen } from "./protocol.js";
+import { FRAMES_PER_SECOND, LONGEST_DURATION_MS, type Seen } from "./protocol.js";
 
 const FREEZE_MS = 150;
 const LATE_START_MS = 500;
 const LONG_WAIT_MS = 1000;
+const STEADY_FRAMES_A_REPORT = 18 * FRAMES_PER_SECOND;
 // So that a save fits a message. Later runs are left out, and the shortest waits.
 const MOST_RUNS = 32;
 const MOST_WAITS = 16;
 
 /** What one viewing's screen has shown and waited for, until a save reports it. */
 export class ScreenLog {
+  /** The page may be about to vanish, so the next report holds nothing back. */
+  urgent = false;
   private seen: Seen = {};
   private owedSince = Infinity;
   private starting = false;
@@ -51,9 +54,14 @@ export class ScreenLog {
     return now - this.owedSince > LONG_WAIT_MS ? this.waitUntil(now) : undefined;
   }
 
+  /** Nothing while there is only a little steady play to report. */
   take(): Seen | undefined {
     const { seen } = this;
-    if (!(seen.runs ?? seen.starts_ms ?? seen.freezes_ms)) return undefined;
+    const [first = 0, end = 0, another] = seen.runs ?? [];
+    const steady = (another ?? seen.starts_ms ?? seen.freezes_ms) === undefined;
+    const enough = this.urgent || this.owedSince === Infinity ? 1 : STEADY_FRAMES_A_REPORT;
+    this.urgent = false;
+    if (steady && end - first < enough) return undefined;
     this.seen = { after: seen.runs?.at(-1) ?? seen.after };
     return seen;
   }

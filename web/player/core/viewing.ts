@@ -288,6 +288,7 @@ export class Viewing implements FeedListener {
     const { acknowledged, unsettled } = this.saver;
     // Another device may have continued from a pause, whose place would then come back.
     if (this.paused && unsettled === undefined && acknowledged === this.position) return;
+    this.log.urgent = true;
     this.place.save(this.position);
   }
 
