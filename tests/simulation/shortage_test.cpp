@@ -76,6 +76,9 @@ class Crowded {
     return *std::ranges::max_element(cluster.stream_servers, {}, &Node::load);
   }
   std::uint64_t playing() const { return total(cluster, &EdgeStats::fed_viewers); }
+  std::uint64_t rewinds() const {
+    return simulation.findings(early).rewinds + simulation.findings(late).rewinds;
+  }
   std::uint64_t count(CountsBy<wire::Shortage> EdgeStats::*counts) const {
     std::uint64_t sum = 0;
     for (const EdgeNode& node : cluster.edges)
@@ -208,32 +211,26 @@ class Overstated : public ::testing::TestWithParam<Limit> {};
 
 // As when an interface states ten times what the network behind it carries.
 TEST_P(Overstated, ShedsTheNewestAndThenRefusesNewcomers) {
+  using enum check::Promise;
   Crowded crowded(GetParam());
-  const std::uint64_t let_go = crowded.count(&EdgeStats::let_go_for);
+  const std::uint64_t shed = total(crowded.cluster, &EdgeStats::cut_short);
   crowded.simulation.run_until(kEnd - 1s);
-  EXPECT_EQ(crowded.count(&EdgeStats::let_go_for), let_go);
+  EXPECT_EQ(total(crowded.cluster, &EdgeStats::cut_short), shed);
   EXPECT_GE(crowded.playing(), 0.7 * (kNodes - 1) * kNodeHolds);
   EXPECT_GT(crowded.count(&EdgeStats::refused_for), kNodeHolds);
-  EXPECT_GT(let_go, 0);
+  EXPECT_GT(shed, 0);
   crowded.simulation.finish();
   EXPECT_THAT(crowded.simulation.broken_invariants(), IsEmpty());
   EXPECT_GT(crowded.simulation.findings(crowded.early).frames_shown, 0);
+  EXPECT_THAT(crowded.simulation.findings(crowded.early).outages, IsEmpty());
   EXPECT_EQ(total(crowded.cluster, &EdgeStats::interrupted), 0);
+  EXPECT_EQ(crowded.rewinds(), 0);
+  // An edge's link shows that it is full only by delaying frames, first frames too.
+  const bool delays = GetParam().role == NodeRole::kEdge;
   const auto early = crowded.simulation.verdict(crowded.early).violations;
   const auto late = crowded.simulation.verdict(crowded.late).violations;
-  EXPECT_EQ(early[check::Promise::kStart], 0);
-  EXPECT_EQ(early[check::Promise::kFraction], 0);
-  EXPECT_EQ(late[check::Promise::kFraction], 0);
-  // On an edge's link the other promises are known bugs, below.
-  if (GetParam().role == NodeRole::kStream) {
-    EXPECT_THAT(crowded.simulation.broken_promises(crowded.early), IsEmpty());
-    EXPECT_EQ(late.total(), late[check::Promise::kRate]);
-  }
-  // They may dial anew while the link overflows, but none is let go.
-  for (const check::Outage& outage : crowded.simulation.findings(crowded.early).outages) {
-    EXPECT_TRUE(outage.continued);
-    EXPECT_NE(outage.where.what, "no_slot");
-  }
+  EXPECT_EQ(early.total(), delays ? early[kRate] : 0);
+  EXPECT_EQ(late.total(), late[kRate] + (delays ? late[kStart] : 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, Overstated,
@@ -254,16 +251,24 @@ TEST(KnownBug, ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
 }
 
-// Saves go unacknowledged while the links overflow, and those who dial anew are sent back.
-TEST(KnownBug, EdgesSlowerThanStatedBreakMoreThanTheRate) {
-  using enum check::Promise;
-  Crowded crowded(kOverstatedEdgeLink);
+// Saves wait behind seconds of frames, which is no outage of the store.
+TEST(Shortage, NobodyGoesBackHoweverDeepAnEdgesBacklog) {
+  Crowded rushed(kOverstatedEdgeLink, kNodes, 30);
+  Crowded collapsed(kEdgeLink, 1);
+  collapsed.leave(collapsed.busiest(NodeRole::kEdge), 0.15);
+  for (Crowded* crowded : {&rushed, &collapsed}) {
+    crowded->simulation.finish();
+    EXPECT_GT(total(crowded->cluster, &EdgeStats::unsaved), 0);
+    EXPECT_EQ(crowded->rewinds(), 0);
+  }
+}
+
+TEST(KnownBug, ALoneEdgeWhoseLinkCollapsesAcknowledgesSavesLate) {
+  Crowded crowded(kEdgeLink, 1);
+  crowded.leave(crowded.busiest(NodeRole::kEdge), 0.15);
   crowded.simulation.finish();
-  const auto early = crowded.simulation.verdict(crowded.early).violations;
-  const auto late = crowded.simulation.verdict(crowded.late).violations;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early[kOrder], 0), "kOrder");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early[kResume], 0), "kResume");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.total(), late[kRate]), "kRate");
+  const auto late = crowded.simulation.verdict(crowded.early).violations[check::Promise::kResume];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 // As with TCP, one edge's flow bears the whole of the server's backlog.

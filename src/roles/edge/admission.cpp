@@ -101,6 +101,8 @@ Shortage Admission::book(Viewer& viewer) {
     const bool can_wait =
         !owed || request.intent == Intent::kHandover || request.intent == Intent::kPausedHandover;
     if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
+    // A jammed link takes a victim only in place of another, as when its own viewers dial anew.
+    if (places_taken_ >= places_in_jam_) return Shortage::kLink;
   }
 
   const Work stream = work_of_receiving(request.lecture, request.play.speed);
@@ -145,6 +147,7 @@ bool Admission::look(Time now) {
   carried_.frames = stats_.frames_sent;
   if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
   const bool must_shed = room_.look(now, carried_);
+  places_in_jam_ = room_.jammed() ? std::min(places_in_jam_, places_taken_) : SIZE_MAX;
   // Full batches halve the packets, which may end the trouble before anybody has to go.
   if (room_.guard() != Shortage::kNone) steering_share_ = 0;
   table_.set_steering_share(steering_share_);

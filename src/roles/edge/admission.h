@@ -48,8 +48,9 @@ class Admission {
   const EdgeStats& stats_;
   Room room_;
   std::size_t places_taken_ = 0;
-  Work places_;       // Of all who hold one.
-  Work each_stream_;  // The mean.
+  std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.
+  Work places_;                           // Of all who hold one.
+  Work each_stream_;                      // The mean.
   Room::Carried carried_;
   double victims_ = 0;  // Of the last few seconds.
   KeyFrames key_frames_;

@@ -153,7 +153,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   }
   if (fate == Shedding::Fate::kWaits)
     return refuse(now, viewer, RefusalReason::kEdgeFull, shedding_.short_of());
-  if (fate == Shedding::Fate::kStays) admission_.hold_place(viewer, *viewer.request);
+  if (fate == Shedding::Fate::kStays) shedding_.keep(now, viewer);
   if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }

@@ -59,6 +59,11 @@ void PositionWriter::hurry() {
   hurried_ = hurried_ || busy_ || waiting_;
 }
 
+wire::Ticket PositionWriter::ticket_to_repeat() const {
+  return {in_hand_.sequence, in_hand_.epoch, std::nullopt,
+          places_for_players(known_.record.value_or(PositionRecord()), viewing_)};
+}
+
 PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
   return in_haste_ ? kVictim : hurried_ ? kPrompt : kRoutine;

@@ -32,6 +32,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void save(Time now, const wire::Save& save);
   // The saves that it has now wait for no gathering.
   void hurry();
+  // Has the player repeat the save in hand, and gives it nothing that it had not.
+  wire::Ticket ticket_to_repeat() const;
 
  private:
   PositionStore::Urgency urgency() const;

@@ -17,6 +17,8 @@ class Saving {
     virtual void serve(Time now, Viewer& viewer) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
                         wire::Shortage short_of) = 0;
+    // As Room has it.
+    virtual bool may_go_unheard(Time now) const = 0;
 
    protected:
     ~Listener() = default;

@@ -18,7 +18,12 @@ constexpr Duration kTimeToMove = promise::kRecovery;
 
 Time Shedding::poll(Time now) {
   if (now < next_look_) return next_look_;
-  if (admission_.look(now) && began_ == kNever) began_ = next_shed_ = now;
+  if (admission_.look(now)) {
+    if (began_ == kNever) began_ = next_shed_ = now;
+    // Those who stay would leave the link little to catch up with. They play its backlog meanwhile.
+    const Room& room = admission_.room();
+    if (room.jammed()) table_.postpone_all(now, room.time_for_backlog());
+  }
   if (now >= next_shed_) shed(now);
   if (now >= next_sweep_ && admission_.room().links().share_silent_for(promise::kUnreachable) > 0) {
     next_sweep_ = now + promise::kVictimRetry;
@@ -61,14 +66,16 @@ void Shedding::shed(Time now) {
   if (newest.empty()) return;
   spdlog::warn("the {} cannot carry this edge's viewers: shedding the newest {}",
                wire::name_of(short_of_), newest.size());
-  const bool may_move = now - began < 2 * kTimeToMove;
+  const bool may_move = short_of_ != Shortage::kLink && now - began < 2 * kTimeToMove;
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
-  soonest_retry_ =
+  if (now >= letting_go_until_) soonest_retry_ = {};
+  soonest_retry_ +=
       (directory_.others_have_room() ? 0 : std::ssize(newest)) * edge_rules::kBetweenRetries;
   std::map<StreamId, std::vector<Viewer*>> parties;  // 0 for those who are on no stream yet.
   for (Viewer* viewer : newest) {
+    if (short_of_ == Shortage::kLink && send_elsewhere(now, *viewer)) continue;
     const bool member = viewer->state() == Viewer::State::kMember;
     parties[member ? viewer->seat.stream()->id() : 0].push_back(viewer);
   }
@@ -80,10 +87,20 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    letting_go_until_ = now + 2 * kTimeToMove;
+    if (now >= letting_go_until_) letting_go_until_ = now + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }
+}
+
+// Until a handover is over, its frames would add to the link's backlog, behind which saves wait.
+bool Shedding::send_elsewhere(Time now, Viewer& viewer) {
+  if (!directory_.refuge(now, viewer.group->routed(), viewer.lecture.frames, viewer.acknowledged,
+                         0))
+    return false;
+  plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
+  admission_.free_place(viewer);
+  return true;
 }
 
 Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
@@ -96,6 +113,11 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   if (letting_go) return Fate::kGoes;
   // By now a new connection may as well be of one who has heard, and must not be let go twice.
   return now < turns_until_ ? Fate::kWaits : Fate::kOpen;
+}
+
+void Shedding::keep(Time now, Viewer& viewer) {
+  admission_.hold_place(viewer, *viewer.request);
+  if (began_ == kNever) began_ = next_shed_ = now;
 }
 
 void Shedding::let_go(Time now, Viewer& viewer) {

@@ -27,6 +27,8 @@ class Shedding {
   // On a link that overflows, players dial anew. That must not change who stays and who goes.
   enum class Fate : std::uint8_t { kOpen, kStays, kGoes, kWaits };
   Fate fate_of(Time now, const Viewer& asking) const;
+  // Books a place whatever room there is. Newer viewers then go, until the rest fit again.
+  void keep(Time now, Viewer& viewer);
   void let_go(Time now, Viewer& viewer);
   Shortage short_of() const { return short_of_; }
   Time poll(Time now);
@@ -34,6 +36,8 @@ class Shedding {
  private:
   std::vector<Viewer*> choose_newest();
   void shed(Time now);
+  // False if no other edge has room.
+  bool send_elsewhere(Time now, Viewer& viewer);
   Duration latest_retry() const { return std::max<Duration>(2s, 3 * soonest_retry_); }
   void free_slots_of_unreachable(Time now);
 

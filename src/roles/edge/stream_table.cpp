@@ -116,6 +116,14 @@ void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
   schedule_release(stream);
 }
 
+void StreamTable::postpone_all(Time now, Duration by) {
+  for (auto& [id, stream] : streams_) {
+    if (!stream.scheduled()) continue;
+    stream.steer(now + by, stream.schedule().position(now), 0, stream.batch());
+    hold_steady(now, stream, now + by + kSettlingTime);
+  }
+}
+
 PlannerSettings StreamTable::settings_for(const SharedStream& stream) const {
   return for_video(planner_settings_,
                    video_bytes_per_second(stream.lecture(), stream.group().speed));

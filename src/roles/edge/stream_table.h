@@ -56,6 +56,8 @@ class StreamTable : SourcePool::Listener {
   void hold_steady(Time now, SharedStream& stream, Time until);
   // The same for a stream that has not started.
   static void start_steady(SharedStream& stream, Time until) { stream.upkeep_.plan_from = until; }
+  // Moves every schedule, so that no frame leaves for so long.
+  void postpone_all(Time now, Duration by);
 
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of the streams that may go in small messages. The rest steer only in full batches.

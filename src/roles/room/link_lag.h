@@ -28,6 +28,11 @@ class LinkLag {
   bool undisturbed(Time now) const { return now - disturbed_ > kEvidenceLasts; }
   // For how long it has acknowledged nothing, though it had bytes to.
   Duration silence(Time now) const { return now - heard_ - last_.least_round_trip; }
+  // How much longer than usual its oldest message has been on its way.
+  Duration overdue(Time now) const {
+    return marks_.empty() ? 0s
+                          : now - marks_.front().sent - usual_.value_or(last_.least_round_trip);
+  }
   const PathState& last() const { return last_; }
 
  private:

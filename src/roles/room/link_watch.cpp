@@ -1,6 +1,7 @@
 #include "roles/room/link_watch.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "base/core/promises.h"
 #include "protocol/routing/hashing.h"
@@ -27,6 +28,7 @@ void LinkWatch::look(Time now) {
   last_look_ = now;
   bool shared = true;
   std::ptrdiff_t delayed = 0;
+  boost::container::static_vector<Duration, kSample> overdue;
   for (auto next = sample_.begin(); next != sample_.end();) {
     auto& [id, lag] = next->second;
     const std::optional<PathState> path = network_.path(id);
@@ -41,9 +43,13 @@ void LinkWatch::look(Time now) {
     lag.look(now, *path, tolerance_.delay);
     shared = shared && !lag.undisturbed(now);
     delayed += lag.delayed(now) ? 1 : 0;
+    overdue.push_back(lag.overdue(now));
     ++next;
   }
   shared = shared && sample_.size() >= tolerance_.least_links;
+  const auto median = overdue.begin() + std::ssize(overdue) / 2;
+  std::nth_element(overdue.begin(), median, overdue.end());
+  backlog_ = shared && !overdue.empty() ? std::max<Duration>(*median, 0s) : 0s;
   queueing_ = shared && most_fall_behind();
   delayed_ = queueing_ || (shared && is_most(delayed, std::ssize(sample_)));
 }

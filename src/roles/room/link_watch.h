@@ -32,6 +32,11 @@ class LinkWatch {
   bool delayed() const { return delayed_; }
   // And their backlogs keep growing.
   bool queueing() const { return queueing_; }
+  // How far behind most are at this moment, if none is spared.
+  Duration backlog() const { return backlog_; }
+  bool backlogged() const { return backlog_ > tolerance_.delay; }
+  // Most backlogs keep growing, though some links may be spared.
+  bool most_fall_behind() const;
   const Bytes& bytes() const { return bytes_; }
   // The share of the links that have acknowledged nothing for this long, though they have bytes to.
   double share_silent_for(Duration silence) const;
@@ -42,14 +47,13 @@ class LinkWatch {
     LinkLag lag;
   };
 
-  bool most_fall_behind() const;
-
   const Network& network_;
   Tolerance tolerance_;
   std::map<std::uint64_t, Link> sample_;  // The links with the lowest hashes, by those.
   Bytes bytes_;
   bool delayed_ = false;
   bool queueing_ = false;
+  Duration backlog_{};
   Time last_look_;
 };
 

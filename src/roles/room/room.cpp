@@ -32,6 +32,8 @@ constexpr double kHiccupCarries = 0.55;
 // When still less gets through, it shows the collapse and not the capacity, and those who stay need
 // room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
+// A deep backlog ends the connections that show it, and may go on for this long with no sign.
+constexpr Duration kUnseenBacklog = 10s;
 
 double share_of_a_byte(const Usage& usage) {
   return usage.link_bytes_per_second > 0 ? 1 / usage.link_bytes_per_second : 0;
@@ -96,6 +98,7 @@ bool Room::look(Time now, const Carried& carried) {
   if (troubled) short_of_ = usage_.saturated ? Shortage::kProcessor : Shortage::kLink;
   // Peers must hear of it before they give this node up, and a false alarm costs next to nothing.
   if (troubled || links_.delayed()) congested_until_ = now + promise::kRecovery;
+  if (troubled) unheard_until_ = now + kUnseenBacklog;
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
@@ -129,7 +132,9 @@ void Room::calibrate(double spared_processor) {
 }
 
 void Room::expect_victims(Time now) {
-  if (trouble_ == 0s) patient_until_ = now + promise::kRecovery;
+  // A deep backlog makes this node's own viewers dial anew.
+  if (trouble_ == 0s && links_.backlog() <= promise::kCoveredDelay)
+    patient_until_ = now + promise::kRecovery;
 }
 
 void Room::forget_link() { link_ = Capacity(kUsableLink); }
@@ -165,6 +170,7 @@ bool Room::judge_backlog(const Work& flowing) {
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
   by_link ? link_.lower(flowing.bytes, fits_.bytes)
           : processor_.lower(flowing.processor, fits_.processor);
+  time_for_backlog_ = from_seconds(behind / std::max(through, kHiccupCarries));
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

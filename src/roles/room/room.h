@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/core/gauges.h"
+#include "base/core/promises.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/room/capacity.h"
 #include "roles/room/link_watch.h"
@@ -44,8 +45,17 @@ class Room {
   bool troubled() const;
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
+  // The trouble is the link's, and has not just ended.
+  bool jammed() const { return guard() == Shortage::kLink && links_.backlogged(); }
+  // How long the work that had piled up by the last verdict would take alone.
+  Duration time_for_backlog() const { return time_for_backlog_; }
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
+  // An answer that does not come may be held up by this node's own backlog.
+  bool may_go_unheard(Time now) const {
+    return now < unheard_until_ || links_.most_fall_behind() ||
+           links_.backlog() > promise::kCoveredDelay;
+  }
 
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }
@@ -97,10 +107,12 @@ class Room {
   Duration trouble_{};        // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;    // In seconds of work, during it.
   Work fits_;                 // What got through, in each second.
+  Duration time_for_backlog_{};
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();
   Time congested_until_ = Time::min();
+  Time unheard_until_ = Time::min();
 };
 
 }  // namespace convoy
