@@ -2,13 +2,11 @@
 
 #include <utility>
 
-#include "base/core/prefetch.h"
-
 namespace convoy::player {
 
 void FrameBuffer::Clip::cut_at(Frame frame) {
   end = frame;
-  if (!digests.empty()) digests.resize(end - oldest);
+  digests.forget_from(end);
   if (!payloads.empty()) payloads.resize(end - oldest);
 }
 
@@ -16,23 +14,18 @@ FrameBuffer::FrameBuffer(const PlayerSettings& settings)
     : digest_(settings.digest), capacity_(timeshift_capacity(settings.timeshift)) {}
 
 std::string_view FrameBuffer::at(Frame frame) const {
-  const Frame index = frame - oldest();
-  if (digest_ == nullptr) return clip_.payloads[index];
-  return {reinterpret_cast<const char*>(&clip_.digests[index]), sizeof(std::uint32_t)};
-}
-
-void FrameBuffer::prefetch(Frame screen) const {
-  fetch_ends_early(clip_.digests);
-  if (holds(screen)) fetch_early(at(screen).data(), 1);
+  if (digest_ == nullptr) return clip_.payloads[frame - oldest()];
+  last_read_ = clip_.digests.at(frame);
+  return {reinterpret_cast<const char*>(&last_read_), sizeof last_read_};
 }
 
 bool FrameBuffer::append(std::string_view payload, Frame screen) {
   for (; end() - oldest() >= capacity_ && oldest() < std::min(screen, end()); ++clip_.oldest) {
-    digest_ != nullptr ? clip_.digests.pop_front() : clip_.payloads.pop_front();
+    digest_ != nullptr ? clip_.digests.forget_before(oldest()) : clip_.payloads.pop_front();
   }
   if (end() - oldest() >= capacity_ + kSpareFrames) return false;
   if (digest_ != nullptr) {
-    clip_.digests.push_back(digest_(payload));
+    clip_.digests.append(end(), digest_(payload));
   } else {
     clip_.payloads.emplace_back(payload);
   }

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <string>
 #include <string_view>
 
 #include "merging/timeshift/shelf.h"
+#include "tools/player/digests.h"
 #include "tools/player/player_host.h"
 
 namespace convoy::player {
@@ -18,9 +19,8 @@ class FrameBuffer {
   Frame oldest() const { return clip_.oldest; }
   Frame end() const { return clip_.end; }
   bool holds(Frame frame) const { return frame >= oldest() && frame < end(); }
-  // Requires holds(frame). Valid until the buffer changes.
+  // Requires holds(frame). Valid until the next call.
   std::string_view at(Frame frame) const;
-  void prefetch(Frame screen) const;
 
   // Adds frame end(), and makes room by forgetting frames before `screen`. False if those from
   // `screen` on already take all the memory.
@@ -38,8 +38,8 @@ class FrameBuffer {
   struct Clip {
     Frame oldest = 0;
     Frame end = 0;
-    std::deque<std::uint32_t> digests;
-    std::deque<std::string> payloads;
+    Digests digests;
+    boost::container::deque<std::string> payloads;  // Takes no memory while it is empty.
 
     void cut_at(Frame frame);
   };
@@ -52,6 +52,7 @@ class FrameBuffer {
 
   std::uint32_t (*digest_)(std::string_view);
   Frame capacity_;
+  mutable std::uint32_t last_read_ = 0;
   Clip clip_;
   Shelf<Clip> shelf_;
 };

@@ -24,10 +24,7 @@ class Viewing : private Feed::Listener {
   // Once it has, this viewing's saves supersede those of earlier ones.
   bool has_shown() const { return screen_.last_shown() != Time{}; }
   Feed& feed() { return feed_; }
-  void prefetch_parts() const {
-    feed_.prefetch_parts();
-    buffer_.prefetch(screen_.position());
-  }
+  void prefetch_parts() const { feed_.prefetch_parts(); }
 
   // These require watching().
   void pause(Time now);
