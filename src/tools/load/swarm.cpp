@@ -1,6 +1,7 @@
 #include "tools/load/swarm.h"
 
 #include <boost/container_hash/hash.hpp>
+#include <span>
 
 #include "base/core/prefetch.h"
 #include "tools/load/recorder.h"
@@ -11,7 +12,8 @@ namespace {
 
 // One poll does no more, so that a burst of actions cannot keep the sockets from being read.
 constexpr int kRowsPerPoll = 32;
-constexpr int kAlarmsPerPoll = 1024;
+constexpr std::size_t kAlarmsPerPoll = 1024;
+constexpr std::size_t kFetchedTogether = 16;
 constexpr Duration kProbeInterval = 10ms;
 // Long enough for the checker to find a last save overdue.
 constexpr Duration kLastSaves = check::kSaveInterval + 1s;
@@ -54,17 +56,19 @@ class Swarm::Viewer final : public PlayerHost {
   void stop(Time now) {
     if (!player_) return;
     player_->stop(now);
-    wake_at(now);
+    wake_at(now, now);
   }
 
-  void ring(Time now, Time alarm) {
-    if (alarm != alarm_) return;  // An earlier one took its place.
-    alarm_ = kNever;
-    for (int depth = 0; depth < PrefetchingHandler::kDepths; ++depth) player_->prefetch(depth);
+  // As in PrefetchingHandler, from one step further off.
+  static constexpr int kDepths = PrefetchingHandler::kDepths + 2;
+  void prefetch_player(int depth) const {
+    if (depth == 0) return fetch_early(player_);
+    depth == 1 ? fetch_early(*player_) : player_->prefetch(depth - 2);
+  }
+
+  void ring(Time now) {
     const Time next = player_->poll(now);
-    // A player does not announce that it has finished, so it is looked at now and then.
-    if (!player_->idle()) return wake_at(std::min(next, now + 1s));
-    release_player();
+    player_->idle() ? release_player() : wake_at(now, next);
   }
 
   void finish(Time now) {
@@ -83,16 +87,14 @@ class Swarm::Viewer final : public PlayerHost {
     return token_;
   }
 
-  void wake_at(Time when) override {
-    if (when >= alarm_) return;
-    alarm_ = when;
-    swarm_.alarms_.push({when, index_});
-  }
+  // A player does not announce that it has finished, so it is looked at now and then.
+  void wake_at(Time now, Time when) override { set_alarm(std::min(when, now + 1s)); }
 
   void prefetch() const override { fetch_early(*this); }
 
  private:
   const StudentId& student() const { return swarm_.trace_.students[index_]; }
+  void set_alarm(Time when) { swarm_.alarms_.set(index_ / swarm_.settings_.share.count, when); }
 
   void play(Time now, const TraceRow& row) {
     if (!player_) {
@@ -111,13 +113,12 @@ class Swarm::Viewer final : public PlayerHost {
     if (swarm_.settings_.remember_viewings) device_ = player_->device();
     player_.reset();
     std::string().swap(token_);
-    alarm_ = kNever;
+    set_alarm(kNever);
     --swarm_.active_;
   }
 
   Swarm& swarm_;
   std::uint32_t index_;
-  Time alarm_ = kNever;
   check::ViewerChecker checker_;
   std::unique_ptr<Recorder> recorder_;
   std::string token_;
@@ -138,7 +139,7 @@ Swarm::Swarm(Network& network, const Trace& trace, Page& page, SwarmSettings set
       page_(page),
       settings_(std::move(settings)),
       player_settings_{settings_.timeshift, settings_.round_trip, check::payload_digest},
-      viewers_(trace.students.size()),
+      viewers_((trace.students.size() + settings_.share.count - 1) / settings_.share.count),
       next_probe_(settings_.start) {}
 
 Swarm::~Swarm() = default;
@@ -166,7 +167,7 @@ Time Swarm::replay_rows(Time now) {
     const Time due = settings_.start + row.time;
     if (due > now || done++ == kRowsPerPoll) return std::max(due, now);
     note_lag(now, now - due, lag_.actions);
-    std::unique_ptr<Viewer>& viewer = viewers_[row.student];
+    std::unique_ptr<Viewer>& viewer = viewers_[row.student / settings_.share.count];
     if (!viewer) viewer = std::make_unique<Viewer>(*this, row.student);
     viewer->act(now, row);
   }
@@ -175,13 +176,21 @@ Time Swarm::replay_rows(Time now) {
 }
 
 Time Swarm::ring_alarms(Time now) {
-  for (int done = 0; !alarms_.empty(); ++done) {
-    const Alarm alarm = alarms_.top();
-    if (alarm.when > now || done == kAlarmsPerPoll) return std::max(alarm.when, now);
-    alarms_.pop();
-    viewers_[alarm.viewer]->ring(now, alarm.when);
+  if (ringing_.empty()) alarms_.take_due(now, ringing_);
+  const std::size_t end = std::min(ringing_.size(), next_to_ring_ + kAlarmsPerPoll);
+  while (next_to_ring_ < end) {
+    const auto some =
+        std::span(ringing_).subspan(next_to_ring_, std::min(end - next_to_ring_, kFetchedTogether));
+    for (int depth = 0; depth < Viewer::kDepths; ++depth) {
+      for (const std::uint32_t viewer : some) viewers_[viewer]->prefetch_player(depth);
+    }
+    for (const std::uint32_t viewer : some) viewers_[viewer]->ring(now);
+    next_to_ring_ += some.size();
   }
-  return kNever;
+  if (next_to_ring_ < ringing_.size()) return now;
+  ringing_.clear();
+  next_to_ring_ = 0;
+  return std::max(alarms_.earliest(), now);
 }
 
 Time Swarm::stop_viewers(Time now) {

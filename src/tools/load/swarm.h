@@ -2,11 +2,11 @@
 
 #include <iosfwd>
 #include <memory>
-#include <queue>
 #include <vector>
 
 #include "base/core/network.h"
 #include "tools/check/viewer_checker.h"
+#include "tools/load/alarms.h"
 #include "tools/player/player_host.h"
 #include "tools/trace/trace.h"
 
@@ -75,11 +75,6 @@ class Swarm : public Actor {
 
  private:
   class Viewer;
-  struct Alarm {
-    Time when;
-    std::uint32_t viewer;
-    auto operator<=>(const Alarm&) const = default;
-  };
 
   Time replay_rows(Time now);
   Time ring_alarms(Time now);
@@ -95,9 +90,11 @@ class Swarm : public Actor {
   PlayerSettings player_settings_;
   check::Findings findings_;
   Lag lag_;
-  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::size_t active_ = 0;
-  std::vector<std::unique_ptr<Viewer>> viewers_;  // Null until the student's first play.
+  std::vector<std::unique_ptr<Viewer>> viewers_;  // Of the share. Null until the first play.
+  Alarms alarms_{viewers_.size()};
+  std::vector<std::uint32_t> ringing_;
+  std::size_t next_to_ring_ = 0;
   std::size_t next_row_ = 0;
   std::size_t next_to_stop_ = 0;
   Time next_probe_;

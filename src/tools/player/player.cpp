@@ -56,10 +56,8 @@ Time Player::step(Time now, Action action) {
 
 template <typename Action>
 void Player::react(Time now, Action action) {
-  const Time next = step(now, action);
-  if (next >= due_) return;
-  due_ = next;
-  context_->host.wake_at(next);
+  due_ = step(now, action);
+  context_->host.wake_at(now, due_);
 }
 
 template <typename Action>

@@ -23,9 +23,9 @@ class PlayerHost {
   }
   // Asked at each dial, so that an expired token can be replaced.
   virtual std::string token(Time now) = 0;
-  // An action or a link event needs Player::poll sooner than the player last said. For an owner of
-  // many players, who cannot afford to poll them all after each event.
-  virtual void wake_at(Time /*when*/) {}
+  // After an action or a link event, Player::poll is next needed `when`, whatever the player last
+  // said. For an owner of many players, who cannot afford to poll them all after each event.
+  virtual void wake_at(Time /*now*/, Time /*when*/) {}
   // The player is about to use it.
   virtual void prefetch() const {}
 };

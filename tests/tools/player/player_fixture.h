@@ -132,7 +132,7 @@ class PlayerTest : public ::testing::Test, public PlayerHost, public ViewerEvent
     return present_token;
   }
   // The host polls after every task.
-  void wake_at(Time) override {
+  void wake_at(Time, Time) override {
     client.post({}, [](Time) {});
   }
 
