@@ -7,6 +7,8 @@
 #include <boost/endian/conversion.hpp>
 #include <random>
 
+#include "adapters/rocksdb/slot_memtable.h"
+
 namespace convoy::store {
 namespace {
 
@@ -56,6 +58,8 @@ rocksdb::Options database_options() {
   options.create_if_missing = true;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
+  options.memtable_factory = make_slot_memtables();
+  options.allow_concurrent_memtable_write = false;
   options.write_buffer_size = 32 << 20;
   options.max_write_buffer_number = 4;
   options.bytes_per_sync = 1 << 20;
