@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kViewersPerEdge = 1500;
 constexpr std::size_t kViewersPerCrowdedEdge = 3000;
 constexpr std::size_t kViewersPerServer = 1000;
-constexpr std::size_t kViewersPerShard = 30'000;
+constexpr std::size_t kViewersPerShard = 150'000;  // As docs/store.md advises.
 constexpr std::size_t kLeastSlots = 300;
 constexpr std::size_t kLeastCapacity = 200;
 // Unmerged at double speed, with an old and a new stream overlapping at some seeks.
