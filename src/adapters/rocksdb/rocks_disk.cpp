@@ -252,30 +252,25 @@ rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
 }
 
 rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
-  struct Item {
-    Entry entry;
-    Value* answer;
-  };
-  std::vector<std::vector<Value>> answers(merges.size());
-  std::vector<Item> items;
+  // Each entry's value gives way to its answer.
+  std::vector<std::vector<Entry>> entries(merges.size());
+  std::vector<Entry*> items;
   for (std::size_t i = 0; i < merges.size(); ++i) {
-    const std::vector<Entry> entries = unpack_trusted(merges[i].entries);
-    answers[i].resize(entries.size());
-    for (std::size_t j = 0; j < entries.size(); ++j) {
-      invariant(slot_of(entries[j].key) < kSlots, "a merge touches none of the disk's own keys");
-      items.push_back({entries[j], &answers[i][j]});
+    entries[i] = unpack_trusted(merges[i].entries);
+    for (Entry& entry : entries[i]) {
+      invariant(slot_of(entry.key) < kSlots, "a merge touches none of the disk's own keys");
+      items.push_back(&entry);
     }
   }
-  std::ranges::sort(items, {}, [](const Item& item) { return item.entry.key; });
+  std::ranges::sort(items, {}, &Entry::key);
   std::vector<Entry> stored;
-  for (const Item& item : items) {
-    if (stored.empty() || stored.back().key != item.entry.key) stored.push_back({item.entry.key});
-  }
+  stored.reserve(items.size());
   rocksdb::WriteBatch batch;
   std::set<Slot> erased;
-  for (const auto& [entry, answer] : items) {
-    if (is_erasure(entry.key) && forgetting_.note_erasure(entry.key, entry.value)) {
-      erased.insert(slot_of(entry.key));
+  for (const Entry* item : items) {
+    if (stored.empty() || stored.back().key != item->key) stored.push_back({item->key});
+    if (is_erasure(item->key) && forgetting_.note_erasure(item->key, item->value)) {
+      erased.insert(slot_of(item->key));
     }
   }
   if (!erased.empty()) discard_damaged_files(folder_);
@@ -290,9 +285,10 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     const Value before = forgetting_.kept(key, held);
     Value newest = before;
     auto end = first;
-    for (; end != items.end() && end->entry.key == key; ++end) {
-      end->entry.value = Forgetting::accepted(newest, end->entry.value);
-      newest = merged(newest, forgetting_.kept(key, end->entry.value));
+    for (; end != items.end() && (*end)->key == key; ++end) {
+      Value& sent = (*end)->value;
+      sent = forgetting_.kept(key, Forgetting::accepted(newest, sent));
+      newest = merged(newest, sent);
     }
     if (newest != before) {
       batch.Put(key, bytes_of(newest));
@@ -302,9 +298,8 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     recent_.set(key, newest);
     const Value shown = forgetting_.shown(key, newest);
     for (; first != end; ++first) {
-      invariant(includes(shown, forgetting_.kept(key, first->entry.value)),
-                "a disk stores what it is given");
-      *first->answer = shown;
+      invariant(includes(shown, (*first)->value), "a disk stores what it is given");
+      (*first)->value = shown;
     }
   }
   if (batch.Count() > 0) {
@@ -312,7 +307,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   }
   for (std::size_t i = 0; i < merges.size(); ++i) {
     std::string& values = merges[i].values.emplace();
-    for (const Value& answer : answers[i]) values += bytes_of(answer);
+    for (const Entry& answer : entries[i]) values += bytes_of(answer.value);
   }
   return rocksdb::Status::OK();
 }

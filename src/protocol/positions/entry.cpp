@@ -14,6 +14,7 @@ namespace endian = boost::endian;
 constexpr std::size_t kSlotBytes = 2;
 constexpr std::size_t kLectureBytes = 4;
 constexpr std::size_t kLengthBytes = 2;
+constexpr std::size_t kUsualEntryBytes = 48;  // Or more.
 
 const unsigned char* data_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -79,6 +80,7 @@ void append_entry(std::string& packed, std::string_view key, const Value& value)
 
 std::optional<std::vector<Entry>> unpack_entries(std::string_view packed) {
   std::vector<Entry> entries;
+  entries.reserve(packed.size() / kUsualEntryBytes);
   while (!packed.empty()) {
     if (packed.size() < kLengthBytes) return std::nullopt;
     const std::size_t key_bytes = endian::load_big_u16(data_of(packed));

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -40,7 +41,13 @@ using Written = std::variant<PositionRecord, PlaceUpdate, Fact>;
 
 // Values have no order of their own: combine them with `merged`. One with a single place needs no
 // allocation.
-using Value = boost::container::small_vector<unsigned char, 56>;
+struct Value : boost::container::small_vector<unsigned char, 56> {
+  using small_vector::small_vector;
+  // Boost's goes a byte at a time.
+  friend bool operator==(const Value& one, const Value& other) {
+    return one.size() == other.size() && std::memcmp(one.data(), other.data(), one.size()) == 0;
+  }
+};
 inline const Value kAbsent{0};
 
 Value encode_value(const Written& written);

@@ -22,11 +22,12 @@ struct Writer {
 
   template <std::integral... Numbers>
   void operator()(Numbers... numbers) {
-    (append(boost::endian::native_to_big(numbers)), ...);
-  }
-  void append(auto number) {
-    const auto* bytes = reinterpret_cast<const unsigned char*>(&number);
-    value.insert(value.end(), bytes, bytes + sizeof number);
+    const std::size_t used = value.size();
+    value.resize(used + (sizeof numbers + ...), boost::container::default_init);
+    auto append = [next = value.data() + used](auto... big) mutable {
+      ((next = std::copy_n(reinterpret_cast<const unsigned char*>(&big), sizeof big, next)), ...);
+    };
+    append(boost::endian::native_to_big(numbers)...);
   }
 };
 
@@ -157,7 +158,8 @@ std::optional<Value> take_value(std::string_view& bytes) {
     return std::nullopt;
   }
   if (!in.valid) return std::nullopt;
-  Value value(bytes.begin(), bytes.end() - in.rest.size());
+  std::optional<Value> value(std::in_place, bytes.size() - in.rest.size(), boost::container::default_init);
+  std::memcpy(value->data(), bytes.data(), value->size());
   bytes = in.rest;
   return value;
 }
@@ -169,6 +171,7 @@ std::optional<Value> parse_value(std::string_view bytes) {
 
 std::optional<std::vector<Value>> unpack_values(std::string_view bytes) {
   std::vector<Value> values;
+  values.reserve(bytes.size() / Value::static_capacity);
   while (!bytes.empty()) {
     std::optional<Value> value = take_value(bytes);
     if (!value) return std::nullopt;

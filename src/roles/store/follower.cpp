@@ -128,6 +128,7 @@ Task<> Follower::follow(Time now) {
     if (gap || !cursor_) co_return compare(now, reply);
     // A key's later value in a log includes its earlier ones.
     for (const Entry& entry : *entries) {
+      if (own_changes_.has(entry)) continue;
       const auto [place, added] = gathered.try_emplace(name_of(entry.key), unmerged.size());
       (added ? unmerged.emplace_back() : unmerged[place->second]) = entry;
     }
@@ -140,8 +141,7 @@ Task<> Follower::follow(Time now) {
     std::string page;
     for (; !unmerged.empty() && page.size() < kPagesAtOnce * page_bytes; unmerged.pop_back()) {
       const Entry& entry = unmerged.back();
-      if (own_changes_.has(entry) || !keeper_.holds(slot_of(entry.key))) continue;
-      append_entry(page, entry.key, entry.value);
+      if (keeper_.holds(slot_of(entry.key))) append_entry(page, entry.key, entry.value);
     }
     if (page.empty()) break;
     const auto values = co_await called_back<std::optional<std::string>>(
