@@ -31,6 +31,7 @@ class PositionStore {
 
   enum class Urgency : std::uint8_t {
     kRoutine,  // No screen waits for it, so it may be gathered with others.
+    kSoon,     // It leaves at once, but may wait a few milliseconds for others to share its sync.
     kPrompt,
     kVictim,  // Its time is partly spent: an outage that is known is not waited out again.
   };

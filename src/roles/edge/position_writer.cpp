@@ -66,7 +66,9 @@ wire::Ticket PositionWriter::ticket_to_repeat() const {
 
 PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
-  return in_haste_ ? kVictim : hurried_ ? kPrompt : kRoutine;
+  if (in_haste_) return kVictim;
+  if (!hurried_) return kRoutine;
+  return began_at_ && !in_hand_.awaited && !in_hand_.interrupted ? kSoon : kPrompt;
 }
 
 void PositionWriter::begin_next(Time now) {

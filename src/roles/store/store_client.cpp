@@ -53,8 +53,8 @@ void StoreClient::submit(Time now, Request request, Callback done) {
   }
   operation.key = encode_key(request.key);
   if (request.written) operation.value = encode_value(*request.written);
-  operation.routine = request.urgency == Urgency::kRoutine;
-  if (!operation.routine) {
+  operation.shares_sync = request.urgency <= Urgency::kSoon;
+  if (request.urgency != Urgency::kRoutine) {
     if (request.written && !gathered_.empty()) hurry();  // They can share its sync.
     return enqueue(now, std::move(operation), deadline_of(now, request));
   }
@@ -227,7 +227,7 @@ void StoreClient::start_batch(Time now, Route route, std::vector<Operation> oper
     batch.shards.push_back({.shard = route.target});
   }
   pb::Request request;
-  request.set_routine(std::ranges::all_of(batch.operations, &Operation::routine));
+  request.set_routine(std::ranges::all_of(batch.operations, &Operation::shares_sync));
   for (const Operation& operation : batch.operations) {
     append_entry(*request.mutable_merge(), operation.key, operation.value);
     batch.deadline = std::min(batch.deadline, operation.deadline);

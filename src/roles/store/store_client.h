@@ -69,7 +69,7 @@ class StoreClient final : public PositionStore, public Actor {
     Time deadline;
     Callback done;  // Empty once called.
     bool is_read = false;
-    bool routine = false;
+    bool shares_sync = false;
     bool is_update = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;

@@ -106,7 +106,7 @@ class Saving : public EdgeBench {
 TEST_F(Saving, OnlyASaveThatNobodyWaitsForIsGathered) {
   using enum PositionStore::Urgency;
   Client& laptop = watch_and_save(100);
-  EXPECT_EQ(store.urgency, kPrompt) << "a first save may need a ticket before a pause";
+  EXPECT_EQ(store.urgency, kSoon) << "a first save may need a ticket before a pause";
   const auto urgency_of = [&](wire::Save sent) {
     sent.sequence = ++laptop.sequence;
     laptop.send(sent);

@@ -130,6 +130,7 @@ TEST(Replication, RoutineWritesLeaveTogetherAndHoldUpNoOther) {
   // In hundredths of a second. The next tick is three away, and the store takes less than one.
   EXPECT_EQ(time_to_write(kRoutine, false) / 10ms, 3);
   EXPECT_EQ(time_to_write(kRoutine, true) / 10ms, 0);
+  EXPECT_EQ(time_to_write(kSoon, false) / 10ms, 0);
   EXPECT_EQ(time_to_write(kPrompt, false) / 10ms, 0);
   EXPECT_EQ(time_to_write(kVictim, false) / 10ms, 0);
 
