@@ -5,11 +5,8 @@
 #include <cstdio>
 #include <iostream>
 
+#include "adapters/memory/allocator.h"
 #include "app/cli/command.h"
-
-#ifdef CONVOY_HAS_MIMALLOC
-#include <mimalloc.h>
-#endif
 
 namespace {
 
@@ -35,11 +32,7 @@ int run(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
-#ifdef CONVOY_HAS_MIMALLOC
-  // Each stream reads a block every second. Memory that went back to the system sooner would have
-  // to be faulted in again for the next.
-  mi_option_set(mi_option_decommit_delay, 2000);
-#endif
+  convoy::memory::set_up_allocator();
   try {
     std::signal(SIGPIPE, SIG_IGN);
     // Standard output carries results alone.

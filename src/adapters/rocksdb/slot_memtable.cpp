@@ -44,7 +44,8 @@ class SlotMemtable final : public rocksdb::MemTableRep {
     return ::new (cursors_.allocate(sizeof(KeptCursor))) KeptCursor(*this);
   }
 
-  // Only RocksDB's own version can read a LookupKey, and it never frees the cursor that it asks for.
+  // Only RocksDB's own version can read a LookupKey, and it never frees the cursor that it asks
+  // for.
   void Get(const rocksdb::LookupKey& key, void* state, bool (*take)(void*, const char*)) override {
     KeptCursor cursor(*this);
     lent_ = &cursor;

@@ -158,7 +158,8 @@ std::optional<Value> take_value(std::string_view& bytes) {
     return std::nullopt;
   }
   if (!in.valid) return std::nullopt;
-  std::optional<Value> value(std::in_place, bytes.size() - in.rest.size(), boost::container::default_init);
+  std::optional<Value> value(std::in_place, bytes.size() - in.rest.size(),
+                             boost::container::default_init);
   std::memcpy(value->data(), bytes.data(), value->size());
   bytes = in.rest;
   return value;

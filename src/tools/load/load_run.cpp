@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/memory/allocator.h"
 #include "tools/load/audience.h"
 #include "tools/load/recorder.h"
 #include "tools/load/stream_census.h"
@@ -24,6 +25,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kBetweenStops = 100us;
 // Under half a core, so that a burst finds room.
 constexpr std::size_t kViewersPerThread = 1500;
+constexpr std::size_t kBytesPerViewer = 24 << 10;
 
 std::size_t viewers_per_process() {
   rlimit limit{};
@@ -65,6 +67,9 @@ class LoadRun final : Actor {
     while (workers_tls_.size() < thread_count()) {
       workers_tls_.push_back(tls_ ? net::make_unshared_client_tls(config.tls.authority) : nullptr);
     }
+    const std::size_t viewers_each = audience_.peak_viewers / options.part.count / thread_count();
+    memory::reserve_huge_pages(viewers_each * kBytesPerViewer / memory::kSegmentBytes *
+                               thread_count());
     if (!options.record.empty()) {
       record_.open(options.record);
       record_ << kRecordHeader;

@@ -1,5 +1,6 @@
 #include "tools/player/arrivals.h"
 
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "tools/player/timing.h"
@@ -65,7 +66,7 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
 
 // A queue that never empties hides the quickest transit, but its length wavers.
 Duration Arrivals::doubt() const {
-  std::vector<Duration> delays;
+  boost::container::small_vector<Duration, 128> delays;
   for (const Arrival& arrival : recent_) delays.push_back(arrival.delay);
   const auto median = delays.begin() + std::ssize(delays) / 2;
   std::ranges::nth_element(delays, median);

@@ -8,7 +8,8 @@ namespace convoy::player {
 Digests::Runs::const_iterator Digests::run_of(Frame frame) const {
   const auto last = runs_.end() - 1;
   if (frame >= last->first) return last;
-  const auto first = last - std::min<std::ptrdiff_t>((last->first - frame + 1) / 2, last - runs_.begin());
+  const auto first =
+      last - std::min<std::ptrdiff_t>((last->first - frame + 1) / 2, last - runs_.begin());
   if (frame < first[1].first) return first;
   return std::ranges::upper_bound(first, last, frame, {}, &Run::first) - 1;
 }
