@@ -47,7 +47,7 @@ class SlotMemtable final : public rocksdb::MemTableRep {
   // Only RocksDB's own version can read a LookupKey, and it never frees the cursor that it asks
   // for.
   void Get(const rocksdb::LookupKey& key, void* state, bool (*take)(void*, const char*)) override {
-    KeptCursor cursor(*this);
+    KeptCursor cursor(*this, /*for_one_key=*/true);
     lent_ = &cursor;
     MemTableRep::Get(key, state, take);
     lent_ = nullptr;
@@ -74,7 +74,8 @@ class SlotMemtable final : public rocksdb::MemTableRep {
   // It sees at least what was written before it was made, and RocksDB passes over the rest.
   class Cursor : public Iterator {
    public:
-    explicit Cursor(const SlotMemtable& table) : table_(table) {}
+    explicit Cursor(const SlotMemtable& table, bool for_one_key = false)
+        : table_(table), for_one_key_(for_one_key) {}
 
     bool Valid() const override { return writes_ && index_ >= 0 && index_ < std::ssize(*writes_); }
     const char* key() const override { return (*writes_)[index_]; }
@@ -109,6 +110,7 @@ class SlotMemtable final : public rocksdb::MemTableRep {
 
     void go_to(std::ptrdiff_t index, int direction) {
       index_ = index;
+      if (for_one_key_) return;  // Thousands of empty buckets may follow.
       while (!Valid() && bucket_ + direction >= 0 && bucket_ + direction < kBuckets) {
         enter(bucket_ + direction);
         index_ = direction > 0 ? 0 : std::ssize(*writes_) - 1;
@@ -116,6 +118,7 @@ class SlotMemtable final : public rocksdb::MemTableRep {
     }
 
     const SlotMemtable& table_;
+    bool for_one_key_;
     int bucket_ = 0;
     std::shared_ptr<const Writes> writes_;
     std::ptrdiff_t index_ = 0;
