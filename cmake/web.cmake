@@ -2,7 +2,7 @@ include_guard(GLOBAL)
 find_program(ESBUILD esbuild REQUIRED)
 
 # The libraries that the pages ship, as web/package-lock.json pins them: an Opus decoder for browsers
-# that have none, and a tus client. A machine that cannot reach npm's registry can do without them.
+# that have none, hls.js and a tus client. A machine that cannot reach npm can do without them.
 set(CONVOY_WEB_LIBRARIES ${PROJECT_BINARY_DIR}/web_libraries)
 set(lock ${PROJECT_SOURCE_DIR}/web/package-lock.json)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${lock})
@@ -13,10 +13,11 @@ if(${lock} IS_NEWER_THAN ${CONVOY_WEB_LIBRARIES}/node_modules/.package-lock.json
     WORKING_DIRECTORY ${CONVOY_WEB_LIBRARIES} OUTPUT_QUIET TIMEOUT 120)
 endif()
 if(EXISTS ${CONVOY_WEB_LIBRARIES}/node_modules/.package-lock.json)
-  set(CONVOY_LIBRARY_ENTRIES player/opus.ts studio/tus.ts)
+  set(CONVOY_LIBRARY_ENTRIES player/hls.ts player/opus.ts studio/tus.ts)
 else()
   message(WARNING "npm could not fetch the pages' libraries. This build will play no sound on iOS "
-                  "before 26 or in Firefox for Android, and the teacher's page cannot upload.")
+                  "before 26 or in Firefox for Android, and HLS only on iPhones. The teacher's page "
+                  "cannot upload.")
 endif()
 
 # convoy_embed_web(TARGET FUNCTION ENTRIES...) bundles the entries (.ts, .css, .html or .svg, by

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Makes one long lecture, as a media folder and as HLS with the very same pictures.
 
-Usage: make_lecture.py CONVOY FOLDER [camera|slides]
+Usage: [MINUTES=40] make_lecture.py CONVOY FOLDER [camera|slides]
 
 Encoding an hour would take longer than the benchmark, so one ingested minute is repeated.
 """
 
 import json
+import os
 import struct
 import subprocess
 import sys
@@ -14,7 +15,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
-MINUTES = 40
+MINUTES = int(os.environ.get("MINUTES", 40))
 FPS = 25
 PICTURES = {
     # A detailed still background, a figure that moves across it, and a sensor's noise.

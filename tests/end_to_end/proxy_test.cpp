@@ -187,6 +187,33 @@ TEST_P(Proxy, PassesALargeUploadToAStudio) {
   EXPECT_EQ(tus("PATCH", upload, recording).at("upload-offset"), std::to_string(recording.size()));
 }
 
+TEST_P(Proxy, CarriesADownloadAndHlsFromAnyEdge) {
+  const auto ffmpeg = [&](const std::string& options) {
+    const std::string command =
+        fmt::format("cd {} && ffmpeg -v error -xerror -y {}", folder_.path().string(), options);
+    return std::system(command.c_str());
+  };
+  ASSERT_EQ(ffmpeg("-f lavfi -i testsrc2=s=320x180 -f lavfi -i sine -t 9 talk.mp4"), 0);
+  operate({"ingest", folder_.path() / "talk.mp4"});
+  operate({"lectures", "edit", "100000", "--downloads", "yes"});
+  const std::string token = token_for({"ana"});
+  net::HttpResponse links;
+  for (const char* edge : {"edge-1", "edge-2", "edge-3"}) {
+    wait_until("each edge gives links", [&] {
+      links = get(fmt::format("/edges/{}/v1/lectures/100000/copies", edge), token);
+      return links.status == 200;
+    });
+  }
+  for (const char* kind : {"mp4", "hls"}) {
+    const std::string link = nlohmann::json::parse(links.body).at(kind);
+    ASSERT_EQ(ffmpeg(fmt::format(
+                  "-i {}/v1/{} -s 2x2 -pix_fmt gray -fps_mode passthrough -f rawvideo seen",
+                  cluster_.config().proxy.url, link)),
+              0);
+    EXPECT_EQ(std::filesystem::file_size(folder_.path() / "seen"), 4 * 9 * 25) << kind;
+  }
+}
+
 TEST_P(Proxy, ShowsOneAddressAndCarriesTheLongestToken) {
   std::vector<LectureId> lectures(800);
   std::iota(lectures.begin(), lectures.end(), 100'000);

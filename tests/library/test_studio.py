@@ -277,6 +277,31 @@ class InAFolder(unittest.TestCase):
         seen = self.watch(self.student, lecture).json
         self.assertEqual((seen["frames"], seen["recording"], seen["chapters"]), (250, whole["recording"], chapters))
 
+    def test_copies_follow_a_teachers_word_and_a_trim_and_end_with_a_sign_in(self):
+        lecture = self.lecture()
+        self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", CUES)
+        self.assertEqual(self.watch(self.student, lecture, "/copies").status, 403)
+
+        def new_links():
+            links = wait_until("the copies", lambda: self.watch(self.student, lecture, "/copies").json)
+            return [f"/v1/{links[kind]}" for kind in ("mp4", "hls")]
+
+        def pictures(link):
+            command = f"ffmpeg -v error -xerror -i http://127.0.0.1:{self.edge}{link} -map 0:v:0 -map 0:a:0 -f framemd5 -"
+            return re.findall(r"^0,.* (\w+)$", subprocess.check_output(command.split(), text=True), re.MULTILINE)
+
+        self.edit(lecture, {"downloads": True})
+        old = new_links()
+        whole = pictures(old[0])
+        self.assertEqual((len(whole), pictures(old[1])), (250, whole))
+        self.assertTrue(self.edit(lecture, {"trim": {"first": 100, "end": 213}}).json["confirmed"])
+        self.assertIn(ask(self.edge, "", "GET", old[0]).status, (409, 410, 503))
+        new = new_links()
+        self.assertEqual([pictures(link) for link in new], [whole[100:213]] * 2)
+        self.assertEqual([ask(self.edge, "", "GET", link).status for link in old], [410, 410])
+        self.cluster.run("sign-out", f"bea-{self.course}")
+        wait_until("the link is refused", lambda: ask(self.edge, "", "GET", new[0]).status == 401)
+
     def test_a_removal_can_be_undone(self):
         lecture = self.lecture()
         self.edit(lecture, {"removed": True})

@@ -13,6 +13,8 @@ type Page = { lectures: Listed[]; more: boolean };
 
 const SAMPLE_LECTURES = [0, 1, 2, 3];
 const MOST_TO_CONTINUE = 2;
+// It looks so far into a course for lectures that were begun. Each page is 48 reads of the store.
+const MOST_PAGES_TO_CONTINUE = 5;
 const UNREAD_CAPTIONS_MS = 1000;
 
 /** The lectures that the student may watch, a page at a time, or those that a search finds. */
@@ -25,6 +27,8 @@ export class Shelf {
   private pages = 1;
   /** Absent until the first answer. */
   private shown?: Page & { words: string; spoken: Spoken };
+  /** The course's lectures beyond the pages that are shown. */
+  private further?: Listed[];
   private readonly lists: Record<"lectures" | "begun" | "synthetic", Cards>;
 
   /** Each lecture's progress is a read of the store, so it is looked up only while `inSight`. */
@@ -62,7 +66,7 @@ export class Shelf {
     const query = ++this.latestQuery;
     const { words } = this;
     try {
-      const [page, spoken] = await Promise.all([this.fetchPages(), this.fetchSpoken()]);
+      const [page, spoken] = await Promise.all([this.fetchPages(this.pages), this.fetchSpoken()]);
       if (query !== this.latestQuery) return;
       this.outOfReach = false;
       this.shown = { ...page, words, spoken };
@@ -82,6 +86,13 @@ export class Shelf {
   async showProgress(): Promise<void> {
     if (!this.shown || !this.inSight()) return;
     await this.progress.learn(this.shown.lectures);
+    this.render();
+    if (!this.shown.more || this.words || !this.hasCourses || parameter("lecture") !== null) return;
+    const all = this.further
+      ? undefined
+      : await this.fetchPages(MOST_PAGES_TO_CONTINUE).catch(() => undefined);
+    this.further ??= all?.lectures.slice(this.shown.lectures.length);
+    await this.progress.learn(this.further ?? []);
     this.render();
   }
 
@@ -116,6 +127,11 @@ export class Shelf {
     part("#samples").hidden = samples.length === 0;
   }
 
+  private get hasCourses(): boolean {
+    const { courses } = claimsOf(this.api.token);
+    return Array.isArray(courses) && courses.length > 0;
+  }
+
   private render(): void {
     const { lectures, more, words, spoken } = this.shown!;
     const { courses, course_title } = claimsOf(this.api.token);
@@ -124,7 +140,9 @@ export class Shelf {
     if (title) setText(part("#course"), title);
     const watching = parameter("lecture") !== null;
     if (!watching) document.title = part("#course").textContent!;
-    const begun = words || watching ? [] : this.progress.unfinished(lectures);
+    const further = (more && this.further) || [];
+    const unlisted = further.filter(({ id }) => !lectures.some((listed) => listed.id === id));
+    const begun = words || watching ? [] : this.progress.unfinished([...lectures, ...unlisted]);
     this.lists.begun.show(begun.slice(0, MOST_TO_CONTINUE), !ofOneCourse);
     part("#continue").hidden = begun.length === 0;
     const needsHeading = lectures.length > 0 && (words || watching || begun.length > 0);
@@ -148,12 +166,11 @@ export class Shelf {
     return this.api.json<Spoken>(`moments?words=${encodeURIComponent(this.words)}`);
   }
 
-  private async fetchPages(): Promise<Page> {
+  private async fetchPages(pages: number): Promise<Page> {
     const parameters = new URLSearchParams({ title: this.words });
-    const { courses } = claimsOf(this.api.token);
-    if (Array.isArray(courses) && courses.length > 0) parameters.set("order", "course");
+    if (this.hasCourses) parameters.set("order", "course");
     const all: Page = { lectures: [], more: true };
-    for (let page = 0; page < this.pages && all.more; ++page) {
+    for (let page = 0; page < pages && all.more; ++page) {
       const next = await this.api.json<Page>(`lectures?${parameters.toString()}`);
       all.lectures.push(...next.lectures);
       all.more = next.more;

@@ -20,6 +20,8 @@ export interface Lecture {
   thumbnail_interval?: number | null;
   chapters?: { frame: number; title: string }[];
   trim?: { first: number } | null;
+  /** Null unless it can be downloaded, and played by HLS. */
+  download_bytes?: number | null;
 }
 
 /** A trim changes no frame's number, so links, notes and saved places stay right. */
@@ -150,6 +152,11 @@ export class Api {
   get studentChanged(): boolean {
     const { student } = this;
     return (studentOf(this.credentials.token) ?? student) !== student;
+  }
+
+  /** The edge that answered last, or the proxy that stands before all of them. */
+  get entrance(): string {
+    return this.host.startsWith(`${this.home}/`) ? this.home : this.host;
   }
 
   get knowsEdges(): boolean {

@@ -41,6 +41,11 @@ export class PageSockets {
     return this.failuresInARow >= MOST_FAILURES_IN_A_ROW;
   }
 
+  /** The latest handshake to end did not succeed. */
+  get failing(): boolean {
+    return this.failuresInARow > 0;
+  }
+
   /** How long a healthy edge's handshake may take. `guess` serves until one has been timed. */
   handshakeLimit(guess: number): number {
     // A wary page leaves its handshakes to finish anyway.

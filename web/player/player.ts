@@ -1,11 +1,13 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
 import { Api, type Credentials, delay, HttpError } from "./api.js";
+import { onlyHlsGetsThrough } from "./copies.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
+import { PlainPlayer } from "./media/plain-player.js";
 import { canDecode, Presentation } from "./media/presentation.js";
 import { Speakers } from "./media/speakers.js";
 import { SYNTHETIC_SIZE } from "./media/synthetic-source.js";
@@ -32,6 +34,7 @@ import { WORDS } from "./words/words.js";
 
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
+const STALL_WORTH_A_PROBE_MS = 2000;
 const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
 // Edges learn of a change to a lecture within seconds of each other.
@@ -67,6 +70,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   declare refreshToken?: () => Promise<string>;
   session?: Session;
   presentation?: Presentation;
+  /** It takes the place of those two where they cannot work. */
+  plain?: PlainPlayer;
+  api?: Api;
   /** Present while the lecture waits for its release. */
   release?: Release;
   private readonly controls = new Controls(
@@ -76,7 +82,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private readonly device = new Device(this.controls);
   private readonly picture = new Visibility(this.controls.part("picture"));
   private readonly startMoment = new StartMoment();
-  private api?: Api;
   /** The load has ended in a refusal, which another token may not meet. */
   private loadRefused = false;
   /** Ends when the lecture changes or the element leaves the page. */
@@ -88,6 +93,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private announced = "pause";
   private readonly refreshes = new Refreshes(() => this.onRefresh());
   private stalledSince = Infinity;
+  private probedAt = -Infinity;
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -98,24 +104,24 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   get paused(): boolean {
-    return !this.playWhenReady && (this.session?.paused ?? true);
+    return !this.playWhenReady && (this.playback?.paused ?? true);
   }
 
   get duration(): number {
-    return (this.session?.lecture.frames ?? NaN) / FRAMES_PER_SECOND;
+    return (this.playback?.lecture.frames ?? NaN) / FRAMES_PER_SECOND;
   }
 
   get currentTime(): number {
     const lecture = this.getAttribute("lecture");
     const start = lecture === null ? undefined : this.startMoment.frameFor(lecture);
-    return (this.session?.position ?? start ?? 0) / FRAMES_PER_SECOND;
+    return (this.playback?.position ?? start ?? 0) / FRAMES_PER_SECOND;
   }
 
   set currentTime(time: number) {
     // As a slider's value, it may be a text.
     const seconds = Number(time);
     if (!Number.isFinite(seconds)) throw new TypeError("currentTime must be a finite number");
-    if (this.session) this.session.seek(seconds * FRAMES_PER_SECOND);
+    if (this.playback) this.playback.seek(seconds * FRAMES_PER_SECOND);
     else this.startMoment.set(seconds * FRAMES_PER_SECOND, this.getAttribute("lecture"));
   }
 
@@ -147,7 +153,12 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     };
   }
 
+  private get playback(): Session | PlainPlayer | undefined {
+    return this.plain ?? this.session;
+  }
+
   play(): Promise<void> {
+    if (this.plain) return this.plain.play();
     const promise = this.playPromise.get();
     this.playAskedAt = performance.now();
     this.startPlaying();
@@ -179,7 +190,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   pause(): void {
     this.cancelPlay();
-    this.session?.pause();
+    this.playback?.pause();
   }
 
   private cancelPlay(error = "AbortError", why = "The play was interrupted."): void {
@@ -187,7 +198,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.playPromise.reject(error, why);
   }
 
-  onPreferences({ muted, volume, language, quality }: Preferences): void {
+  onPreferences({ muted, volume, language, quality, speed }: Preferences): void {
+    const [playbackRate, defaultPlaybackRate] = [speed / 100, speed / 100];
+    if (this.plain)
+      Object.assign(this.controls.part("plain"), { playbackRate, defaultPlaybackRate });
     const { session, presentation } = this;
     const sound = presentation?.sound;
     const wasSilenced = sound?.silenced;
@@ -288,9 +302,14 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private unload(): void {
     this.lifetime?.abort();
+    this.plain = this.api = undefined;
+    this.closeSession();
+  }
+
+  private closeSession(): void {
     this.session?.close();
     this.presentation?.close();
-    this.session = this.presentation = this.release = this.api = undefined;
+    this.session = this.presentation = this.release = undefined;
     this.loadRefused = false;
     this.announced = "pause";
     this.device.follow(undefined);
@@ -318,7 +337,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (decodable && !signal.aborted) return this.present(api, session);
         session.close();
         if (signal.aborted) return;
-        return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
+        if (!session.lecture.download_bytes)
+          return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
+        this.fallToPlain(session);
+        return void this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
       } catch (error) {
         if (signal.aborted) return;
         const final = messageForFinalError(error);
@@ -410,6 +432,38 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
   }
 
+  private fallToPlain({ lecture, position }: Session): void {
+    const { notice, preferences } = this.controls;
+    const { muted, volume } = preferences;
+    const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
+    const focused = this.matches(":focus-within");
+    this.plain = new PlainPlayer(video, this.api!, lecture, {
+      frame: position,
+      playing: !this.paused,
+      library: new URL("hls.js", import.meta.url),
+      signal: this.lifetime!.signal,
+      onEvent: (type) =>
+        type === "playing" ? notice.onPlaying() : void this.dispatchEvent(new Event(type)),
+      onTrouble: (message) => notice.show(message, { until: "playing" }),
+      onReplaced: () => this.offerNewRecording(),
+    });
+    this.playWhenReady = false;
+    this.playPromise.resolve();
+    this.closeSession();
+    this.onPreferences(preferences);
+    notice.show(WORDS.plain, { until: "read" });
+    if (focused) video.focus({ preventScroll: true });
+  }
+
+  private async probeNetwork(now: number): Promise<void> {
+    const { session, api } = this;
+    const due = sockets.failing && now > this.probedAt + STALL_WORTH_A_WORD_MS;
+    if (!due || !session?.lecture.download_bytes) return;
+    this.probedAt = now;
+    const refused = await onlyHlsGetsThrough(api!, session.lecture.id);
+    if (refused && sockets.failing && session === this.session) this.fallToPlain(session);
+  }
+
   private onTick(): void {
     const { mirror } = this.controls;
     this.refreshes.request(mirror.away);
@@ -442,6 +496,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (playhead.moving) notice.onPlaying();
     if (paused) notice.onPaused();
     this.stalledSince = paused || playhead.moving ? Infinity : Math.min(this.stalledSince, now);
+    // A network that has let one through is seldom the cause.
+    const opened = sockets.quickestHandshake !== undefined;
+    if (now > this.stalledSince + (opened ? STALL_WORTH_A_WORD_MS : STALL_WORTH_A_PROBE_MS))
+      void this.probeNetwork(now);
     if (now <= this.stalledSince + STALL_WORTH_A_WORD_MS) return;
     this.stalledSince = now;
     this.session?.explainStall();

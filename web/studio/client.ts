@@ -27,6 +27,7 @@ export interface Lecture {
   release: string | null;
   order: number;
   recording: number;
+  downloads: boolean;
   frames: number;
   untrimmed_frames: number;
   trim: Trim | null;
@@ -43,6 +44,7 @@ export interface Edit {
   release?: string;
   order?: number;
   trim?: Trim | null;
+  downloads?: boolean;
   chapters?: Chapter[];
   removed?: boolean;
   unlink?: boolean;

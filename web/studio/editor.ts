@@ -49,6 +49,7 @@ export class Editor {
       this.trim({ first: readTime(field("first").value), end: readTime(field("end").value) }),
     );
     onSubmit("#chapters", () => this.save({ chapters: readChapters(field("chapters").value) }));
+    onSubmit("#downloads", () => this.save({ downloads: field("downloads").checked }));
     onSubmit("#captions", () => this.addCaptions());
     part("#release").oninput = ({ target }) => {
       if (target === field("at")) part<HTMLInputElement>("[value=at]").checked = true;
@@ -75,6 +76,7 @@ export class Editor {
     part("#borrowed").hidden = owned;
     part("#shared").hidden = !owned || lecture.courses.length === 1;
     field("title").value = lecture.title;
+    field("downloads").checked = lecture.downloads;
     const { kind } = releaseOf(lecture);
     part<HTMLInputElement>(`[value=${kind}]`).checked = true;
     field("at").value = kind === "at" ? localTime(new Date(lecture.release!)) : "";

@@ -5,6 +5,8 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
+#include <memory>
+
 #include "base/core/invariant.h"
 
 namespace convoy::crypto {
@@ -14,6 +16,27 @@ unsigned char* raw(std::string& bytes) { return reinterpret_cast<unsigned char*>
 
 const unsigned char* raw(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+constexpr int kNonceBytes = 12;
+constexpr int kTagBytes = 16;
+
+// In place. False if the tag is wrong.
+bool run_gcm(bool encrypts, std::string_view key, std::string_view nonce, std::string& text,
+             std::string& tag) {
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
+                                                                              EVP_CIPHER_CTX_free);
+  EVP_CIPHER_CTX* cipher = owner.get();
+  int size = 0;
+  invariant(
+      key.size() == 32 &&
+          EVP_CipherInit(cipher, EVP_aes_256_gcm(), raw(key), raw(nonce), encrypts ? 1 : 0) == 1 &&
+          EVP_CipherUpdate(cipher, raw(text), &size, raw(text), static_cast<int>(text.size())) == 1,
+      "OpenSSL has AES-256-GCM");
+  if (!encrypts) EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data());
+  if (EVP_CipherFinal(cipher, raw(text), &size) != 1) return false;
+  return !encrypts ||
+         EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag.data()) == 1;
 }
 
 }  // namespace
@@ -41,6 +64,22 @@ std::string hmac_sha256(std::string_view key, std::string_view content) {
 std::string base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
   text.resize(EVP_EncodeBlock(raw(text), raw(bytes), static_cast<int>(bytes.size())));
+  return text;
+}
+
+std::string encrypt(std::string_view key, std::string_view content) {
+  const std::string nonce = random_bytes(kNonceBytes);
+  std::string text(content);
+  std::string tag(kTagBytes, '\0');
+  invariant(run_gcm(true, key, nonce, text, tag), "OpenSSL can encrypt");
+  return nonce + tag + text;
+}
+
+std::optional<std::string> decrypt(std::string_view key, std::string_view sealed) {
+  if (sealed.size() < kNonceBytes + kTagBytes) return std::nullopt;
+  std::string tag(sealed.substr(kNonceBytes, kTagBytes));
+  std::string text(sealed.substr(kNonceBytes + kTagBytes));
+  if (!run_gcm(false, key, sealed.substr(0, kNonceBytes), text, tag)) return std::nullopt;
   return text;
 }
 

@@ -175,7 +175,9 @@ class ListRun {
     try {
       return {{&row, do_row(row.request, lock)}};
     } catch (const std::exception& error) {
-      return {{&row, {.error = error.what()}}};
+      RowOutcome failed;
+      failed.error = error.what();
+      return {{&row, std::move(failed)}};
     }
   }
 

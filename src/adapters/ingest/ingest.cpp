@@ -80,6 +80,7 @@ class Changes {
     apply_courses(lecture);
     if (request_.release) apply_release(lecture);
     if (request_.owner) lecture.owner = own_course(lecture, *request_.owner);
+    if (request_.downloads) lecture.downloads = *request_.downloads;
     if (recording_) {
       lecture.recording = *recording_;
       lecture.chapters = chapters_;

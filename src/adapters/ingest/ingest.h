@@ -23,6 +23,7 @@ struct IngestRequest {
   std::optional<std::int64_t> release;
   std::optional<std::string> release_in;  // The one course that `release` is for.
   std::optional<std::string> owner;
+  std::optional<bool> downloads;
   std::vector<CaptionFile> captions;  // Each takes the place of any in its language.
   std::vector<std::string> removed_languages;
   std::optional<Frame> key_interval;

@@ -15,6 +15,8 @@ namespace convoy::machine {
 namespace {
 
 constexpr double kBytesPerMbit = 1e6 / 8;
+// What an interface counts for each byte of a bulk transfer.
+constexpr double kBytesWithHeaders = 1.05;
 // The scheduler gives a thread this much of a core that one other wants too.
 constexpr double kFairShare = 0.5;
 constexpr double kSaturated = 0.9;
@@ -45,13 +47,15 @@ MachineGauges::MachineGauges(Time now, Link link, std::size_t threads, std::func
 
 MachineGauges::Counts MachineGauges::count(Time now) const {
   const Own own = own_();
+  const bool on_loopback = link_.interface.empty();
+  auto bytes = on_loopback ? std::optional(own.bytes_sent) : bytes_sent_on(link_.interface);
+  if (bytes) *bytes -= own.yielding_bytes * (on_loopback ? 1 : kBytesWithHeaders);
   return {.time = now,
           .ran = seconds_on(CLOCK_PROCESS_CPUTIME_ID),
           .deciding = seconds_on(CLOCK_THREAD_CPUTIME_ID),
           .greeting = own.greeting_seconds,
           .idle = idle_(),
-          .bytes = link_.interface.empty() ? std::optional(own.bytes_sent)
-                                           : bytes_sent_on(link_.interface)};
+          .bytes = bytes};
 }
 
 Usage MachineGauges::read(Time now) {

@@ -17,8 +17,9 @@ class MachineGauges final : public Gauges {
  public:
   // What the process has counted so far.
   struct Own {
-    double bytes_sent = 0;  // The loopback interface's count would include other processes'.
-    double greeting_seconds = 0;
+    double bytes_sent = 0;        // The loopback interface's count would include other processes'.
+    double greeting_seconds = 0;  // And other work that gives way to viewers.
+    double yielding_bytes = 0;    // Those of the bytes sent that do. They are left out.
   };
 
   using Idle = std::function<std::optional<double>()>;

@@ -92,6 +92,8 @@ json describe(const Lecture& lecture, const std::vector<std::string>& viewers_co
           {"frames", bounds.end},
           {"trim", lecture.trimmed() ? json{{"first", bounds.first}, {"end", bounds.end}} : json()},
           {"downloads", lecture.downloads},
+          {"download_bytes",
+           lecture.has_copies() ? json(lecture.copies.parts.at(kMp4Copy).bytes) : json()},
           {"key_interval", recording.key_interval},
           {"synthetic", synthetic},
           {"picture", has_picture ? picture_of(recording.standard()) : json()},

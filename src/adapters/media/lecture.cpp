@@ -23,10 +23,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CaptionTrack, language, file, un
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trim, first, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, release, order, course_title)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, frame, title)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HollowFile, bytes, checksum, piece_bytes, index, rendition)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, file, cut, texts, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
                                                 captions, chapters, sources, former_courses, edits,
                                                 edition, owner, listings, trim, original, downloads,
-                                                binned)
+                                                copies, binned)
 
 namespace {
 
@@ -50,6 +52,7 @@ constexpr const char* kSoundAlone = "sound_alone";
 
 json fields_of(const Lecture& lecture) {
   json fields = lecture;
+  if (lecture.copies.file.empty()) fields.erase("copies");
   if (const auto sound_alone = sound_rendition(lecture.recording)) {
     json& recording = fields["recording"];
     recording[kSoundAlone] = recording["renditions"][*sound_alone];
@@ -219,7 +222,7 @@ std::set<std::string> Lecture::files() const {
   for (const StoredRendition& rendition : recording.renditions) {
     names.insert({rendition.frames_file(), rendition.index_file()});
   }
-  for (const std::string& file : {recording.poster_file, recording.thumbnails_file}) {
+  for (const std::string& file : {recording.poster_file, recording.thumbnails_file, copies.file}) {
     if (!file.empty()) names.insert(file);
   }
   for (const CaptionTrack& track : captions) {

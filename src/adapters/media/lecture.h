@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "adapters/media/copies.h"
 #include "base/core/editions.h"
 #include "base/core/library.h"
 
@@ -106,6 +107,7 @@ struct Lecture {
   std::string original;  // The upload that it came from, which the library keeps.
   bool downloads = false;
   std::int64_t binned = 0;  // When a teacher removed it, who can still undo that.
+  Copies copies;
 
   // The one whose teachers may change it: `owner` while that is one of its courses, else the first.
   std::string owning_course() const;
@@ -122,6 +124,8 @@ struct Lecture {
   // Names the frames that may be played, as LectureInfo::recording. So a trim stops the lecture's
   // streams, and makes players look again, just as a replacement does.
   std::uint32_t cut() const;
+  // Students may download it now.
+  bool has_copies() const { return downloads && !copies.file.empty() && copies.cut == cut(); }
   bool in_course(const std::string& course) const;
   // Numbers it as the description that replaces `before`, in a library of that generation.
   void follow(const Lecture& before, EditionNumber generation);

@@ -25,6 +25,9 @@ class Protocol {
   // Returns how many it used. The rest come again, with more behind them, so a protocol must end
   // the connection before they grow too many. It may overwrite those that it uses.
   virtual std::size_t on_bytes(Time now, std::span<char> bytes) = 0;
+  // For HTTP: nothing waits to be written. Unlike the others it may come from within a write, so it
+  // must not call the connection.
+  virtual void on_written() {}
   // The last call. An empty `failure` means that the peer closed in good order.
   virtual void on_end(Time /*now*/, std::string_view /*failure*/) {}
   // While it does, a peer that has only shut its sending half stays connected.

@@ -108,6 +108,10 @@ struct EventLoop::State {
     }
   }
 
+  void post_errand(std::function<void()> errand) {
+    if (errands.add(std::move(errand))) asio::post(io, [] {});
+  }
+
   bool has_http_work() const { return connections.http_poller.has_unserved() || !errands.empty(); }
 
   void do_http_work(Duration allowed) {
@@ -152,6 +156,7 @@ struct EventLoop::State {
 
   Adopt serve_http(Start start, HttpServerContext settings) {
     HttpServerContext& context = http_contexts.emplace_back(std::move(settings));
+    context.post_errand = std::bind_front(&State::post_errand, this);
     return serve(std::move(start), counters.http,
                  [&context] { return make_http_server_session(context); });
   }
@@ -271,7 +276,7 @@ void EventLoop::stop() {
 void EventLoop::post(std::function<void()> task) { asio::post(state_->io, std::move(task)); }
 
 void EventLoop::post_errand(std::function<void()> errand) {
-  if (state_->errands.add(std::move(errand))) post([] {});
+  state_->post_errand(std::move(errand));
 }
 
 void EventLoop::make_room() { state_->make_room(); }

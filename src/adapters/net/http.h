@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "adapters/net/tls.h"
+#include "base/core/bytes.h"
 #include "base/core/time.h"
 
 namespace convoy::net {
@@ -33,6 +34,18 @@ struct HttpRequest {
   std::string_view bearer_token() const;
 };
 
+// A body that is made as the client takes it.
+class HttpStream {
+ public:
+  // Any thread may call it. With no bytes it cuts the connection off.
+  using Deliver = std::function<void(Slice)>;
+
+  virtual ~HttpStream() = default;
+  virtual std::uint64_t size() const = 0;
+  // Called on the socket's thread, once all earlier bytes are written. It must not block.
+  virtual void next(Deliver deliver) = 0;
+};
+
 struct HttpResponse {
   int status = 200;
   std::string content_type = "application/json";
@@ -43,6 +56,7 @@ struct HttpResponse {
   bool allow_any_origin = false;
   // If set, it is sent in place of `body`, so that many slow clients hold one copy of a file.
   std::shared_ptr<const std::string> shared_body;
+  std::shared_ptr<HttpStream> stream;  // Likewise, for a body too long to hold.
 
   const std::string& content() const { return shared_body ? *shared_body : body; }
 };

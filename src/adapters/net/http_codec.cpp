@@ -166,7 +166,9 @@ std::string format_response_head(const HttpResponse& response, bool keep_alive) 
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
   append_header(head, "Content-Type", response.content_type);
-  append_header(head, "Content-Length", std::to_string(response.content().size()));
+  append_header(
+      head, "Content-Length",
+      std::to_string(response.stream ? response.stream->size() : response.content().size()));
   append_header(head, "Connection", keep_alive ? "keep-alive" : "close");
   append_header(head, "X-Content-Type-Options", "nosniff");
   if (response.allow_any_origin) {

@@ -8,12 +8,13 @@ namespace convoy::net {
 namespace {
 
 // For a handler to reply, and again for the client to read the reply and finish its next request.
+// A stream has as long for each part.
 constexpr Duration kExchangeTimeout = 30s;
 
 // No answer depends on cookies, so asking is harmless: the answer itself says who may read it.
 HttpResponse preflight_response() {
   return {.headers = {{"Access-Control-Allow-Methods", "GET"},
-                      {"Access-Control-Allow-Headers", "Authorization"},
+                      {"Access-Control-Allow-Headers", "Authorization, Range"},
                       {"Access-Control-Max-Age", "7200"}},
           .allow_any_origin = true};
 }
@@ -49,6 +50,10 @@ class ServerSession final : public Protocol {
 
   bool owes_answer() const override { return awaited_ || connection().backlog_bytes() > 0; }
 
+  void on_written() override {
+    if (std::exchange(part_unwritten_, false)) ask_for_part();
+  }
+
  private:
   void serve(HttpRequest& request) {
     if (context_.viewers && request.path == kWatchPath) return upgrade(request, *context_.viewers);
@@ -80,6 +85,34 @@ class ServerSession final : public Protocol {
     auto body = std::make_shared<Parcel>(std::move(response.body));
     if (response.shared_body) body->append(Slice(response.shared_body, *response.shared_body));
     if (!head_only_) connection().write({}, std::move(body));
+    if (head_only_ || !response.stream || response.stream->size() == 0) return end_exchange();
+    stream_ = std::move(response.stream);
+    stream_bytes_left_ = stream_->size();
+    awaited_ = std::make_shared<ServerSession*>(this);
+    ask_for_part();
+  }
+
+  void ask_for_part() {
+    stream_->next([&post = context_.post_errand, awaited = std::weak_ptr(awaited_)](Slice part) {
+      post([awaited, part = std::move(part)] {
+        if (const auto session = awaited.lock()) (*session)->write_part(part);
+      });
+    });
+  }
+
+  void write_part(const Slice& part) {
+    if (part.size() == 0) return connection().abort("its answer broke off");
+    stream_bytes_left_ -= part.size();
+    part_unwritten_ = stream_bytes_left_ > 0;
+    auto bytes = std::make_shared<Parcel>();
+    bytes->append(part);
+    connection().write({}, std::move(bytes));
+    stream_bytes_left_ > 0 ? connection().set_timeout(kExchangeTimeout) : end_exchange();
+  }
+
+  void end_exchange() {
+    awaited_.reset();
+    stream_.reset();
     if (keep_alive_) {
       connection().set_timeout(kExchangeTimeout);
     } else {
@@ -89,7 +122,10 @@ class ServerSession final : public Protocol {
 
   HttpServerContext& context_;
   std::optional<RequestParser> parser_;
-  std::shared_ptr<ServerSession*> awaited_;  // Lives while the handler owes a reply.
+  std::shared_ptr<ServerSession*> awaited_;  // Lives while a handler or a stream owes bytes.
+  std::shared_ptr<HttpStream> stream_;
+  std::uint64_t stream_bytes_left_ = 0;
+  bool part_unwritten_ = false;
   bool keep_alive_ = false;
   bool head_only_ = false;
 };

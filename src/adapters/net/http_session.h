@@ -14,6 +14,8 @@ struct HttpServerContext {
   // Makes a link between nodes of a connection that asks for one. May be empty.
   std::function<void(Connection&)> accept_node;
   ThrottledLog log;
+  // As EventLoop::post_errand, for the loop that serves the sessions.
+  std::function<void(std::function<void()>)> post_errand;
 };
 
 // Calls the handler, and answers an exception with status 500.

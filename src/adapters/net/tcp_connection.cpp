@@ -415,6 +415,7 @@ void TcpConnection::write_backlog() {
     channel_->send_close_notice();
     ::shutdown(socket_, SHUT_WR);
   }
+  if (gives_way_) protocol_->on_written();
   if (input_ended_ && !protocol_->owes_answer()) abort({});
 }
 

@@ -3,6 +3,7 @@
 
 #include <iostream>
 
+#include "adapters/ingest/copying.h"
 #include "adapters/ingest/export.h"
 #include "adapters/ingest/extras.h"
 #include "adapters/ingest/fingerprint.h"
@@ -164,8 +165,21 @@ int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
       fmt::format("cannot change lecture {}", options.id), options.json);
   // A command that is repeated closes nothing anew, but must wait as the first did.
   const bool may_close = request.release || request.courses || !request.removed_courses.empty() ||
-                         !request.file.empty();
-  return may_close && edition.closed != 0 ? enforce(cluster, options.id, edition) : 0;
+                         !request.file.empty() || request.downloads == false;
+  const int code = may_close && edition.closed != 0 ? enforce(cluster, options.id, edition) : 0;
+  try {
+    update_copies(storage, storage.describe(options.id));
+  } catch (const std::exception& error) {
+    spdlog::warn(
+        "the change is made, but its copies wait for a studio or `convoy lectures extras`: {}",
+        error.what());
+  }
+  return code;
+}
+
+bool add_extras_and_copies(const Storage& storage, const Lecture& lecture) {
+  const bool lacked = add_extras(storage, lecture);
+  return update_copies(storage, lecture) || lacked;
 }
 
 int begin_generation(const Storage& storage, const std::optional<Config>& cluster) {
@@ -206,7 +220,7 @@ Command::Action define_lectures(CLI::App& app) {
   CLI::App* measure =
       app.add_subcommand("measure", "Record the largest frames of lectures that lack them");
   CLI::App* extras = app.add_subcommand(
-      "extras", "Give the sound alone and thumbnails to lectures that lack them");
+      "extras", "Give the sound alone, thumbnails and copies to lectures that lack them");
   CLI::App* restored =
       app.add_subcommand("restored", "Make nodes take a library that was restored from a backup");
   add_recording_options(*replace, request)->required();
@@ -217,6 +231,9 @@ Command::Action define_lectures(CLI::App& app) {
     command->add_option("--remove-course", request->removed_courses, "It stays in the others")
         ->allow_extra_args(false);
     command->add_option("--owner", request->owner, "The course whose teachers may change it");
+    command
+        ->add_option("--downloads", request->downloads, "Whether students get an MP4 file and HLS")
+        ->type_name("yes|no");
     command->add_option("--in-course", request->release_in, "The one course that --release is for")
         ->needs("--release");
     command->add_option("--remove-captions", request->removed_languages, "Those in this language")
@@ -257,7 +274,7 @@ Command::Action define_lectures(CLI::App& app) {
     } else if (measure->parsed()) {
       return complete_lectures(*storage, *options, "measure", record_largest_frames);
     } else if (extras->parsed()) {
-      return complete_lectures(*storage, *options, "make the extras of", add_extras);
+      return complete_lectures(*storage, *options, "make the extras of", add_extras_and_copies);
     } else {
       return list_lectures(*storage, *options);
     }

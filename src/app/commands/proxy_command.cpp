@@ -44,6 +44,9 @@ http {{
     # An edge that fails a request is passed over for 5 s. Each is its own backup, or a few requests
     # that every edge fails, as in an outage of the bucket, would leave none for the others.
 {servers}  }}
+  # An edge that has no room for a download still has some for pages.
+  upstream convoy_copies {{
+{copy_servers}  }}
 {studios}
   server {{
     listen {listen} ssl backlog=65535;
@@ -72,6 +75,12 @@ http {{
 
     # Any edge serves the rest, and none of it changes anything, so it is safe to ask another.
     location = {prefix}/v1/watch {{ proxy_pass {scheme}://convoy_any_edge/v1/watch; }}
+    location {prefix}/v1/copies/ {{
+      proxy_pass {scheme}://convoy_copies/v1/copies/;
+      proxy_read_timeout 30s;
+      proxy_next_upstream error timeout http_503;
+      proxy_next_upstream_tries 3;
+    }}
     location {prefix}/ {{
       proxy_pass {scheme}://convoy_any_edge/;
       proxy_read_timeout 3s;
@@ -151,6 +160,8 @@ backend convoy_any_edge
   option allbackups
   retries {retries}
   retry-on conn-failure empty-response response-timeout 503
+  # A download stands still while viewers need the room.
+  http-request set-timeout server 30s if {{ path_beg {prefix}/v1/copies/ }}
   http-request replace-path ^\Q{prefix}\E(/.*) \1
 {servers}
 # These have no health check: a draining edge is not ready, and still serves.
@@ -160,8 +171,10 @@ std::string for_nginx(const Plan& plan) {
   constexpr int kConnections = 8000;  // For each worker, within the usual limit on open files.
   const char* scheme = plan.edges_name.empty() ? "http" : "https";
   std::string servers;
+  std::string copy_servers;
   std::string locations;
   for (const Plan::Node& edge : plan.edges) {
+    copy_servers += fmt::format("    server {} max_fails=0;\n", edge.address);
     servers += fmt::format("    server {0} fail_timeout=5s;\n    server {0} backup max_fails=0;\n",
                            edge.address);
     locations += fmt::format("    location {}/edges/{}/ {{ proxy_pass {}://{}/; }}\n", plan.prefix,
@@ -183,8 +196,9 @@ std::string for_nginx(const Plan& plan) {
       "    proxy_ssl_conf_command Groups X25519:P-256:P-384;\n",
       plan.edges_name, plan.authority);
   return fmt::format(kNginx, "files"_a = 2 * kConnections, "connections"_a = kConnections,
-                     "servers"_a = servers, "studios"_a = studios, "listen"_a = plan.listen,
-                     "host"_a = plan.host, "certificate"_a = plan.certificate,
+                     "copy_servers"_a = copy_servers, "servers"_a = servers, "studios"_a = studios,
+                     "listen"_a = plan.listen, "host"_a = plan.host,
+                     "certificate"_a = plan.certificate,
                      "tls"_a = plan.edges_name.empty() ? "" : tls, "locations"_a = locations,
                      "tries"_a = std::max<std::size_t>(plan.edges.size(), 6),
                      "prefix"_a = plan.prefix, "scheme"_a = scheme);

@@ -13,7 +13,9 @@
 #include "app/node/room_readings.h"
 #include "app/node/viewer_api.h"
 #include "app/node/viewing_courier.h"
+#include "app/site/copy_site.h"
 #include "app/site/lecture_site.h"
+#include "app/site/refusal_page.h"
 #include "app/site/studio_pages.h"
 #include "roles/edge/edge.h"
 #include "roles/store/issuer_store.h"
@@ -24,11 +26,14 @@ namespace convoy::node {
 namespace {
 
 // Every edge has the cluster's secret, so each can check what another has signed.
+std::string key_for(std::string_view purpose, const Config& config) {
+  const auth::KeyFolder keys{config.keys.folder};
+  return crypto::hmac_sha256(auth::read_cluster_secret(keys.cluster_secret()), purpose);
+}
+
 Passes::Sign pass_signer(const Config& config) {
   constexpr std::size_t kSignatureBytes = 15;
-  const auth::KeyFolder keys{config.keys.folder};
-  return [key = crypto::hmac_sha256(auth::read_cluster_secret(keys.cluster_secret()), "passes")](
-             std::string_view text) {
+  return [key = key_for("passes", config)](std::string_view text) {
     return crypto::base64(crypto::hmac_sha256(key, text).substr(0, kSignatureBytes));
   };
 }
@@ -61,6 +66,14 @@ TokenVerdict judge_for_socket(const auth::TokenKeyFile& tokens, std::string_view
   return verdict;
 }
 
+void measure_copies(Readings& out, const CopySite::Counts& counts) {
+  out.gauge("copy_transfers", counts.open, "Downloads and HLS segments being sent");
+  out.counter("copy_bytes_sent", counts.bytes_sent, "Bytes of downloads and HLS");
+  out.counter("copy_links", counts.links, "Links given out for downloads and HLS");
+  out.counter("copy_refusals", counts.refused, "Requests for copies refused for want of room");
+  out.counter("copy_failed_reads", counts.failed_reads, "Pieces of copies that could not be read");
+}
+
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
@@ -75,7 +88,14 @@ class EdgeService final : public Service {
                  .probe_store = [this] { store_.probe_soon(); },
                  .shards_reached = [this](Time now) { return store_.shards_reached(now); },
                  .library = &library_}),
-        gauges_(make_gauges(context)),
+        copies_(library_,
+                {.judge = [this](std::string_view token) { return door_.judge(token); },
+                 .withdrawal = [tokens = context.tokens](
+                                   const Grant& grant) { return tokens.withdrawal(grant.proof); },
+                 .spare_bytes_per_second = [this] { return edge_.spare_bytes_per_second(); },
+                 .post = [this](auto work) { loop_.post_errand(std::move(work)); },
+                 .key = key_for("copies", context.config)}),
+        gauges_(make_gauges(context, &copies_)),
         multicast_(make_multicast(context.config.multicast, loop_)),
         courier_(context),
         edge_(loop_, positions_, member_, library_,
@@ -113,6 +133,7 @@ class EdgeService final : public Service {
     loop_.add(door_);
     loop_.add(edge_);
     if (multicast_) loop_.add(*multicast_);
+    loop_.add(copies_);
     loop_.add(positions_);
     loop_.add(store_);
     loop_.add(courier_);
@@ -201,6 +222,7 @@ class EdgeService final : public Service {
     out.counter("protocol_errors", stats.protocol_errors, "Connections closed for a bad message");
     out.gauge("store_pending", store_.stats().pending, "Requests waiting for the position store");
     out.counter("launches", lti_.launches(), "Students signed in by an LTI launch");
+    measure_copies(out, copies_.counts());
     platform_keys_.measure(out);
     proxy_.measure(out);
     courier_.measure(out);
@@ -215,8 +237,9 @@ class EdgeService final : public Service {
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
     proxy_.note_visitor();
     if (api_.handle(net::EventLoop::now(), request, reply)) return;
-    if (studio_pages_.handle(request, reply)) return;
-    if (lti_.handle(request, reply) || site_.handle(request, reply)) return;
+    if (studio_pages_.handle(request, reply) || copies_.handle(request, reply)) return;
+    if (lti_.handle(request, with_refusals_as_pages(request, reply))) return;
+    if (site_.handle(request, reply)) return;
     reply(net::text_response(404, "no such path"));
   }
 
@@ -226,6 +249,7 @@ class EdgeService final : public Service {
   store::Relay relay_{loop_};
   store::IssuerStore positions_;
   Member member_;
+  CopySite copies_;
   machine::MachineGauges gauges_;
   std::unique_ptr<multicast::UdpSender> multicast_;
   ViewingCourier courier_;

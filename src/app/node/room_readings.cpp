@@ -8,11 +8,14 @@ machine::Link link_of(const Config& config, const NodeConfig& node) {
                             node.role + ".link_mbit_s");
 }
 
-machine::MachineGauges make_gauges(const Context& context) {
-  const auto own = [&loop = context.loop] {
+machine::MachineGauges make_gauges(const Context& context, const CopySite* copies) {
+  const auto own = [&loop = context.loop, copies] {
     const net::LoopCounters sum = loop.counters();
     const std::uint64_t bytes = sum.viewers.bytes_sent + sum.nodes.bytes_sent + sum.http.bytes_sent;
-    return machine::MachineGauges::Own{static_cast<double>(bytes), to_seconds(sum.greeting_time)};
+    const CopySite::Counts copied = copies != nullptr ? copies->counts() : CopySite::Counts();
+    return machine::MachineGauges::Own{static_cast<double>(bytes),
+                                       to_seconds(sum.greeting_time + copied.reading),
+                                       static_cast<double>(copied.bytes_sent)};
   };
   return {net::EventLoop::now(), link_of(context.config, context.addresses), context.loop.threads(),
           own};

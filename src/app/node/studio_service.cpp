@@ -46,6 +46,8 @@ class StudioService final : public Service, LinkHandler {
     out.counter("conversions", studio_.converter().converted(), "Uploads made into lectures");
     out.counter("failed_conversions", studio_.converter().failures(),
                 "Conversions that failed, though no fault was found in the file");
+    out.counter("failed_copies", studio_.copier().failures(),
+                "Times that a lecture's MP4 file and HLS could not be made");
     platform_keys_.measure(out);
   }
 

@@ -12,7 +12,7 @@ namespace convoy {
 // What a page with a player may load.
 inline constexpr const char* kPagePolicy =
     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; "
-    "connect-src * ws: wss:; img-src 'self' blob:; media-src blob:; base-uri 'none'";
+    "connect-src * ws: wss:; img-src 'self' blob:; media-src * blob:; base-uri 'none'";
 
 // A text file built into the program by convoy_embed_web (cmake/web.cmake).
 struct WebFile {

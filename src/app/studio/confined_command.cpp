@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "adapters/ingest/captions.h"
+#include "adapters/ingest/copying.h"
 #include "adapters/ingest/ingest.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/sandbox/confine.h"
@@ -36,6 +37,8 @@ media::Warnings carry_out(const Task& task) {
   media::Warnings warnings;
   if (task.kind == "poster") {
     media::make_poster(input, 0, output);
+  } else if (task.kind == "copies") {
+    media::mux_copies({media::decode_lecture(0, read_file(input)), folder});
   } else if (task.kind == "captions") {
     const media::Cues cues = media::read_captions(input, folder, warnings);
     media::check_captions(cues, task.frames, task.language, warnings);
@@ -61,7 +64,7 @@ Command::Action define(CLI::App& app) {
   app.add_option("memory_mib", task->memory_mib)->required();
   app.add_option("kind", task->kind)
       ->required()
-      ->check(CLI::IsMember({"lecture", "captions", "poster"}));
+      ->check(CLI::IsMember({"lecture", "captions", "poster", "copies"}));
   app.add_option("language", task->language);
   app.add_option("frames", task->frames);
   return [task] {

@@ -31,6 +31,7 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
       objects_(uploads::open_objects(config.library, *storage_)),
       archive_(*objects_, config.studio.summary_days),
       converter_(name, config.studio, *storage_, uploads_),
+      copier_(*storage_, shelves_, config.studio.memory_mib),
       upload_routes_(config, uploads_, shelves_, [this] { converter_.wake(); }),
       lecture_routes_(*storage_, archive_, config.studio.memory_mib, cluster_.enforce),
       sweeper_(std::bind_front(&Studio::keep_sweeping, this)) {}

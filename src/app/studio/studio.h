@@ -1,6 +1,7 @@
 #pragma once
 
 #include "app/studio/converter.h"
+#include "app/studio/copier.h"
 #include "app/studio/course_routes.h"
 #include "app/studio/lecture_routes.h"
 #include "app/studio/upload_routes.h"
@@ -26,6 +27,7 @@ class Studio {
   std::optional<std::string> trouble() const;
   const Converter& converter() const { return converter_; }
   const ViewingDesk& desk() const { return desk_; }
+  const Copier& copier() const { return copier_; }
   // Of the whole library, at the last sweep.
   std::uint64_t waiting() const { return waiting_; }
 
@@ -43,6 +45,7 @@ class Studio {
   const ViewingArchive archive_;
   const ViewingDesk desk_{*storage_, shelves_, archive_};
   Converter converter_;
+  Copier copier_;
   UploadRoutes upload_routes_;
   LectureRoutes lecture_routes_;
   const CourseRoutes course_routes_{*storage_, shelves_, uploads_, visits_};

@@ -88,6 +88,11 @@ std::string Workshop::make_poster() {
   return small_output();
 }
 
+void Workshop::mux_copies(const media::Lecture& lecture, const std::stop_token& stop) {
+  write_file(input(), encode(lecture));
+  run({"copies"}, kLongestConversion, stop);
+}
+
 std::string Workshop::small_output() const {
   require_small(folder_.path() / kOutput);
   return read_file(folder_.path() / kOutput);

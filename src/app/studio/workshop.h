@@ -32,6 +32,8 @@ class Workshop {
   std::string make_captions(const std::string& language, Frame frames);
   // A JPEG of a key frame.
   std::string make_poster();
+  // For media::update_copies. The stored frames, too, came of a teacher's file.
+  void mux_copies(const media::Lecture& lecture, const std::stop_token& stop);
 
   const std::vector<std::string>& warnings() const { return warnings_; }
 

@@ -11,6 +11,8 @@ constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms};
 // A failure brings its victims' handshakes all at once. So each place also keeps the bytes of one,
 // over the time that a recovery may take. That is little beside video, and much beside slides.
 constexpr double kSpareBytes = 3000 / to_seconds(promise::kRecovery);
+// With its reading and its headers, from docs/downloads.md.
+constexpr Work kDownloadedByte{.processor = 2e-9, .bytes = 1.05};
 // One in this many is enough to say that frames are late, or that victims are rushing in.
 constexpr int kTelling = 10;
 // The share of the streams that may go in small messages falls to nothing in this many reviews,
@@ -63,6 +65,18 @@ Work Admission::booked() const {
 
 Room::Load Admission::load_of(const Work& work, Demand demand) const {
   return room_.load(work, demand, kSpareBytes * static_cast<double>(places_taken_));
+}
+
+// Half, so that newcomers and victims find room before the next answer takes effect.
+double Admission::spare_bytes_per_second() const {
+  if (room_.guard() != Shortage::kNone || room_.congested(looked_) || carried_.late) return 0;
+  const Room::Load taken = load_of(booked(), Demand::kNew);
+  const Room::Load each = room_.load(kDownloadedByte, Demand::kNew);
+  const double link = 1 - taken.link;
+  const double processor = 1 - taken.processor - room_.greeting_load();
+  if (link <= 0 || processor <= 0) return 0;
+  const double share = std::max(each.link / link, each.processor / processor);
+  return share > 0 ? 0.5 / share : std::numeric_limits<double>::infinity();
 }
 
 Shortage Admission::take_place(Viewer& viewer) {

@@ -24,6 +24,7 @@ class Admission {
   // Once a second for each admitted viewer.
   void watch(Time now, const Viewer& viewer);
 
+  double spare_bytes_per_second() const;
   std::size_t places_taken() const { return places_taken_; }
   void describe(EdgeStats& stats) const;
   const Room& room() const { return room_; }

@@ -19,6 +19,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
               const Library& library, const EdgeSettings& settings, std::uint32_t seed);
 
   EdgeStats stats() const;
+  const Admission& admission() const { return admission_; }
   std::size_t places_taken() const { return admission_.places_taken(); }
   const StreamTable& table() const { return table_; }
 

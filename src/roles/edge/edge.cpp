@@ -41,6 +41,10 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }
 
+double Edge::spare_bytes_per_second() const {
+  return connections_->admission().spare_bytes_per_second();
+}
+
 std::vector<StreamSample> Edge::sample_streams(Time now) const {
   std::vector<StreamSample> samples;
   for (const auto& [id, stream] : connections_->table().streams()) {

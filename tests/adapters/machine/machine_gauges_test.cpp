@@ -20,6 +20,8 @@ TEST(MachineGauges, CountOwnBytesOnLoopback) {
   const Usage usage = gauges.read(start + 2s);
   EXPECT_DOUBLE_EQ(usage.bytes_per_second, 500'000);
   EXPECT_DOUBLE_EQ(usage.link_bytes_per_second, 1'000'000);
+  own = {.bytes_sent = 3'000'000, .yielding_bytes = 1'800'000};
+  EXPECT_DOUBLE_EQ(gauges.read(start + 3s).bytes_per_second, 200'000);
 }
 
 // On a thread in a network of its own, whose one interface has sent a megabyte.

@@ -198,7 +198,8 @@ nlohmann::json undecided(nlohmann::json description) {
                       {"trim", nullptr},
                       {"sound_rendition", nullptr},
                       {"thumbnail_interval", nullptr},
-                      {"downloads", false}});
+                      {"downloads", false},
+                      {"download_bytes", nullptr}});
   return description;
 }
 

@@ -68,6 +68,44 @@ TEST_F(Http, KeepsAConnectionForTheNextRequest) {
   });
 }
 
+// Parts of a megabyte, of which it has `available`.
+struct Megabytes : HttpStream {
+  Megabytes(int promised, int available) : promised(promised), available(available) {}
+  std::uint64_t size() const override { return promised * part.size(); }
+  void next(Deliver deliver) override { deliver(++asked <= available ? part : Slice()); }
+
+  const Slice part{patterned(1'000'000)};
+  const std::uint64_t promised;
+  const int available;
+  std::atomic<int> asked = 0;
+};
+
+TEST_F(Http, SendsAStreamWholeOrCutsItOff) {
+  auto stream = std::make_shared<Megabytes>(2, 2);
+  answer = [&](const HttpReply& reply) { reply({.stream = stream}); };
+  EXPECT_EQ(get({.method = "HEAD", .url = "http://" + address}).headers["content-length"],
+            "2000000");
+  EXPECT_TRUE(get({.url = "http://" + address}).body ==
+              patterned(1'000'000) + patterned(1'000'000));
+  stream = std::make_shared<Megabytes>(2, 1);
+  EXPECT_FALSE(fetch({.url = "http://" + address}).response);
+}
+
+TEST_F(Http, AStreamIsMadeNoFasterThanItIsReadAndEndsWithItsClient) {
+  const auto stream = std::make_shared<Megabytes>(100'000, 100'000);
+  answer = [&](const HttpReply& reply) { reply({.stream = stream}); };
+  run_beside(loop, [&] {
+    {
+      const RawSocket socket(address);
+      socket.send("GET / HTTP/1.1\r\n\r\n");
+      socket.receive_through("\r\n\r\n");
+      std::this_thread::sleep_for(100ms);
+    }
+    while (stream.use_count() > 1) std::this_thread::sleep_for(1ms);
+  });
+  EXPECT_LT(stream->asked, 50);
+}
+
 TEST_F(Http, RefusesBadRequestsBeforeTheHandlerSeesThem) {
   for (const std::string target :
        {"/../x", "/a/%2e%2e/x", "/a/..%2fx", "/a%00", "/%zz", "/?a=%", "x"}) {
@@ -100,7 +138,7 @@ TEST_F(Http, LetsOtherOriginsReadWhereAskedAndKeepsLineBreaksOutOfHeaders) {
   response = get({.method = "OPTIONS",
                   .url = "http://" + address,
                   .headers = {{"Access-Control-Request-Method", "GET"}}});
-  EXPECT_EQ(response.headers["access-control-allow-headers"], "Authorization");
+  EXPECT_EQ(response.headers["access-control-allow-headers"], "Authorization, Range");
 }
 
 TEST_F(Http, TimesOut) {

@@ -60,6 +60,18 @@ class Admitting : public EdgeBench {
   }
 };
 
+TEST_F(Admitting, DownloadsGetAPartOfWhatBookingsLeave) {
+  edge_host.machine().set_link(250e3, 250e3);
+  start(2, 500, {.gauges = &edge_host.machine()});
+  world.run_for(1s);
+  const double with_nobody = edge->spare_bytes_per_second();
+  EXPECT_NEAR(with_nobody, 250e3 * 0.4, 250e3 * 0.05);
+  for (Frame i = 0; i < 20; ++i) play(i * 2000);
+  world.run_for(2s);
+  EXPECT_GT(edge->stats().link_load, 0.3);
+  EXPECT_NEAR(edge->spare_bytes_per_second() / with_nobody, 1 - edge->stats().link_load, 0.01);
+}
+
 TEST_F(Admitting, AnEdgeAtItsCeilingTurnsAwayNewPlaysButNotVictims) {
   start(1, 100, {.capacity = 2});
   play(0);

@@ -1,12 +1,14 @@
-import { firstFrame } from "../api.js";
+import { type Api, firstFrame } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
 import { Mirror } from "../media/mirror.js";
+import type { PlainPlayer } from "../media/plain-player.js";
 import type { Presentation } from "../media/presentation.js";
 import type { Release } from "../release.js";
 import type { Session } from "../session.js";
 import { LANGUAGE, translate, WORDS } from "../words/words.js";
 import { copyText } from "./clipboard.js";
 import { Contents, tabsOf } from "./contents.js";
+import { CopyButtons } from "./copy-buttons.js";
 import { setAttribute, setText } from "./dom.js";
 import { type Commands, handleKey } from "./keys.js";
 import { Layout } from "./layout.js";
@@ -27,6 +29,8 @@ const IDLE_AFTER_MS = 3000;
 export interface ControlsOwner {
   readonly session?: Session;
   readonly presentation?: Presentation;
+  readonly plain?: PlainPlayer;
+  readonly api?: Api;
   readonly release?: Release;
   play(): unknown;
   onPreferences(preferences: Preferences): void;
@@ -44,6 +48,7 @@ export class Controls implements Commands {
   private readonly scrubber: Scrubber;
   private readonly settings: Settings;
   private readonly contents: Contents;
+  private readonly copyButtons: CopyButtons;
   private readonly volume: HTMLInputElement;
   private readonly speed: HTMLSelectElement;
   /** The student has looked through it, perhaps before the first play. */
@@ -77,6 +82,7 @@ export class Controls implements Commands {
     const placeLine = line.cloneNode(true) as HTMLElement;
     line.after(placeLine);
     this.notice = new Notice(line);
+    this.copyButtons = new CopyButtons(this.part("download"), this.part("television"), this.notice);
     this.placeNotice = new PlaceNotice(placeLine);
     this.offers = new Offers(this.part("offers"), this.part("places"), (frame) => {
       owner.session?.takeOffer(frame);
@@ -92,13 +98,14 @@ export class Controls implements Commands {
   }
 
   render(): void {
-    const { session, presentation } = this.owner;
+    const { session, presentation, plain, api } = this.owner;
     const hasContents = tabsOf(session?.lecture).length > 0;
     const inUse = this.scrubber.inUse || this.settings.open;
     const { muted, volume, captions } = this.preferences;
     const paused = session?.paused ?? true;
     const flags = {
       ready: session !== undefined,
+      plain: plain !== undefined,
       released: this.owner.release?.due === true,
       paused,
       outdated: presentation?.outdated === true,
@@ -134,6 +141,7 @@ export class Controls implements Commands {
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(session);
     this.offers.render(session);
+    this.copyButtons.render(api, (plain ?? session)?.lecture);
     if (flags.reading && presentation) this.contents.render(session!, presentation.captions);
     if (session) return this.renderLecture(session);
     setAttribute(this.frame, "aria-label", WORDS.player);
@@ -247,8 +255,10 @@ export class Controls implements Commands {
     for (const type of ["pointermove", "pointerdown", "keydown", "focusin"]) {
       this.frame.addEventListener(type, () => (this.activeAt = performance.now()));
     }
-    this.frame.onkeydown = (event) =>
-      event.key === "Escape" ? this.escape() : handleKey(event, this.root.activeElement, this);
+    this.frame.onkeydown = (event) => {
+      if (event.key === "Escape") this.escape();
+      else if (!this.owner.plain) handleKey(event, this.root.activeElement, this);
+    };
     this.ignoreTapsOnHiddenControls();
     this.keepKeysAfterClicks();
     this.volume.oninput = () => this.prefer({ volume: this.volume.valueAsNumber, muted: false });

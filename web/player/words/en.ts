@@ -34,6 +34,9 @@ export const en = {
     "The lecture has sound, but this browser isn’t playing it. Check your speakers, or try another browser.",
   captions: "The captions couldn’t be loaded. Trying again…",
   copied: "Link copied.",
+  copiedForTelevision: "Link copied. It works for up to six hours, in any player that takes HLS.",
+  noCopy: "That isn’t available right now. Try again in a few minutes.",
+  plain: "The usual player can’t run here. This simpler one doesn’t save your place.",
   cannotFloat: "The browser didn’t open the picture in a window of its own.",
 
   // The player's controls.
@@ -68,6 +71,8 @@ export const en = {
   quality: "Quality",
   automatic: "Automatic",
   soundOnly: "Sound only",
+  download: (megabytes: number) => `Download (${megabytes} MB)`,
+  television: "Copy a link for a TV",
   perHour: (megabytes: number) => `${megabytes} MB an hour`,
   contents: "Transcript and chapters",
   transcript: "Transcript",

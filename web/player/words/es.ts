@@ -45,6 +45,10 @@ export const es: Words = {
     "La clase tiene sonido, pero este navegador no lo reproduce. Revisa los altavoces o prueba con otro navegador.",
   captions: "No se pudieron cargar los subtítulos. Reintentando…",
   copied: "Enlace copiado.",
+  copiedForTelevision:
+    "Enlace copiado. Funciona hasta seis horas, en cualquier reproductor que admita HLS.",
+  noCopy: "No está disponible en este momento. Inténtalo de nuevo en unos minutos.",
+  plain: "El reproductor habitual no funciona aquí. Este, más sencillo, no guarda por dónde vas.",
   cannotFloat: "El navegador no abrió la imagen en una ventana aparte.",
 
   // The player's controls.
@@ -79,6 +83,8 @@ export const es: Words = {
   quality: "Calidad",
   automatic: "Automática",
   soundOnly: "Solo sonido",
+  download: (megabytes) => `Descargar (${megabytes} MB)`,
+  television: "Copiar enlace para TV",
   perHour: (megabytes) => `${megabytes} MB por hora`,
   contents: "Transcripción y capítulos",
   transcript: "Transcripción",

@@ -45,6 +45,10 @@ export const pt: Words = {
     "A aula tem som, mas este navegador não o está tocando. Verifique os alto-falantes ou tente outro navegador.",
   captions: "Não foi possível carregar as legendas. Tentando de novo…",
   copied: "Link copiado.",
+  copiedForTelevision:
+    "Link copiado. Ele funciona por até seis horas, em qualquer player que aceite HLS.",
+  noCopy: "Isso não está disponível agora. Tente de novo em alguns minutos.",
+  plain: "O player habitual não funciona aqui. Este, mais simples, não salva onde você parou.",
   cannotFloat: "O navegador não abriu a imagem em uma janela própria.",
 
   // The player's controls.
@@ -79,6 +83,8 @@ export const pt: Words = {
   quality: "Qualidade",
   automatic: "Automática",
   soundOnly: "Somente áudio",
+  download: (megabytes) => `Baixar (${megabytes} MB)`,
+  television: "Copiar link para TV",
   perHour: (megabytes) => `${megabytes} MB por hora`,
   contents: "Transcrição e capítulos",
   transcript: "Transcrição",

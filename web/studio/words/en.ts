@@ -73,6 +73,11 @@ export const en = {
   peak: (count: string, time: string) => `most: ${count}, at ${time}`,
   csv: "Download as CSV",
   trim: "Trim",
+  downloads: "Downloads",
+  allowDownloads: "Students may download it, and play it on a TV",
+  downloadsHint:
+    "The files take a few minutes to make, also after a trim. What a student has downloaded can’t be taken back.",
+  saveDownloads: "Save downloads",
   trimHint:
     "Students get only what lies between these times of the whole recording. The start may move a second or two later. You can always undo it.",
   start: "Start",

@@ -77,6 +77,11 @@ export const es: Words = {
   peak: (count: string, time: string) => `máximo: ${count}, en ${time}`,
   csv: "Descargar como CSV",
   trim: "Recortar",
+  downloads: "Descargas",
+  allowDownloads: "Los estudiantes pueden descargarla y verla en una TV",
+  downloadsHint:
+    "Los archivos tardan unos minutos en crearse, también tras un recorte. Lo que un estudiante ya descargó no se puede retirar.",
+  saveDownloads: "Guardar descargas",
   trimHint:
     "Los estudiantes solo reciben lo que hay entre estos tiempos de la grabación completa. El inicio puede retrasarse uno o dos segundos. Siempre puedes deshacerlo.",
   start: "Inicio",

@@ -76,6 +76,11 @@ export const pt: Words = {
   peak: (count: string, time: string) => `máximo: ${count}, em ${time}`,
   csv: "Baixar como CSV",
   trim: "Cortar",
+  downloads: "Downloads",
+  allowDownloads: "Os estudantes podem baixá-la e assistir em uma TV",
+  downloadsHint:
+    "Os arquivos levam alguns minutos para ficar prontos, também após um corte. O que um estudante já baixou não pode ser retirado.",
+  saveDownloads: "Salvar downloads",
   trimHint:
     "Os estudantes só recebem o que está entre estes tempos da gravação completa. O início pode avançar um ou dois segundos. Você sempre pode desfazer.",
   start: "Início",

@@ -117,6 +117,19 @@ test("it shows how far the student is, on another device too, and offers to cont
   assert.deepEqual(await phone.runStarts(), [45 * 25]);
 });
 
+test("it offers to continue a lecture that lies beyond the first page", async (t) => {
+  const options = { student: "bea", course: "long" };
+  const viewer = await open(t, { ...options, query: "?lecture=100055" });
+  await viewer.page.locator("#frame.ready").waitFor();
+  await viewer.page.locator("#start").click();
+  await viewer.until(() => player.paused && player.currentTime === 1);
+  await viewer.page.evaluate(() => (player.currentTime = 0.4));
+  await viewer.pauseAndSave();
+  const { page } = await open(t, options);
+  assert.match((await page.locator("#begun a").getAttribute("href"))!, /100055/);
+  assert.equal(await page.locator("#lectures li").count(), 48);
+});
+
 test("a search finds what is spoken in the course, opens it there, and is there after Back", async (t) => {
   const viewer = await open(t, { query: `?lecture=${algebra}` });
   const { page } = viewer;

@@ -31,7 +31,7 @@ async function launch(student: string, link: Link, device?: Viewer): Promise<[Vi
   await viewer.page.goto(platform.pageFor(student, link));
   await viewer.page
     .frameLocator("[name=tool]")
-    .locator("#search, pre")
+    .locator("#search, pre, [data-code]")
     .first()
     .waitFor({ state: "attached" });
   return [viewer, viewer.page.frame("tool")!];
@@ -237,6 +237,14 @@ test("a message that is no launch is refused with its reason", async () => {
   const link = { course: "17", messageType: "LtiSubmissionReviewRequest" };
   const [viewer, frame] = await launch("ada", link);
   await frame.getByText("This is not an LTI 1.3 resource link").waitFor();
+  await viewer.close();
+});
+
+test("a refusal speaks the browser's language", async () => {
+  const script = `Object.defineProperty(navigator, "languages", { value: ["es-MX"] })`;
+  const viewer = await Viewer.open(browser, "about:blank", { script });
+  const [, frame] = await launch("ada", { course: "17", messageType: "Other" }, viewer);
+  await frame.getByText("No se aceptó tu sesión (not_a_launch)").waitFor();
   await viewer.close();
 });
 

@@ -26,7 +26,7 @@ async function launch(person: string, link: Link): Promise<[Viewer, Frame]> {
   const viewer = await Viewer.open(browser, platform.pageFor(person, link));
   await viewer.page
     .frameLocator("[name=tool]")
-    .locator("main, pre")
+    .locator("main, pre, [data-code]")
     .first()
     .waitFor({ state: "attached" });
   return [viewer, viewer.page.frame("tool")!];

@@ -109,7 +109,7 @@ test(
     await page.keyboard.press("p");
     await viewer.until(() => document.pictureInPictureElement === player);
     assert(await page.evaluate(() => player.paused), "floating is no play");
-    const video = page.locator("video");
+    const video = page.locator("#mirror");
     await video.evaluate((it: HTMLVideoElement) => void it.play());
     await viewer.watch(5);
     await page.evaluate("unseen = true");

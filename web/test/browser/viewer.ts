@@ -29,11 +29,11 @@ function findProgram(name: string): string {
 }
 
 /** Debian's own Firefox, over WebDriver BiDi, with all that it would fetch by itself turned off. */
-export function launchFirefox(): Promise<Browser> {
+export function launchFirefox(env: NodeJS.ProcessEnv = {}): Promise<Browser> {
   return firefox.launch({
     channel: "moz-firefox",
     executablePath: process.env.FIREFOX ?? findProgram("firefox-esr"),
-    env: { ...process.env, MOZ_DISABLE_NONLOCAL_CONNECTIONS: "1" },
+    env: { ...process.env, ...env, MOZ_DISABLE_NONLOCAL_CONNECTIONS: "1" },
     firefoxUserPrefs: {
       "app.normandy.enabled": false,
       "app.update.disabledForTesting": true,

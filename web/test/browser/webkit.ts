@@ -25,7 +25,7 @@ async function eventually<Value>(what: string, get: () => Promise<Value>): Promi
  */
 export class WebKit {
   private readonly programs: ChildProcess[] = [];
-  private readonly env: NodeJS.ProcessEnv;
+  readonly env: NodeJS.ProcessEnv;
   private session = "";
 
   private constructor(private readonly folder: string) {
@@ -131,7 +131,7 @@ export class WebKit {
     return program;
   }
 
-  private async command<Value>(method: string, path: string, body?: object): Promise<Value> {
+  async command<Value>(method: string, path: string, body?: object): Promise<Value> {
     const signal = AbortSignal.timeout(PATIENCE_MS);
     const response = await fetch(this.session + path, {
       method,

@@ -1,0 +1,168 @@
+#include "adapters/ingest/copying.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <cstring>
+#include <random>
+
+#include "adapters/ingest/hls.h"
+#include "adapters/ingest/stored_frames.h"
+#include "adapters/media/hollow_files.h"
+
+namespace convoy::media {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kStartCode{"\0\0\1", 3};
+// A stored frame's size and checksum, and the size of its sound.
+constexpr std::size_t kBytesBeforeSound = 10;
+// It costs less to keep a smaller one than to refer to it.
+constexpr std::size_t kLeastUnitBytes = 32;
+constexpr std::uint32_t kLeastPieceBytes = 32 << 10;
+
+std::uint32_t texts_of(const Lecture& lecture) {
+  std::string texts;
+  for (const CaptionTrack& track : lecture.captions) texts += track.language + track.file;
+  for (const auto& [frame, title] : lecture.chapters) texts += fmt::format("\n{} {}", frame, title);
+  boost::crc_32_type crc;
+  crc.process_bytes(texts.data(), texts.size());
+  return crc.checksum();
+}
+
+// Passes a muxer's file to the writer. It need not know the container, as the pictures are found
+// by their bytes.
+class Muxed {
+ public:
+  Muxed(const fs::path& path, HollowWriter& writer)
+      : file_(path, O_RDONLY), size_(fs::file_size(path)), writer_(writer) {}
+
+  void pass_through(std::string_view unit, std::uint64_t offset) {
+    const void* found = nullptr;
+    while ((found = ::memmem(rest_.data(), rest_.size(), unit.data(), unit.size())) == nullptr) {
+      keep(rest_.size() - std::min(rest_.size(), unit.size()));
+      if (!read_more()) throw std::runtime_error("the file that FFmpeg wrote lacks a picture");
+    }
+    keep(static_cast<const char*>(found) - rest_.data());
+    writer_.refer(unit, offset);
+    rest_.remove_prefix(unit.size());
+  }
+
+  void pass_rest() {
+    do {
+      keep(rest_.size());
+    } while (read_more());
+  }
+
+ private:
+  void keep(std::size_t bytes) {
+    writer_.keep(rest_.substr(0, bytes));
+    rest_.remove_prefix(bytes);
+  }
+
+  bool read_more() {
+    const std::size_t bytes = std::min<std::uint64_t>(kMaxBlockBytes, size_ - read_);
+    rest_ = held_ = std::string(rest_) + file_.read(read_, bytes);
+    read_ += bytes;
+    return bytes > 0;
+  }
+
+  const File file_;
+  const std::uint64_t size_;
+  HollowWriter& writer_;
+  std::uint64_t read_ = 0;
+  std::string held_;
+  std::string_view rest_ = held_;
+};
+
+// MP4 has each of a picture's NAL units as it is stored, behind a size in place of a start code.
+void pass_pictures(const ReadRange& read, const Lecture& lecture, Rendition rendition,
+                   Muxed& muxed) {
+  const Trim kept = lecture.bounds();
+  std::uint64_t end = 0;  // Of the frame, in the stored file.
+  const auto pass = [&](Frame frame, std::string_view sound, std::string_view picture) {
+    end += kBytesBeforeSound + sound.size() + picture.size();
+    while (frame >= kept.first && frame < kept.end && !picture.empty()) {
+      const std::string_view padded = picture.substr(0, picture.find(kStartCode));
+      const std::string_view unit = padded.substr(0, padded.find_last_not_of('\0') + 1);
+      if (unit.size() >= kLeastUnitBytes) muxed.pass_through(unit, end - picture.size());
+      picture.remove_prefix(std::min(padded.size() + kStartCode.size(), picture.size()));
+    }
+  };
+  read_frames(read, lecture.recording, rendition, pass);
+}
+
+Copies store_hollow(const ReadRange& read, const Unpacked& unpacked, const fs::path& draft) {
+  const auto& [lecture, folder] = unpacked;
+  Copies copies{.file = fmt::format("{:08x}.copies", std::random_device()()),
+                .cut = lecture.cut(),
+                .texts = texts_of(lecture)};
+  HollowWriter writer(draft / copies.file);
+  auto files = hls_files(lecture);
+  files.emplace(kMp4Copy, largest_picture(lecture.recording));
+  const Frame segments =
+      (lecture.bounds().end - lecture.bounds().first) / kFramesPerSecond / kSegmentSeconds + 1;
+  for (const auto& [name, rendition] : files) {
+    // A request for a segment should not rebuild many others.
+    const bool in_segments = name != kMp4Copy && name.ends_with(".mp4");
+    const std::uint64_t asked = fs::file_size(folder / name) / (in_segments ? segments : 1);
+    writer.begin(rendition.value_or(kStandardRendition),
+                 std::clamp<std::uint64_t>(asked, kLeastPieceBytes, kLargestPieceBytes));
+    Muxed muxed(folder / name, writer);
+    if (rendition) pass_pictures(read, lecture, *rendition, muxed);
+    muxed.pass_rest();
+    copies.parts[name] = writer.finish();
+  }
+  return copies;
+}
+
+}  // namespace
+
+bool copies_are_due(const Lecture& lecture) {
+  if (!lecture.downloads) return !lecture.copies.file.empty();
+  return !lecture.has_copies() || lecture.copies.texts != texts_of(lecture);
+}
+
+void mux_copies(const Unpacked& unpacked) {
+  const fs::path mp4 = unpacked.folder / kMp4Copy;
+  unpacked.mux_mp4({"-b:a", std::to_string(kAacBitsPerSecond), "-aac_coder", "fast"}, mp4);
+  mux_hls(unpacked, mp4);
+}
+
+bool update_copies(const Storage& storage, const Lecture& lecture, const fs::path& folder,
+                   const std::function<void()>& mux, const std::stop_token& stop) {
+  if (!copies_are_due(lecture)) return false;
+  const Storage::Draft draft(storage);
+  Copies copies;
+  if (lecture.downloads) {
+    const auto read = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
+      if (stop.stop_requested()) throw std::runtime_error("it was stopped");
+      return storage.read(lecture.id, file, offset, size);
+    };
+    const Unpacked unpacked{lecture, folder};
+    const std::vector<Rendition> pictures = pictures_of(lecture.recording);
+    for (const Rendition each : pictures) unpacked.write_rendition(read, each);
+    if (pictures.empty()) unpacked.write_rendition(read, kStandardRendition);
+    unpacked.write_texts(storage);
+    write_hls_texts(unpacked, storage);
+    mux();
+    copies = store_hollow(read, unpacked, draft.path());
+  }
+  // It may have been edited meanwhile, or another studio may have been quicker.
+  storage.change(lecture.id, draft, [&](Lecture& latest) {
+    const bool fit = latest.downloads == lecture.downloads && latest.cut() == lecture.cut();
+    if (fit && copies_are_due(latest)) latest.copies = copies;
+  });
+  return true;
+}
+
+bool update_copies(const Storage& storage, const Lecture& lecture) {
+  if (!copies_are_due(lecture)) return false;
+  const Storage::Draft folder(storage);
+  const auto mux = [&] { mux_copies({lecture, folder.path()}); };
+  return update_copies(storage, lecture, folder.path(), mux, {});
+}
+
+}  // namespace convoy::media

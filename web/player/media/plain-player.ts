@@ -1,0 +1,135 @@
+import type Hls from "hls.js";
+import { type Api, delay, firstFrame, HttpError, type Lecture } from "../api.js";
+import { linkToCopy } from "../copies.js";
+import { Backoff } from "../core/pacing.js";
+import { FRAMES_PER_SECOND } from "../core/protocol.js";
+import { messageForFinalError } from "../ui/messages.js";
+import { WORDS } from "../words/words.js";
+
+const RETRY_MS = 2000;
+
+export interface PlainOptions {
+  frame: number;
+  playing: boolean;
+  /** The address of hls.js. */
+  library: URL;
+  /** Ends it. */
+  signal: AbortSignal;
+  onEvent: (type: string) => void;
+  onTrouble: (message: string) => void;
+  onReplaced: () => void;
+}
+
+/** Plays HLS in the browser's own player, where Convoy's cannot run. It saves no place. */
+export class PlainPlayer {
+  private hls?: Hls;
+  /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
+  private loading = true;
+  private attempts = 0;
+
+  constructor(
+    private readonly video: HTMLVideoElement,
+    private readonly api: Api,
+    readonly lecture: Lecture,
+    private readonly options: PlainOptions,
+  ) {
+    const { signal } = options;
+    for (const type of ["play", "pause", "ended", "playing"])
+      video.addEventListener(type, () => options.onEvent(type), { signal });
+    video.addEventListener("loadedmetadata", () => this.onLoaded(), { signal });
+    signal.addEventListener("abort", () => this.detach());
+    void this.run();
+  }
+
+  get paused(): boolean {
+    return this.loading ? !this.options.playing : this.video.paused;
+  }
+
+  /** A frame of the lecture. The video's own times begin at its trim. */
+  get position(): number {
+    if (this.loading) return this.options.frame;
+    return firstFrame(this.lecture) + Math.round(this.video.currentTime * FRAMES_PER_SECOND);
+  }
+
+  seek(frame: number): void {
+    this.options.frame = frame;
+    if (!this.loading) this.video.currentTime = this.wantedTime;
+  }
+
+  async play(): Promise<void> {
+    this.options.playing = true;
+    if (!this.loading) await this.video.play();
+  }
+
+  pause(): void {
+    this.options.playing = false;
+    this.video.pause();
+  }
+
+  private get wantedTime(): number {
+    return Math.max(this.options.frame - firstFrame(this.lecture), 0) / FRAMES_PER_SECOND;
+  }
+
+  private onLoaded(): void {
+    this.loading = false;
+    this.seek(this.options.frame);
+    // If the browser wants a click, it shows its own button.
+    if (this.options.playing) this.play().catch(() => undefined);
+  }
+
+  /** After each failure it goes on with a new link, as the last may have expired or lost its edge. */
+  private async run(): Promise<void> {
+    const { api, lecture, options } = this;
+    const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
+    while (!options.signal.aborted) {
+      try {
+        const { recording } = await api.json<Lecture>(`lectures/${lecture.id}`);
+        options.signal.throwIfAborted();
+        if (recording !== lecture.recording) return options.onReplaced();
+        await this.playUntilFailure(await linkToCopy(api, lecture.id, "hls"));
+      } catch (error) {
+        if (options.signal.aborted) return;
+        const final = messageForFinalError(error);
+        options.onTrouble(final ?? WORDS.stalled);
+        // The page may yet bring another token.
+        if (final !== undefined && !(error instanceof HttpError && error.status === 401)) return;
+      }
+      await delay(backoff.afterFailure(RETRY_MS) - performance.now());
+    }
+  }
+
+  private async playUntilFailure(link: string): Promise<void> {
+    const { video, options } = this;
+    const Player = await this.loadLibrary();
+    options.signal.throwIfAborted();
+    await new Promise((failed) => {
+      video.onerror = failed;
+      if (!Player) return void (video.src = link);
+      // A worker would need an exception in the page's security policy.
+      this.hls = new Player({ startPosition: this.wantedTime, enableWorker: false });
+      this.hls.on(Player.Events.ERROR, (_, { fatal }) => fatal && failed(undefined));
+      this.hls.loadSource(link);
+      this.hls.attachMedia(video);
+    });
+    Object.assign(options, { frame: this.position, playing: !this.paused });
+    this.detach();
+  }
+
+  /** An iPhone has no Media Source, and plays HLS by itself. */
+  private async loadLibrary(): Promise<typeof Hls | undefined> {
+    if (typeof MediaSource === "undefined") return undefined;
+    // A browser never fetches a module again from an address that has failed.
+    const address = `${this.options.library.href}?attempt=${this.attempts++}`;
+    const library = (await import(address)) as typeof import("../hls.js");
+    this.attempts--;
+    return library.default;
+  }
+
+  private detach(): void {
+    this.loading = true;
+    this.hls?.destroy();
+    this.hls = undefined;
+    this.video.removeAttribute("src");
+    this.video.load();
+  }
+}
