@@ -413,6 +413,10 @@ void EventLoop::send(LinkId link, Encoding encoding, Bytes message) {
   if (state_->socket_threads) state_->socket_threads->send(link, encoding, std::move(message));
 }
 
+void EventLoop::expect_sends(std::span<const LinkId> links) const {
+  if (!state_->socket_threads) state_->connections.expect_sends(links);
+}
+
 void EventLoop::expect_send(LinkId link) const {
   fetch_early(state_->connections.find(link), sizeof(TcpConnection));
 }

@@ -131,6 +131,7 @@ class EventLoop final : public Network {
   LinkId dial_edge(const Address& address, const std::string& token,
                    const std::string& first_message, LinkHandler& handler) override;
   void send(LinkId link, Encoding encoding, Bytes message) override;
+  void expect_sends(std::span<const LinkId> links) const override;
   std::size_t backlog_bytes(LinkId link) const override;
   Time read_until(Time now) const override;
   void close(LinkId link) override;

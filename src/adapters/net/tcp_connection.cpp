@@ -58,6 +58,17 @@ TcpConnection* ConnectionTable::find(LinkId id) const {
   return found == by_id.end() ? nullptr : found->second.get();
 }
 
+void ConnectionTable::expect_sends(std::span<const LinkId> links) const {
+  constexpr std::size_t kUsualLinks = 64;
+  boost::container::small_vector<const TcpConnection*, kUsualLinks> found;
+  for (const LinkId link : links) found.push_back(find(link));
+  for (int depth = 0; depth < TcpConnection::kSendDepths; ++depth) {
+    for (const TcpConnection* connection : found) {
+      if (connection != nullptr) connection->expect_send(depth);
+    }
+  }
+}
+
 void ConnectionTable::flush() {
   for (const auto& connection : unflushed) connection->flush();
   unflushed.clear();
@@ -359,9 +370,14 @@ std::size_t TcpConnection::feed_protocol(std::span<char> bytes) {
   return used;
 }
 
+void TcpConnection::expect_send(int depth) const {
+  if (depth < 2) prefetch(depth);
+  if (depth == 1) fetch_early(gauge_.get(), sizeof(SocketGauge));
+  if (depth == 2 && channel_) channel_->expect_write();
+}
+
 void TcpConnection::send(Encoding encoding, Bytes&& message) {
-  for (const int depth : {0, 1}) prefetch(depth);
-  fetch_early(gauge_.get(), sizeof(SocketGauge));
+  for (const int depth : {0, 1}) expect_send(depth);
   taken_bytes_ += message->size();
   protocol_->send(encoding, std::move(message));
 }

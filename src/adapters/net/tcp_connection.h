@@ -32,6 +32,7 @@ struct ConnectionTable {
   std::shared_ptr<TcpConnection> add(LinkId id, std::unique_ptr<Protocol> protocol,
                                      Traffic& traffic, Duration timeout);
   TcpConnection* find(LinkId id) const;
+  void expect_sends(std::span<const LinkId> links) const;
   // Writes what has been queued since the last call.
   void flush();
   // An HTTP client's first input, input too long for one wake-up, and the steps of handshakes if no
@@ -85,6 +86,9 @@ class TcpConnection final : public Connection,
   Time adopted() const { return adopted_; }
   Protocol& protocol() const { return *protocol_; }
   void send(Encoding encoding, Bytes&& message);
+  // Fetches what a send will touch. Each depth needs what the one before has fetched.
+  static constexpr int kSendDepths = 3;
+  void expect_send(int depth) const;
   // Kept up to date from the first call on.
   std::shared_ptr<const SocketGauge> gauge();
   std::optional<PathState> path();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -81,6 +82,9 @@ class Network {
                            const std::string& first_message, LinkHandler& handler) = 0;
   // Never blocks. Queues on a link that is still opening, and ignores one that is gone.
   virtual void send(LinkId link, Encoding encoding, Bytes message) = 0;
+  // Only a hint that these are about to be sent something, so that their memory is fetched
+  // together.
+  virtual void expect_sends(std::span<const LinkId> /*links*/) const {}
   // Bytes passed to send that the operating system has not taken yet.
   virtual std::size_t backlog_bytes(LinkId link) const = 0;
   // Delivers what is queued if the other side reads it soon, then closes.

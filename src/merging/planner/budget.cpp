@@ -53,6 +53,8 @@ double Budget::least_drift(const Needs& needs, Duration lead) const {
 }
 
 Course Budget::course(const Needs& needs, Heading heading, Duration lead) const {
+  // A brake that holds a viewer back spends the slow side too, which leaves no room for a long
+  // lead.
   const bool clean = !needs.unbraked && !needs.lagging && !needs.rough;
   lead = std::min({lead, max_lead_, clean ? max_lead_ : kShortLead});
   const double wanted = heading == Heading::kSlow ? -slowest(needs) : 0;

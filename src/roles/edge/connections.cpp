@@ -59,15 +59,15 @@ EdgeStats Connections::stats() const {
 }
 
 Viewer* Connections::find(LinkId link) {
-  for (auto* among : {&viewers_, &standbys_}) {
-    if (const auto found = among->find(link); found != among->end()) return &found->second;
-  }
-  return nullptr;
+  if (const auto found = index_.find(link); found != index_.end()) return found->second;
+  const auto standby = standbys_.find(link);
+  return standby == standbys_.end() ? nullptr : &standby->second;
 }
 
 void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   make_room_for_connection();
   Viewer& viewer = viewers_[link];
+  index_[link] = &viewer;
   viewer.link = link;
   viewer.round = random_();
   viewer.grant = grant;
@@ -117,6 +117,7 @@ void Connections::on_close(LinkId link) {
   const auto connections = connections_by_student_.find(viewer->grant.student);
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
+  index_.erase(link);
   viewers_.erase(link);
   standbys_.erase(link);
 }
@@ -134,6 +135,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   }
   if (auto* observer = sender_.observer()) observer->on_play(now, viewer, play);
   viewers_.insert(standbys_.extract(viewer.link));
+  index_[viewer.link] = &viewer;
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.request = {play, now};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 
 #include "roles/edge/edge.h"
@@ -94,6 +95,8 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   RouteNotices routes_;
   Saving saving_;
   std::map<LinkId, Viewer> viewers_;
+  // The same, for each message and round. A walk through the tree misses the cache at every step.
+  boost::unordered_flat_map<LinkId, Viewer*> index_;
   // Other edges' viewers, who have asked for nothing here. They are apart, so rounds cost nothing.
   std::map<LinkId, Viewer> standbys_;
   std::size_t standbys_from_;

@@ -18,9 +18,11 @@ constexpr Duration kDeafAfter = stream_link::kServerSilence - 2 * stream_link::k
 constexpr Duration kSilentViewer = 20s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;
+constexpr std::ptrdiff_t kViewersForeseen = 8;
 
 bool needs_beat(Time now, const Viewer& viewer) {
-  if (!viewer.fed() && !viewer.request) return now - viewer.last_sent >= kBeatWhenIdle;
+  if (!viewer.fed() && !viewer.request && !viewer.rider)
+    return now - viewer.last_sent >= kBeatWhenIdle;
   const Time limit = viewer.last_sent + kLongestSilence;
   if (now + kRound < limit) return false;
   // A stream that goes by multicast needs beats, as only their acknowledgements show that the
@@ -61,6 +63,7 @@ void Connections::notice_stall(Time now) {
   sender_.drop_waiting();
   for (auto& [link, viewer] : viewers_) {
     viewer.conduct.last_heard_ = now;
+    viewer.rider.reset();  // Its player must hear first that it is detached.
     if (viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
   }
   table_.sources().drop_links(now);
@@ -97,11 +100,14 @@ void Connections::make_rounds(Time now) {
   std::vector<LinkId> gone;
   const bool cut_off = table_.sources().links().answering() == 0;
   if (cut_off) notice_deafness(now);
-  for (auto& [link, viewer] : viewers_) {
+  auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));
+  for (const auto& [link, each] : index_) {
+    if (foreseen != index_.end()) (foreseen++)->second->prefetch_for_round();
+    Viewer& viewer = *each;
     if (cut_off && viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
     if (viewer.fed()) ++stats_.fed_viewers;
     // Beats to thousands who wait for room would themselves take a share of it.
-    if ((viewer.writer || !viewer.conduct.waiting_) && needs_beat(now, viewer)) {
+    if (needs_beat(now, viewer) && (viewer.writer || !viewer.conduct.waiting_)) {
       sender_.send(now, viewer, Encoding::kText, beat);
     }
     // A tenth of the viewers each round, so that the slower checks come as no burst.
@@ -148,7 +154,7 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
     // The player reads this only once the backlog has gone, so it need not wait any longer.
     plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});
   }
-  if (viewer.fed())
+  if (viewer.fed() && viewer.path.wants_round_trip(now))
     viewer.path.note_round_trip(now, network_.path(viewer.link).value_or(PathState{}));
   admission_.watch(now, viewer);
   entitlements_.renew(now, viewer);

@@ -98,8 +98,10 @@ void Entitlements::renew(Time now, Viewer& viewer) {
     place.pass_->stretch_to(next);
   }
   if (!place.pass_) return;
-  if (!newly_owed && abs(clock - place.pass_->issued) < Pass::kRenewal) return;
-  send_pass(now, viewer);
+  if (newly_owed) return send_pass(now, viewer);
+  if (abs(clock - place.pass_->issued) < Pass::kRenewal) return;
+  if (std::string pass = issue_pass(now, viewer); !pass.empty())
+    sender_.tell_with_next(now, viewer, wire::Pass{std::move(pass)});
 }
 
 void Entitlements::on_rewound(Time now, Viewer& viewer, Frame frame) {

@@ -21,6 +21,7 @@ constexpr double kUsualGain = 0.04;
 void PathReports::begin_run(const wire::Play& play) {
   reports_ = play.reports;
   request_ = play.request;
+  measured_ = Time::min();
   led_in_to_ = play.lead_in ? std::nullopt : play.frame;
   // Their holds came before the play. A recovery's follow it, numbered from its own first frame.
   if (play.switching || play.reason == wire::PlayReason::kHandover) return;
@@ -34,6 +35,7 @@ void PathReports::note_loss(Time at) {
 }
 
 void PathReports::on_report(Time now, const wire::Late& late) {
+  unsettled_until_ = now + promise::kRateWindow;
   if (!late.losses_ago.empty()) delayed_at_ = Time::min();
   for (const Duration ago : late.losses_ago) note_loss(now - ago);
   if (late.worst >= wire::kDelayOfALoss) note_loss(now);
@@ -57,8 +59,13 @@ void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next
   }
 }
 
+bool PathReports::wants_round_trip(Time now) const {
+  return !reports_ || now < unsettled_until_ || now >= measured_ + promise::kRateWindow / 2;
+}
+
 // A queue that has stood for long looks like distance, so any part of a round trip may vanish.
 void PathReports::note_round_trip(Time now, const PathState& path) {
+  measured_ = now;
   const Duration trip = std::max(path.least_round_trip, path.round_trip - kDelayedAcknowledgement);
   const Duration shortcut = (trip + kShortcutStep / 2) / kShortcutStep * kShortcutStep;
   if (shortcut < shortcut_ && now < shortcut_until_) return;

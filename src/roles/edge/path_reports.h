@@ -20,6 +20,9 @@ class PathReports {
   void brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
                          SpeedPercent speed);
   void on_hurry(Time now, const wire::Hurry& hurry);
+  // A round trip cannot grow quickly without making frames late. So while a player that reports has
+  // nothing to report, an old measurement will do.
+  bool wants_round_trip(Time now) const;
   void note_round_trip(Time now, const PathState& path);
 
   bool reports() const { return reports_; }
@@ -46,6 +49,8 @@ class PathReports {
   Time hurried_until_ = Time::min();
   Duration shortcut_{};
   Time shortcut_until_ = Time::min();
+  Time measured_ = Time::min();
+  Time unsettled_until_ = Time::min();
   std::optional<Frame> led_in_to_;
 };
 

@@ -51,6 +51,7 @@ void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
   wire::Save within = save;
   // The lecture's end is no bound, as a trim can be undone.
   within.position = std::min(save.position, kNoPosition - 1);
+  viewer.routine_save = save.awaited || save.interrupted || save.claim ? 0 : save.sequence;
   Recovery::on_save(now, viewer, within);
   viewer.writer->save(now, within);
 }
@@ -74,7 +75,8 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
     return sender_.tell(now, *viewer, viewer->writer->ticket_to_repeat());
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(now, *viewer, answer);
-  sender_.tell(now, *viewer, answer);
+  const bool routine = saved != nullptr && saved->sequence == viewer->routine_save;
+  routine ? sender_.tell_with_next(now, *viewer, answer) : sender_.tell(now, *viewer, answer);
 }
 
 }  // namespace convoy

@@ -1,5 +1,7 @@
 #include "roles/edge/sender.h"
 
+#include <utility>
+
 #include "base/core/promises.h"
 
 namespace convoy {
@@ -14,6 +16,7 @@ bool Sender::spreads(double bytes) const { return bytes >= link_rate_ * to_secon
 
 void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message,
                   double behind_bytes) {
+  if (viewer.rider) send(now, viewer, Encoding::kText, std::exchange(viewer.rider, nullptr));
   viewer.last_sent = now;
   ++stats_.messages_sent;
   stats_.bytes_sent += message->size();
@@ -28,6 +31,11 @@ void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& mess
 void Sender::tell(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
   if (observer_ != nullptr) observer_->on_told(now, viewer, message);
   send(now, viewer, Encoding::kText, make_bytes(wire::encode(message)));
+}
+
+void Sender::tell_with_next(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
+  if (viewer.rider || viewer.state() != Viewer::State::kMember) return tell(now, viewer, message);
+  viewer.rider = make_bytes(wire::encode(message));
 }
 
 void Sender::tell_all(Time now, const std::vector<Viewer*>& viewers,

@@ -24,6 +24,9 @@ class Sender {
   void send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message,
             double behind_bytes = 0);
   void tell(Time now, Viewer& viewer, const wire::EdgeMessage& message);
+  // For news that can wait 400 ms. It shares the write of the viewer's next frames, or of whatever
+  // else they are sent first.
+  void tell_with_next(Time now, Viewer& viewer, const wire::EdgeMessage& message);
   void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message);
 
   void set_link_rate(double bytes_per_second) { link_rate_ = bytes_per_second; }

@@ -12,7 +12,7 @@ constexpr Duration kLeastHealthyLead = 40ms;
 // Keeps rounding from cutting short a batch that the budget allows exactly.
 constexpr Duration kRoundingRoom = 1ms;
 // Sending reads only the first parts of a Viewer.
-constexpr std::size_t kViewerBytesForAFrame = 64;
+constexpr std::size_t kViewerBytesForAFrame = 128;
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/core/invariant.h"
@@ -30,7 +31,8 @@ constexpr std::size_t kReleasedTogether = 32;
 StreamTable::StreamTable(Network& network, const EdgeDirectory& directory, const Library& library,
                          const PlannerSettings& planner, Sender& sender, LastHop& last_hop,
                          Random& random, Listener& listener)
-    : planner_settings_(planner),
+    : network_(network),
+      planner_settings_(planner),
       sender_(sender),
       last_hop_(last_hop),
       listener_(listener),
@@ -231,6 +233,13 @@ bool StreamTable::gather_due(Time now) {
     due_.push_back(stream);
   }
   for (const SharedStream* stream : due_) stream->prefetch_members();
+  boost::container::static_vector<LinkId, 2 * kReleasedTogether> links;
+  for (const SharedStream* stream : due_) {
+    for (const Viewer* viewer :
+         stream->members() | std::views::take(links.capacity() - links.size()))
+      links.push_back(viewer->link);
+  }
+  network_.expect_sends(links);
   return !wakes.empty();
 }
 
@@ -290,6 +299,7 @@ void StreamTable::obey(Time now, const Merge& merge) {
   unplan(now, dropped);
   review(kept);
   kept.absorb(dropped);
+  kept.upkeep_.planned_needs.reset();
   // One of them is starving. Neither's viewers should come to depend on the other's server.
   if (!kept.can_serve(now, dropped.earliest_needed())) {
     return hold_steady(now, dropped, now + kSettlingTime);
@@ -359,7 +369,7 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                      .first->second;
   const double position = stream.schedule().position(now);
   group.planner.add(now, stream.id(), position, stream.audience_size(), stream.batch(),
-                    needs_of(now, stream));
+                    stream.upkeep_.planned_needs.emplace(needs_of(now, stream)));
   stream.steer(now, position, 0, 1);
   ++group.streams;
   stream.upkeep_.planned = true;
@@ -390,7 +400,8 @@ void StreamTable::care_for(Time now, SharedStream& stream) {
   // Those who lag have their own brakes.
   stream.set_spacing(Budget(planner_settings_, stream.group().speed)
                          .spacing({.unbraked = needs.unbraked, .shortcut = needs.shortcut}));
-  if (!stream.upkeep_.planned) return;
+  if (!stream.upkeep_.planned || std::exchange(stream.upkeep_.planned_needs, needs) == needs)
+    return;
   Group& group = groups_.at(stream.group());
   if (group.planner.set_needs(now, stream.id(), needs)) {
     group_wakes_.bring_forward(group.wake, now, stream.group());

@@ -108,6 +108,7 @@ class StreamTable : SourcePool::Listener {
   void name_server(Time now, Viewer& viewer);
   void schedule_release(SharedStream& stream);
 
+  const Network& network_;
   PlannerSettings planner_settings_;
   Sender& sender_;
   LastHop& last_hop_;

@@ -6,6 +6,7 @@
 
 #include "base/core/library.h"
 #include "base/core/network.h"
+#include "base/core/prefetch.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/edge_stats.h"
@@ -209,8 +210,10 @@ struct Viewer {
 
   LinkId link = 0;
   Time last_sent;  // Sender's.
+  Bytes rider;     // Sender's. A text that waits for the next message.
   PathReports path;
   Listening listening;
+  std::uint32_t round = 0;  // Connections'. It spreads the checks made once a second.
   Seat seat;
   Patience patience;
   Victim victim;
@@ -219,7 +222,6 @@ struct Viewer {
   Place place;
 
   // Connections'.
-  std::uint32_t round = 0;  // Spreads the checks made once a second.
   Grant grant;
   std::optional<Request> request;
   std::optional<GroupKey> group;  // The first play fixes the lecture, and admission the rest.
@@ -230,6 +232,7 @@ struct Viewer {
   // Where the viewer may go back to. Until this viewing has an acknowledgement, only frame 0 is
   // sure to be no later than the student's last.
   Frame acknowledged = 0;
+  std::uint64_t routine_save = 0;  // The sequence of the latest, unless somebody waits for it.
 
   State state() const {
     if (seat.stream_ != nullptr) return seat.waits_for_ ? State::kWaiter : State::kMember;
@@ -237,6 +240,10 @@ struct Viewer {
     return writer ? State::kIdle : State::kStranger;
   }
   bool fed() const { return state() >= State::kParked; }
+  void prefetch_for_round() const {
+    fetch_early(last_sent);
+    fetch_early(seat);
+  }
 };
 
 }  // namespace convoy

@@ -49,6 +49,16 @@ TEST_F(Braking, APlayerThatDoesNotReportRunsFastOnlyWithinAStandingMargin) {
   EXPECT_NEAR(rate_of(braked), 25 * 1.045, 0.03);
 }
 
+TEST_F(Braking, LongMessagesNeedNoBeatsBetweenThem) {
+  start();
+  Client& client = reporting(0);
+  world.run_for(2s);
+  const std::uint64_t before = edge->stats().messages_sent;
+  world.run_for(10s);
+  EXPECT_NEAR(edge->stats().messages_sent - before, 28, 1);
+  EXPECT_LT(client.longest_gap(), 400ms);
+}
+
 TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   start();
   Client& liar = reporting(0);
