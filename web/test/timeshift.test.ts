@@ -17,7 +17,9 @@ test("the time-shift rules give the answers that the C++ rules are held to", () 
     const [paused = false, fed = false, shared = false] = cells
       .slice(6)
       .map((cell) => cell === "1");
-    const state = { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared };
-    assert.deepEqual([afterAction(state), afterProgress(state)].map(describe), cells.slice(9), row);
+    const stream = { fed, shared, waitForCompany: cells[9] ? Number(cells[9]) : undefined };
+    const state = { capacity, oldest, end, screen, lectureFrames, speed, paused, ...stream };
+    const orders = [afterAction(state), afterProgress(state)];
+    assert.deepEqual(orders.map(describe), cells.slice(10), row);
   }
 });

@@ -2,29 +2,33 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace convoy::planner {
 namespace {
 
-// A lone viewer's lead, as a share of the distance between their stream's neighbours. A slow stream
-// pays for its lead all the time, and a fast one only when it turns slow.
-constexpr double kSlowShare = 0.006;
-constexpr double kFastShare = 0.016;
-// A short chase is seldom cut short, however far away the other neighbour is.
+// A lone viewer's lead on a slow stream, in seconds, where its neighbours are a second apart.
+constexpr double kSlowLead = 0.03;
+// More room than this many seconds, or this many times the chase, makes no difference.
+constexpr double kMostRoom = 10;
 constexpr double kMostRoomInChases = 8;
-// Each further frame would cost as much speed, and save few messages.
-constexpr Duration kLongestSlowLead = 130ms;
 // A chaser from further back, in seconds, is not worth any messages.
 constexpr double kFarChaser = 30;
-// Pairs cost a fast stream no speed, and one that is this many seconds from its target has use of
-// them for longer than it would take to repay them.
+// A fast stream pays for its lead only when it turns slow. So many seconds from its target, it has
+// use of pairs for longer than it would take to repay them, and a lone viewer of the longest lead.
 constexpr Duration kLeadOfAPair = 40ms;
 constexpr double kGapWorthPairs = 0.4;
+constexpr double kGapWorthLongestLead = 1;
 
 // The promise bounds streams / √viewers. An edge that holds only bands of a lecture cannot count
 // those, but the median gap times the viewers a stream goes as the inverse square of that ratio. It
 // is about 15 s near the bound of `brief`, and from this many seconds there is room to spare.
 constexpr double kEasySpacing = 30;
+// Newcomers have not merged yet, so an audience that is this much above its recent mean looks
+// denser than it will be. The promise is for steady load, and their edge is busy greeting them.
+constexpr double kGrowing = 1.1;
+constexpr double kRecentSeconds = 40;
+constexpr double kEasySpacingWhileGrowing = 8;
 
 }  // namespace
 
@@ -40,7 +44,13 @@ void Batching::observe(Lineup& lineup) {
   }
   const auto median = gaps.begin() + std::ssize(gaps) / 2;
   std::ranges::nth_element(gaps, median);
-  ease_ = std::min(*median * viewers / lineup.size() / kEasySpacing, 1.0);
+  const Time before = std::exchange(measured_, lineup.now());
+  const double kept =
+      before == kNever ? 0 : std::exp(-to_seconds(measured_ - before) / kRecentSeconds);
+  recent_viewers_ = std::lerp(viewers, recent_viewers_, kept);
+  const double easy =
+      viewers > kGrowing * recent_viewers_ ? kEasySpacingWhileGrowing : kEasySpacing;
+  ease_ = std::min(*median * viewers / lineup.size() / easy, 1.0);
 }
 
 // k frames a message cost k - 1 steps of speed and save viewers × (1 - 1/k) messages, so the best k
@@ -55,12 +65,13 @@ Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
     return kLongestLead;
   }
   if (stream.needs.frugal) return heading == Heading::kSlow ? kShortLead : kLongestLead;
-  const double chase = heading == Heading::kSlow ? behind : ahead;
-  const double room = std::min(ahead + behind, kMostRoomInChases * chase);
-  const double weight = std::max(ease_ * room * std::sqrt(stream.viewers), 0.0);
-  if (heading == Heading::kSlow)
-    return std::min(from_seconds(kSlowShare * weight), kLongestSlowLead);
-  return std::max(from_seconds(kFastShare * weight), ahead > kGapWorthPairs ? kLeadOfAPair : 0us);
+  const double weight = ease_ * std::sqrt(stream.viewers);
+  if (heading == Heading::kFast) {
+    if (ease_ * weight * ahead > kGapWorthLongestLead) return kLongestLead;
+    return ahead > kGapWorthPairs ? kLeadOfAPair : 0us;
+  }
+  const double room = std::min({ahead + behind, kMostRoomInChases * behind, kMostRoom});
+  return std::min(from_seconds(kSlowLead * weight * std::sqrt(std::max(room, 0.0))), kShortLead);
 }
 
 }  // namespace convoy::planner

@@ -14,6 +14,8 @@ class Batching {
 
  private:
   double ease_ = 1;  // Less for a group that is near the promised fraction of streams.
+  double recent_viewers_ = 0;
+  Time measured_ = kNever;
   std::size_t changes_since_measuring_ = 0;
 };
 

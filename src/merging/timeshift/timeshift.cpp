@@ -18,12 +18,20 @@ bool holds_screen(const BufferState& state) {
   return state.capacity > 0 && state.screen >= state.oldest && state.screen <= state.end;
 }
 
+Duration playing_patience(const BufferState& state) {
+  const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
+  return std::max(from_seconds(seconds) - kReserve, kLeastPatience);
+}
+
+bool seeks_company(const BufferState& state) {
+  return state.wait_for_company ? playing_patience(state) >= *state.wait_for_company
+                                : !state.shared;
+}
+
 }  // namespace
 
 Duration patience(const BufferState& state) {
-  if (state.paused) return kPausedPatience;
-  const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
-  return std::max(from_seconds(seconds) - kReserve, kLeastPatience);
+  return state.paused ? kPausedPatience : playing_patience(state);
 }
 
 Frame timeshift_capacity(Duration length) {
@@ -39,7 +47,8 @@ FeedOrder after_action(const BufferState& state) {
     if (!state.paused) return {Kind::kRestart};
     return {state.fed ? Kind::kHalt : Kind::kKeep};
   }
-  if (state.fed && !state.shared && patience(state) >= kLeastUsefulWait) return {Kind::kHalt};
+  if (state.fed && seeks_company(state) && patience(state) >= kLeastUsefulWait)
+    return {Kind::kHalt};
   return after_progress(state);
 }
 

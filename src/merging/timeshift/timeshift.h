@@ -9,7 +9,8 @@
 // the real player and `convoy sim` share them.
 //
 // Buffered video is time that a viewer can wait. So at each action, where its run breaks anyway, a
-// viewer with a stream to itself gives it up and waits for somebody else's to pass.
+// viewer with a stream to itself gives it up and waits for somebody else's to pass. The edge
+// knows where the other streams are, and may advise otherwise.
 
 namespace convoy {
 
@@ -35,6 +36,8 @@ struct BufferState {
   bool paused = false;
   bool fed = false;     // A stream is arriving, or has been asked for.
   bool shared = false;  // Other viewers are on that stream.
+  // The edge's advice, which overrules that: leave the stream only with video for this wait.
+  std::optional<Duration> wait_for_company;
 };
 
 struct FeedOrder {

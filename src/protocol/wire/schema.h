@@ -41,7 +41,7 @@ inline constexpr auto kNames<PlayerMessage> = std::to_array<std::string_view>(
 template <>
 inline constexpr auto kNames<EdgeMessage> = std::to_array<std::string_view>(
     {"admitted", "refused", "ended", "saved", "unsaved", "ticket", "source", "interrupted",
-     "rewound", "detached", "handover", "route", "beat", "error", "pass", "tune"});
+     "rewound", "detached", "handover", "route", "beat", "error", "pass", "tune", "company"});
 static_assert(kNames<PlayerMessage>.size() == std::variant_size_v<PlayerMessage>);
 static_assert(kNames<EdgeMessage>.size() == std::variant_size_v<EdgeMessage>);
 
@@ -142,6 +142,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
 }
 
 void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }
+void fields(auto& io, Is<Company> auto& company) { io.optional("wait_ms", company.wait); }
 
 void fields(auto& io, Is<Refused> auto& refused) {
   io.required("request", refused.request);

@@ -153,6 +153,12 @@ struct Pass {
   std::string pass;
 };
 
+// At an action that the buffer absorbs, leave this stream if there is video for this wait, and
+// otherwise stay. With no wait, it withdraws that advice.
+struct Company {
+  std::optional<Duration> wait;
+};
+
 // What ran out. kCeiling is the setting edge.capacity.
 enum class Shortage : std::uint8_t { kNone, kSlots, kProcessor, kLink, kCeiling, kMedia };
 
@@ -285,7 +291,7 @@ struct Error {
 
 using EdgeMessage =
     std::variant<Admitted, Refused, Ended, Saved, Unsaved, Ticket, Source, Interrupted, Rewound,
-                 Detached, Handover, Route, Beat, Error, Pass, Tune>;
+                 Detached, Handover, Route, Beat, Error, Pass, Tune, Company>;
 
 // The one binary message.
 template <typename Payloads>

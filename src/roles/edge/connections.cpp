@@ -235,6 +235,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   viewer.lecture = request.lecture;
   if (request.needs_place()) admission_.hold_place(viewer, request);
   viewer.told.forget_server();
+  viewer.told.forget_company();
   const std::uint64_t viewing = saving_.on_admitted(now, viewer, request);
   ++stats_.admitted;
   if (now - request.arrived > kSlowAdmission) ++stats_.slow_admissions;

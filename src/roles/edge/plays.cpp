@@ -36,6 +36,12 @@ StreamId stream_of_own(const Viewer& viewer) {
   return stream != nullptr && stream->members().size() <= 1 ? stream->id() : 0;
 }
 
+// It has sent ahead, so it would be the first to pass again.
+StreamId stream_given_up(const Viewer& viewer) {
+  const StreamId own = stream_of_own(viewer);
+  return own != 0 ? own : viewer.told.leaves(viewer.request->play.patience);
+}
+
 bool is_owed_promise(Time now, const Viewer& viewer) {
   return viewer.state() == Viewer::State::kParked && viewer.place.demand() == Demand::kOwed &&
          viewer.patience.until() - now <= kLongestPromise;
@@ -72,7 +78,7 @@ bool Plays::can_promise(Time now, const Viewer& viewer) {
   // Otherwise a newcomer could get a pass for any frame that somebody's stream will reach.
   return request.covered && (is_promised(spot, request.play.patience) ||
                              table_.next_to_pass(now, spot.group, spot.frame, request.play.patience,
-                                                 stream_of_own(viewer)) != nullptr);
+                                                 stream_given_up(viewer)) != nullptr);
 }
 
 bool Plays::is_promised(const Spot& spot, Duration patience) const {
@@ -112,7 +118,7 @@ SharedStream* Plays::way_back(Time now, const Viewer& viewer) {
 
 void Plays::admit_patient(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
-  const StreamId except = stream_of_own(viewer);
+  const StreamId except = stream_given_up(viewer);
   if (!answers_.confirm(now, viewer)) return;
   viewer.request->promised = play.book;
   viewer.request->stream = nullptr;

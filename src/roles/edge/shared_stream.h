@@ -112,6 +112,7 @@ class SharedStream {
     Time plan_from;  // Until then it runs at nominal, outside its merge group.
     Time paced;
     Time next_care;
+    Time next_advice;
     std::optional<Needs> planned_needs;  // As its merge group was last told.
     bool planned = false;
     bool kept_apart = false;

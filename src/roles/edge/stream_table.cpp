@@ -22,6 +22,10 @@ constexpr Duration kLongestCatchUp = 300ms;
 constexpr Duration kLate = 50ms;
 // How often a stream looks at what its audience needs.
 constexpr Duration kCareEvery = 500ms;
+constexpr Duration kAdviseEvery = 2s;
+// With fewer slots free, a paused viewer should keep none, and nobody should risk their place on a
+// shared stream.
+constexpr std::uint64_t kSlotsForAdvice = 16;
 // Waiters nearer than this keep a stream alive.
 constexpr Duration kDesertedBeyond = 1s;
 constexpr std::size_t kReleasedTogether = 32;
@@ -262,6 +266,7 @@ void StreamTable::release(Time now, SharedStream& stream) {
   } else if (stream.running()) {
     if (!stream.upkeep_.planned && now >= stream.upkeep_.plan_from) plan(now, stream);
     if (now >= stream.upkeep_.next_care) care_for(now, stream);
+    if (now >= stream.upkeep_.next_advice) advise(now, stream);
     if (now - stream.upkeep_.paced > kPaceRefresh) pace(now, stream);
   }
 }
@@ -337,7 +342,8 @@ void StreamTable::review_audiences(Time now) {
       listener_.on_deserted(now, *stream);
       invariant(stream->audience_size() == 0, "a deserted stream is emptied");
     } else if (stream->upkeep_.planned && !keep_apart(now, *stream)) {
-      groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->audience_size());
+      groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->members().size());
+      stream->upkeep_.next_advice = now;
     }
   }
 }
@@ -368,7 +374,7 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                                   stream.group().speed)
                      .first->second;
   const double position = stream.schedule().position(now);
-  group.planner.add(now, stream.id(), position, stream.audience_size(), stream.batch(),
+  group.planner.add(now, stream.id(), position, stream.members().size(), stream.batch(),
                     stream.upkeep_.planned_needs.emplace(needs_of(now, stream)));
   stream.steer(now, position, 0, 1);
   ++group.streams;
@@ -405,6 +411,28 @@ void StreamTable::care_for(Time now, SharedStream& stream) {
   Group& group = groups_.at(stream.group());
   if (group.planner.set_needs(now, stream.id(), needs)) {
     group_wakes_.bring_forward(group.wake, now, stream.group());
+  }
+}
+
+void StreamTable::advise(Time now, SharedStream& stream) {
+  stream.upkeep_.next_advice = now + kAdviseEvery;
+  std::optional<Duration> wait;
+  if (stream.upkeep_.planned) {
+    MergeGroup& planner = groups_.at(stream.group()).planner;
+    planner.set_viewers(stream.id(), stream.members().size());
+    wait = planner.wait_for_company(now, stream.id());
+  }
+  // A player that has a stream to itself leaves it unasked.
+  if (wait == 0s && stream.audience_size() == 1) wait.reset();
+  if (wait &&
+      sources_.links().millislots_for_newcomers() <
+          kSlotsForAdvice * stream_link::millislots_for(stream.lecture(), stream.group().speed)) {
+    wait.reset();
+  }
+  for (Viewer* viewer : stream.members()) {
+    viewer->told.advised_on_ = stream.id();
+    if (std::exchange(viewer->told.wait_for_company_, wait) != wait)
+      sender_.tell(now, *viewer, wire::Company{wait});
   }
 }
 

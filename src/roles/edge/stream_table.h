@@ -101,6 +101,8 @@ class StreamTable : SourcePool::Listener {
   void unplan(Time now, SharedStream& stream);
   Needs needs_of(Time now, const SharedStream& stream) const;
   void care_for(Time now, SharedStream& stream);
+  // Call it after a release, whose writes the advice then shares.
+  void advise(Time now, SharedStream& stream);
   PlannerSettings settings_for(const SharedStream& stream) const;
   // Sets the course of a stream that nobody steers.
   void run_steady(Time now, SharedStream& stream, Time from);

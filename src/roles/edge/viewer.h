@@ -146,6 +146,11 @@ struct Viewer {
   class Told {
    public:
     void forget_server() { server_.clear(); }
+    void forget_company() { wait_for_company_.reset(); }
+    // The stream that they were advised to leave with this much patience, or 0.
+    StreamId leaves(Duration patience) const {
+      return wait_for_company_ && patience >= *wait_for_company_ ? advised_on_ : 0;
+    }
 
    private:
     friend class Handovers;
@@ -154,6 +159,8 @@ struct Viewer {
     friend class StreamTable;
     Time retry_at_ = kNever;  // Of one who was let go.
     std::string server_;
+    std::optional<Duration> wait_for_company_;
+    StreamId advised_on_ = 0;
     std::optional<std::pair<SpeedPercent, std::uint64_t>> route_;
     Time next_idle_offer_;
     std::size_t idle_offers_ = 0;

@@ -29,13 +29,16 @@ std::vector<Slice> read_frames(const media::Storage* storage, LectureId lecture,
 
 }  // namespace
 
-void find_lectures(Trace& trace, const Config& config) {
-  if (trace.ingested.empty()) return;
+std::map<LectureId, LectureInfo> find_lectures(Trace& trace, const Config& config) {
+  std::map<LectureId, LectureInfo> found;
+  if (trace.ingested.empty()) return found;
   const auto storage = media::open_storage(config.library);
   for (auto& [lecture, frames] : trace.ingested) {
     try {
       if (!storage) throw std::runtime_error("there is no library");
-      frames = storage->describe(lecture).recording.frames;
+      const media::Lecture described = storage->describe(lecture);
+      frames = described.recording.frames;
+      found[lecture] = described.info();
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format(
           "the trace plays lecture {}, which is not synthetic (0 to {}), and {}; --library names a "
@@ -43,6 +46,7 @@ void find_lectures(Trace& trace, const Config& config) {
           lecture, kSyntheticLectures - 1, error.what()));
     }
   }
+  return found;
 }
 
 void verify_content(const check::ContentLedger& arrived, const Config& config,

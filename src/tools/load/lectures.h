@@ -10,7 +10,8 @@
 namespace convoy::load {
 
 // Fills in Trace::ingested. Throws std::runtime_error for a lecture that the library lacks.
-void find_lectures(Trace& trace, const Config& config);
+// It returns them in their standard rendition.
+std::map<LectureId, LectureInfo> find_lectures(Trace& trace, const Config& config);
 
 // Adds an order violation for each frame that arrived with other content than the library has.
 void verify_content(const check::ContentLedger& arrived, const Config& config,

@@ -155,6 +155,8 @@ void Feed::on_present_edge(Time now, const wire::EdgeMessage& message) {
   if (const auto* error = std::get_if<wire::Error>(&message)) return lose_link(now, error->code);
   if (const auto* pass = std::get_if<wire::Pass>(&message))
     return requester_.renew_pass(pass->pass);
+  if (const auto* company = std::get_if<wire::Company>(&message))
+    return reception_.on_company(*company);
   if (is_any_of<wire::Beat>(message)) return;
   splicing() ? hold_back(now, message) : on_stream_news(now, message);
 }

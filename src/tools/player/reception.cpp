@@ -17,6 +17,7 @@ void Reception::on_admitted(Time now, const wire::Play& play, const wire::Admitt
   context_.path.begin_run();
   hurry_again_at_ = Time::min();
   shared_ = false;
+  company_ = {};
   next_ = admitted.frame;
   owed_first_frame_ = !recovery && play.patience == 0s;
   // The old stream's companions are somewhere else now.
@@ -29,6 +30,7 @@ void Reception::go_on_from(Frame frame) {
 
 void Reception::on_handed_over(Time now, const wire::Admitted& admitted) {
   arrivals_.on_admitted(now, admitted, /*goes_on=*/true);
+  company_ = {};
 }
 
 bool Reception::on_frames(Time now, const wire::Frames& frames, bool own, EdgeLink& present) {

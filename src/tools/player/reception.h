@@ -14,6 +14,7 @@ class Reception {
   // Of the latest frames.
   StreamId stream() const { return stream_; }
   bool shared() const { return shared_; }
+  std::optional<Duration> wait_for_company() const { return company_.wait; }
   // The admission was for an action of the viewer's, and has brought no frame.
   bool owed_first_frame() const { return owed_first_frame_; }
   void prefetch() const { arrivals_.prefetch(); }
@@ -21,6 +22,7 @@ class Reception {
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted,
                    EdgeLink& link);
   void on_handed_over(Time now, const wire::Admitted& admitted);
+  void on_company(const wire::Company& company) { company_ = company; }
   // After a failure, the same run goes on from this frame, which may be an earlier one.
   void go_on_from(Frame frame);
   // False if they are out of order. `own` is false if they came on another link than `present`.
@@ -40,6 +42,7 @@ class Reception {
   bool hurried_ = false;
   bool shared_ = false;
   bool owed_first_frame_ = false;
+  wire::Company company_;
 };
 
 }  // namespace convoy::player

@@ -288,7 +288,8 @@ BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
           .speed = speed,
           .paused = paused(),
           .fed = feed_.flowing() || supply_.lost() || supply_.patient(),
-          .shared = feed_.reception().shared()};
+          .shared = feed_.reception().shared(),
+          .wait_for_company = feed_.reception().wait_for_company()};
 }
 
 Frame Viewing::standing_place() const {

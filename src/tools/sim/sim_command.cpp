@@ -36,7 +36,7 @@ int run(Arguments& arguments) {
   const Duration until = arguments.workload.until = options.to.value_or(Duration::max());
   Trace trace = arguments.workload.name.empty() ? read_trace_file(arguments.trace, until)
                                                 : make_workload(arguments.workload);
-  load::find_lectures(trace, arguments.config);
+  options.ingested = load::find_lectures(trace, arguments.config);
   const sim::Report report = sim::simulate(trace, options);
   std::cout << (arguments.json ? to_json(report, options).dump() + '\n'
                                : to_table(report, options));
@@ -64,6 +64,9 @@ void add_input(CLI::App& app, Arguments& arguments) {
           ->check(CLI::IsMember(workload_names()));
   app.add_option("--library", arguments.config.library.folder, "The folder of ingested lectures")
       ->check(CLI::ExistingDirectory);
+  app.add_option("--frame-bytes", arguments.options.synthetic_frame_bytes, "7500 is 1.5 Mbit/s")
+      ->check(CLI::Range(8, 65'536))
+      ->capture_default_str();
   app.add_option("--scale", arguments.workload.scale, "As for convoy workload")->needs(workload);
   app.add_option("--seed", arguments.workload.seed, "As for convoy workload")->needs(workload);
 }

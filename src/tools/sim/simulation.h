@@ -13,6 +13,9 @@ namespace convoy::sim {
 
 struct Options {
   PlannerSettings planner;
+  // Heavier video goes in shorter messages.
+  std::uint32_t synthetic_frame_bytes = kSyntheticFrameBytes;
+  std::map<LectureId, LectureInfo> ingested;
   Duration buffer = kDefaultTimeshift;
   // The span that is averaged. It ends with the trace by default, and the run ends with it.
   Duration from{};

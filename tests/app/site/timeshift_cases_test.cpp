@@ -35,17 +35,18 @@ TEST(TimeshiftCases, TheRulesGiveTheAnswersThatTheWebPlayerIsHeldTo) {
     const auto number = [&](int column) {
       return static_cast<Frame>(std::stoul(cells.at(column)));
     };
-    const BufferState state{.capacity = number(0),
-                            .oldest = number(1),
-                            .end = number(2),
-                            .screen = number(3),
-                            .lecture_frames = number(4),
-                            .speed = static_cast<SpeedPercent>(number(5)),
-                            .paused = number(6) == 1,
-                            .fed = number(7) == 1,
-                            .shared = number(8) == 1};
-    EXPECT_EQ(describe(after_action(state)), cells.at(9)) << row;
-    EXPECT_EQ(describe(after_progress(state)), cells.at(10)) << row;
+    BufferState state{.capacity = number(0),
+                      .oldest = number(1),
+                      .end = number(2),
+                      .screen = number(3),
+                      .lecture_frames = number(4),
+                      .speed = static_cast<SpeedPercent>(number(5)),
+                      .paused = number(6) == 1,
+                      .fed = number(7) == 1,
+                      .shared = number(8) == 1};
+    if (!cells.at(9).empty()) state.wait_for_company = number(9) * 1ms;
+    EXPECT_EQ(describe(after_action(state)), cells.at(10)) << row;
+    EXPECT_EQ(describe(after_progress(state)), cells.at(11)) << row;
   }
 }
 

@@ -122,9 +122,10 @@ TEST_F(MergeGroupTest, MessagesGrowWithTheAudienceAndTheGap) {
   EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
   EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
   EXPECT_THAT(batches(1, 60), Pair(9, 9));
-  EXPECT_THAT(batches(4, 12), Pair(4, 9));
-  EXPECT_THAT(batches(100, 2), Pair(4, 9));
-  EXPECT_NEAR(steers_[1].drift, -0.010, 1e-3);
+  EXPECT_THAT(batches(2, 15), Pair(4, 9));
+  EXPECT_THAT(batches(4, 12), Pair(5, 9));
+  EXPECT_THAT(batches(100, 2), Pair(5, 9));
+  EXPECT_NEAR(steers_[1].drift, -0.006, 1e-3);
   EXPECT_NEAR(steers_[2].drift, 0.041, 1e-3);
 }
 
@@ -190,6 +191,38 @@ TEST_F(MergeGroupTest, FrugalStreamsSendFiveFramesAMessageAndStillSteer) {
     EXPECT_NEAR(steers_[1].drift, -0.006, 5e-4);
     EXPECT_NEAR(steers_[2].drift, chasers_drift, 5e-4);
   }
+}
+
+TEST_F(MergeGroupTest, MessagesAreLongerWhileTheAudienceGrows) {
+  const auto chasers_batch = [&](Duration between_arrivals) {
+    group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 2000, 1);
+    group_->add(kStart, 2, 1000, 1);
+    advance(0s);
+    for (const StreamId id : {1, 2}) group_->remove(kStart + between_arrivals, id);
+    for (const StreamId id : {3, 4, 5}) group_->add(kStart + between_arrivals, id, id * 150, 1);
+    advance(between_arrivals);
+    return steers_[3].batch;
+  };
+  EXPECT_EQ(chasers_batch(5s), 9);
+  EXPECT_EQ(chasers_batch(200s), 2);
+}
+
+TEST_F(MergeGroupTest, AdvisesViewersToWaitForTheNearerCompany) {
+  const auto wait = [&](std::size_t viewers, double behind, double ahead, double place = 1000) {
+    group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 25 * (place - behind), 1);
+    group_->add(kStart, 2, 25 * place, viewers);
+    group_->add(kStart, 3, 25 * (place + ahead), 1);
+    advance(0s);
+    return group_->wait_for_company(kStart, 2);
+  };
+  EXPECT_EQ(wait(1, 300, 30), 250s);
+  EXPECT_EQ(wait(1, 40, 30), 0s);
+  EXPECT_EQ(wait(1, 900, 200), 0s);
+  EXPECT_EQ(wait(1, 300, 30, /*place=*/3500), 0s);
+  EXPECT_EQ(wait(3, 42, 30), 45s);
+  EXPECT_EQ(wait(4, 42, 30), std::nullopt);
 }
 
 TEST_F(MergeGroupTest, AStreamRemovedJustAfterAnUnreportedMeetingIsNotMerged) {

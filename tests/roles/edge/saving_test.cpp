@@ -642,5 +642,28 @@ TEST_F(Saving, WithoutAQuorumContinuingIsRefusedNotGuessed) {
   EXPECT_TRUE(client.frames.empty());
 }
 
+TEST_F(Saving, ARoutineAnswerWaitsForTheNextFramesAndAnAwaitedOneDoesNot) {
+  Client& client = watch_and_save(0);
+  const auto await_frames = [&] {
+    for (const Frame next = client.next(); client.next() == next;) world.run_for(1ms);
+  };
+  await_frames();
+  const std::size_t before = answers(client);
+  client.send(wire::Save{.sequence = ++client.sequence, .position = 10, .awaited = true});
+  world.run_for(100ms);
+  EXPECT_EQ(answers(client), before + 1);
+  client.save(20);
+  world.run_for(100ms);
+  EXPECT_EQ(answers(client), before + 1);
+  await_frames();
+  EXPECT_EQ(answers(client), before + 2);
+
+  client.save(30);
+  world.run_for(100ms);
+  client.send(wire::Halt{});
+  world.run_for(400ms);
+  EXPECT_EQ(answers(client), before + 3);
+}
+
 }  // namespace
 }  // namespace convoy::testing

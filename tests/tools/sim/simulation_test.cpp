@@ -89,6 +89,16 @@ TEST(Simulation, APausedViewerMayLookAtTheEndAndComeBack) {
   EXPECT_NEAR(totals[kPlayingSeconds], 20, 1e-3);
 }
 
+TEST(Simulation, SendsHeavyVideoInShorterMessages) {
+  std::istringstream text("time,student,action,lecture,value\n0,a,play,1,0\n");
+  const Trace trace = read_trace(text);
+  const auto writes = [&](std::uint32_t frame_bytes) {
+    return simulate(trace, {.synthetic_frame_bytes = frame_bytes, .to = 100s}).top.totals[kWrites];
+  };
+  EXPECT_NEAR(writes(128), 2525.0 / 9, 1);
+  EXPECT_NEAR(writes(7500), 2500.0 / 5, 1);
+}
+
 TEST(Simulation, RefusesAnEmptySpan) {
   EXPECT_THROW(simulate({}, {.from = 1s}), std::invalid_argument);
   EXPECT_THROW(simulate({}, options_for("convoy", 0s, 5s, 5s)), std::invalid_argument);

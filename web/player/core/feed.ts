@@ -234,6 +234,9 @@ export class Feed implements LinkEvents {
       case "pass":
         if (link === this.link) this.requester.pass = message.pass;
         return;
+      case "company":
+        if (link === this.link) this.reception.waitForCompany = message.wait_ms;
+        return;
       case "route":
         return this.routes.learn(message);
       case "handover":

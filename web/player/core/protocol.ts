@@ -136,6 +136,7 @@ export type EdgeMessage =
       stamp?: number;
     }
   | { type: "pass"; pass: string }
+  | { type: "company"; wait_ms?: number }
   | {
       type: "refused";
       request: number;

@@ -18,6 +18,8 @@ export class Reception {
   stream = 0;
   shared = false;
   rendition = STANDARD_RENDITION;
+  /** The edge's advice on when to leave this stream. */
+  waitForCompany?: number;
   /** The admission was for an action of the viewer's, and has brought no frame. */
   owesFirstFrame = false;
   /** The parts of a lead-in so far. */
@@ -44,6 +46,7 @@ export class Reception {
     this.beginAt(admitted.frame);
     this.hurry.againAt = -Infinity;
     this.shared = false;
+    this.waitForCompany = undefined;
     this.rendition = play.rendition ?? STANDARD_RENDITION;
     this.owesFirstFrame = !recovery && !play.patience_ms && !play.switching;
     // The old stream's companions are somewhere else now.
@@ -52,6 +55,7 @@ export class Reception {
 
   onHandedOver(admitted: Message<"admitted">): void {
     this.arrivals.onAdmitted(this.environment.now(), admitted, true);
+    this.waitForCompany = undefined;
   }
 
   /** After a failure, the same run goes on from this frame, which may be an earlier one. */

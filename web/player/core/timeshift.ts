@@ -21,6 +21,8 @@ export interface BufferState {
   /** A stream is arriving, or has been asked for. */
   fed: boolean;
   shared: boolean;
+  /** The edge's advice, which overrules that: leave the stream only with video for this wait. */
+  waitForCompany?: number;
 }
 
 export type FeedOrder =
@@ -30,10 +32,18 @@ function holdsScreen({ capacity, oldest, end, screen }: BufferState): boolean {
   return capacity > 0 && screen >= oldest && screen <= end;
 }
 
-/** How long the frame at `end` can wait. */
-export function patience({ paused, end, screen, speed }: BufferState): number {
-  if (paused) return PAUSED_PATIENCE_MS;
+function playingPatience({ end, screen, speed }: BufferState): number {
   return Math.max((end - screen) * nominalPeriod(speed) - RESERVE_MS, LEAST_PATIENCE_MS);
+}
+
+function seeksCompany(state: BufferState): boolean {
+  const { shared, waitForCompany } = state;
+  return waitForCompany === undefined ? !shared : playingPatience(state) >= waitForCompany;
+}
+
+/** How long the frame at `end` can wait. */
+export function patience(state: BufferState): number {
+  return state.paused ? PAUSED_PATIENCE_MS : playingPatience(state);
 }
 
 /** After the viewer's pause, resume or seek. Unless it says "restart", the buffer absorbs it. */
@@ -42,7 +52,7 @@ export function afterAction(state: BufferState): FeedOrder {
     if (!state.paused) return { kind: "restart" };
     return { kind: state.fed ? "halt" : "keep" };
   }
-  if (state.fed && !state.shared && patience(state) >= LEAST_USEFUL_WAIT_MS) {
+  if (state.fed && seeksCompany(state) && patience(state) >= LEAST_USEFUL_WAIT_MS) {
     return { kind: "halt" };
   }
   return afterProgress(state);

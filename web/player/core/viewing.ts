@@ -800,9 +800,9 @@ export class Viewing implements FeedListener {
   private bufferState(screen: number, speed = this.playingSpeed): BufferState {
     const { capacity, oldest, end } = this.buffer;
     const lectureFrames = this.options.lecture.frames;
-    const { shared } = this.feed.reception;
-    const { paused, fed } = this;
-    return { capacity, oldest, end, screen, lectureFrames, speed, paused, fed, shared };
+    const { shared, waitForCompany } = this.feed.reception;
+    const stream = { fed: this.fed, shared, waitForCompany };
+    return { capacity, oldest, end, screen, lectureFrames, speed, paused: this.paused, ...stream };
   }
 
   /** A full cluster may name minutes. No later failure shortens that, and saves do not wait for it. */
