@@ -12,6 +12,8 @@ constexpr double kSlowLead = 0.03;
 // More room than this many seconds, or this many times the chase, makes no difference.
 constexpr double kMostRoom = 10;
 constexpr double kMostRoomInChases = 8;
+// Among players that do not report, chasers gain so little that slowing does much of the work.
+constexpr Duration kLongestUnbrakedLead = 130ms;
 // A chaser from further back, in seconds, is not worth any messages.
 constexpr double kFarChaser = 30;
 // A fast stream pays for its lead only when it turns slow. So many seconds from its target, it has
@@ -71,7 +73,8 @@ Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
     return ahead > kGapWorthPairs ? kLeadOfAPair : 0us;
   }
   const double room = std::min({ahead + behind, kMostRoomInChases * behind, kMostRoom});
-  return std::min(from_seconds(kSlowLead * weight * std::sqrt(std::max(room, 0.0))), kShortLead);
+  return std::min(from_seconds(kSlowLead * weight * std::sqrt(std::max(room, 0.0))),
+                  stream.needs.unbraked ? kLongestUnbrakedLead : kShortLead);
 }
 
 }  // namespace convoy::planner

@@ -96,6 +96,7 @@ void Connections::make_rounds(Time now) {
   next_round_ = now + kRound;
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   sender_.set_link_rate(admission_.room().link_rate());
+  sender_.set_crowded(admission_.places_taken() >= standbys_from_);
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
   const bool cut_off = table_.sources().links().answering() == 0;

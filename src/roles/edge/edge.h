@@ -25,8 +25,8 @@ struct EdgeSettings {
   Gauges* gauges = nullptr;  // With none, only the ceiling and congestion limit the edge.
   Passes::Sign sign;
   MulticastSender* multicast = nullptr;  // Must outlive the edge.
-  // With this many viewers, it asks them to keep standbys. Fewer are quickly greeted after a
-  // failure.
+  // With this many viewers, it asks them to keep standbys, and sends routine news with their
+  // frames. Fewer are quickly greeted after a failure, and leave writes to spare.
   std::size_t standbys_from = 200;
   std::size_t most_connections = SIZE_MAX;  // Beyond this, standbys are closed to make room.
   ViewingObserver* observer = nullptr;      // Must outlive the edge.

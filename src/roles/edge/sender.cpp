@@ -34,7 +34,8 @@ void Sender::tell(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
 }
 
 void Sender::tell_with_next(Time now, Viewer& viewer, const wire::EdgeMessage& message) {
-  if (viewer.rider || viewer.state() != Viewer::State::kMember) return tell(now, viewer, message);
+  if (!crowded_ || viewer.rider || viewer.state() != Viewer::State::kMember)
+    return tell(now, viewer, message);
   viewer.rider = make_bytes(wire::encode(message));
 }
 

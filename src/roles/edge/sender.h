@@ -24,9 +24,10 @@ class Sender {
   void send(Time now, Viewer& viewer, Encoding encoding, const Bytes& message,
             double behind_bytes = 0);
   void tell(Time now, Viewer& viewer, const wire::EdgeMessage& message);
-  // For news that can wait 400 ms. It shares the write of the viewer's next frames, or of whatever
-  // else they are sent first.
+  // For news that can wait 400 ms. On a crowded edge it shares the write of the viewer's next
+  // frames, or of whatever else they are sent first.
   void tell_with_next(Time now, Viewer& viewer, const wire::EdgeMessage& message);
+  void set_crowded(bool crowded) { crowded_ = crowded; }
   void tell_all(Time now, const std::vector<Viewer*>& viewers, const wire::EdgeMessage& message);
 
   void set_link_rate(double bytes_per_second) { link_rate_ = bytes_per_second; }
@@ -46,6 +47,7 @@ class Sender {
   Network& network_;
   EdgeStats& stats_;
   ViewingObserver* observer_;
+  bool crowded_ = false;
   double link_rate_ = std::numeric_limits<double>::infinity();
   // A viewer's next message pushes the waiting one out.
   std::unordered_map<LinkId, Waiting> waiting_;

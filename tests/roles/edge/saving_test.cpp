@@ -11,7 +11,7 @@ const PositionKey kAna{"ana", 7};
 
 class Saving : public EdgeBench {
  protected:
-  Saving() { start(); }
+  explicit Saving(const EdgeSettings& settings = {}) { start(2, 100, settings); }
 
   Client& watch(Frame position) {
     Client& client = play(position, "ana");
@@ -642,7 +642,12 @@ TEST_F(Saving, WithoutAQuorumContinuingIsRefusedNotGuessed) {
   EXPECT_TRUE(client.frames.empty());
 }
 
-TEST_F(Saving, ARoutineAnswerWaitsForTheNextFramesAndAnAwaitedOneDoesNot) {
+class SavingInACrowd : public Saving {
+ protected:
+  SavingInACrowd() : Saving({.standbys_from = 1}) {}
+};
+
+TEST_F(SavingInACrowd, ARoutineAnswerWaitsForTheNextFramesAndAnAwaitedOneDoesNot) {
   Client& client = watch_and_save(0);
   const auto await_frames = [&] {
     for (const Frame next = client.next(); client.next() == next;) world.run_for(1ms);

@@ -152,7 +152,7 @@ TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
   options.edges = 10;
   const Report ten = simulate(trace, options);
   EXPECT_EQ(ten.top_edges, 10);
-  EXPECT_GT(ten.top.totals[kHandovers], 0);
+  EXPECT_GT(ten.whole_run[kHandovers], 1000);
   EXPECT_LT(fraction(ten.top), 1.05 * fraction(one.top));
 }
 
