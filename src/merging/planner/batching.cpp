@@ -11,7 +11,7 @@ namespace {
 constexpr double kSlowLead = 0.03;
 // More room than this many seconds, or this many times the chase, makes no difference.
 constexpr double kMostRoom = 10;
-constexpr double kMostRoomInChases = 8;
+constexpr double kMostRoomInChases = 5;
 // Among players that do not report, chasers gain so little that slowing does much of the work.
 constexpr Duration kLongestUnbrakedLead = 130ms;
 // A chaser from further back, in seconds, is not worth any messages.
