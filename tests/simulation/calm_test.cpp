@@ -200,20 +200,8 @@ std::uint64_t handovers_in_a_harmless_premiere(std::uint32_t seed) {
 }
 
 TEST(Calm, AHerdOnThirtyTwoRoughEdgesIsAdmittedAndSetsOffNoStorm) {
-  EXPECT_LE(handovers_in_a_harmless_premiere(kSeed), (kLoners + kHerd) / 15);
+  EXPECT_LE(handovers_in_a_harmless_premiere(kSeed), (kLoners + kHerd) / 20);
 }
-
-#ifndef __clang__  // Its build has the sanitizers, under which each run takes minutes.
-// About every other run shows it. Once none does, this limit belongs in the test above.
-TEST(KnownBug, AHerdOnYoungEdgesMovesOverATwentiethOfTheViewers) {
-  constexpr std::uint64_t kMost = (kLoners + kHerd) / 20;
-  std::uint64_t handovers = 0;
-  for (std::uint32_t trial = 0; trial < 8 && handovers <= kMost; ++trial) {
-    handovers = handovers_in_a_harmless_premiere(kSeed + trial);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(handovers, kMost), "handovers");
-}
-#endif
 
 TEST(Calm, RetriesTakeLittleOfALinkHoweverManyWait) {
   constexpr double kLinkRate = 30e6 / 8;
