@@ -117,8 +117,8 @@ global
   group haproxy
   ssl-default-bind-options ssl-min-ver TLSv1.2
   ssl-default-bind-curves X25519:P-256:P-384
-  # Even turning a connection away takes time. Beyond this many a second, the kernel holds them off.
-  maxconnrate 3000
+  # Even turning a connection away takes time. So a thread takes one for each step of a handshake.
+  tune.maxaccept 1
   # A token may have 8 KiB, and a launch more.
   tune.bufsize 32768
 
@@ -131,7 +131,8 @@ defaults
   timeout tunnel 1h
 
 frontend convoy
-  bind {listen} ssl crt {certificate} alpn http/1.1
+  # The kernel holds off the rest, as those in a long queue would have left before their turn.
+  bind {listen} ssl crt {certificate} alpn http/1.1 shards by-thread backlog 512
   # HAProxy shares its time among all handshakes, so in a crowd none would end in time. A thread that
   # has many under way turns more away, which costs little, and players ask again. It always takes
   # 100 a second, so connections that never finish theirs lock nobody out.
@@ -220,7 +221,8 @@ std::string for_haproxy(const Plan& plan) {
         " observe layer4 error-limit 1 on-error mark-down\n  server {0}:backup {1}{2} backup\n",
         name, address, tls, host_of(admin), port_of(admin));
     backends += fmt::format(
-        "backend convoy.{0}\n  retries 0\n  http-request replace-path ^\\Q{1}\\E(/.*) \\1\n"
+        "backend convoy.{0}\n  retries 0\n  option abortonclose\n"
+        "  http-request replace-path ^\\Q{1}\\E(/.*) \\1\n"
         "  server {0} {2}{3}\n",
         name, path, address, tls);
   }

@@ -80,6 +80,9 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
     kept_.close_refusers();
     request_->ask_no_others();
   }
+  // The cluster is starting. Each other edge would cost a handshake to say the same.
+  if (refused.cause == wire::Cause::kNoStreamServer && now < unheard_at_ + timing::kGiveUp)
+    request_->ask_no_others();
   auto refuser = request_->release(link);
   if (asking()) {
     if (refuser && request_->is_on_route(refuser->address())) kept_.keep(std::move(refuser));
@@ -100,6 +103,7 @@ std::optional<Requester::Refusal> Requester::give_up_if_exhausted(Time now) {
   for (const Address& edge : request_->silent_edges(now)) chooser_.suspect(now, edge);
   const std::optional<wire::Refused>& full = request_->edge_full();
   if (asking()) unheard_ = !full;
+  if (asking() && !full) unheard_at_ = now;
   return fail(full ? Refusal{full->reason, full->retry, full->cause}
                    : Refusal{{}, timing::kFirstRetry});
 }

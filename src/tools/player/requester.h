@@ -66,6 +66,7 @@ class Requester {
   KeptLinks kept_;
   Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
   bool unheard_ = false;                   // The last request reached no edge.
+  Time unheard_at_ = Time::min();          // When one last did so.
   RateLimit limit_{16, timing::kRequestGap};
   std::string pass_;  // The cluster's proof that this viewing is owed its frames.
 };

@@ -31,6 +31,8 @@ export class Requester {
   private readonly kept: KeptLinks;
   /** The last request reached no edge. */
   private unheard = false;
+  /** When one last did so. */
+  private unheardAt = -Infinity;
   /** So long, an edge that needs no handshake goes first. */
   private clusterFullUntil = -Infinity;
   private readonly limit = new RateLimit(16, REQUEST_GAP_MS);
@@ -155,6 +157,12 @@ export class Requester {
       this.kept.closeRefusers();
       this.request.askNoOthers();
     }
+    // The cluster is starting. Each other edge would cost a handshake to say the same.
+    if (
+      refused.cause === "no_stream_server" &&
+      this.environment.now() < this.unheardAt + GIVE_UP_MS
+    )
+      this.request.askNoOthers();
     if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
     if (this.asking && refused.also_try) this.request.alsoTry(refused.also_try, this.routes);
@@ -170,6 +178,7 @@ export class Requester {
     if (!this.request?.exhausted) return undefined;
     for (const edge of this.request.silentEdges(0)) this.routes.suspect(edge);
     if (this.asking) this.unheard = !this.request.edgeFull;
+    if (this.asking && this.unheard) this.unheardAt = this.environment.now();
     return this.fail(this.request.edgeFull ?? { reason: "unreachable", retry_ms: FIRST_RETRY_MS });
   }
 
