@@ -32,7 +32,7 @@ def main() -> None:
     parser.add_argument("handshake_us", type=float, help="of both sides together")
     parser.add_argument("--viewers", type=int, default=20_000)
     parser.add_argument("--classes", type=int, help="else nearly all have a stream each")
-    parser.add_argument("--edges", type=int, default=4)
+    parser.add_argument("--edges", type=int, default=8)
     parser.add_argument("--down", type=float, default=10, help="seconds")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
@@ -48,7 +48,7 @@ def main() -> None:
         rows = plays(viewers, ramp, options.seed)
         if options.classes:
             rows = in_classes(rows, options.classes)
-        load = Load(cluster, rows, viewers, end, "--threads=1")
+        load = Load(cluster, rows, viewers, end, "--threads=2")
 
         def spent() -> float:
             return sum(processor_seconds(p.pid) for p in (*cluster.processes.values(), *load.parts))

@@ -49,7 +49,8 @@ http {{
 {copy_servers}  }}
 {studios}
   server {{
-    listen {listen} ssl backlog=65535;
+    # A short queue for each worker. Those in a long one would have left before their turn.
+    listen {listen} ssl reuseport backlog=128;
     server_name {host};
     # The port that students use may be another than this one.
     absolute_redirect off;

@@ -34,7 +34,8 @@ class Backoff {
     ++failures_;
     Time retry = now + at_least + random_between(random, spread / 4, spread);
     if (outage) {
-      const Duration most = random_between(random, timing::kOutageRetry / 2, timing::kOutageRetry);
+      const Duration most =
+          random_between(random, timing::kOutageRetry * 3 / 4, timing::kOutageRetry);
       retry = std::min(retry, now + std::max(at_least, most));
     }
     calm_at_ = retry + timing::kQuietSpell;

@@ -40,7 +40,7 @@ export class Backoff {
     const spread = Math.max(growing, Math.min(atLeast / 2, GIVE_UP_MS));
     let retry = now + atLeast + spread * (0.25 + 0.75 * this.environment.random());
     if (outage) {
-      const most = OUTAGE_RETRY_MS * (0.5 + 0.5 * this.environment.random());
+      const most = OUTAGE_RETRY_MS * (0.75 + 0.25 * this.environment.random());
       retry = Math.min(retry, now + Math.max(atLeast, most));
     }
     this.calmAt = retry + QUIET_SPELL_MS;
