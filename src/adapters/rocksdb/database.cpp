@@ -70,6 +70,8 @@ rocksdb::Options database_options() {
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Reads that miss the recent values are scattered, and the system caches the files anyway.
   table.no_block_cache = true;
+  // Or a file's last positions share their block with a whole commit of the log of changes.
+  table.block_size_deviation = 99;
   table.checksum = rocksdb::kXXH3;  // table_blocks.cpp finds the blocks by it.
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   // Reserving space ahead would take tens of megabytes for an empty store.

@@ -24,7 +24,7 @@ constexpr std::size_t kMaxGroupBytes = 512 << 10;
 // After a start every key must be read from the files, which is most of a catch-up.
 constexpr std::size_t kKeysPerReader = 1024;
 constexpr std::size_t kMaxReaders = 4;
-// Just fills a table of a million places, which takes 50 MB.
+// Just fills a table of a million places, which takes 100 MB.
 constexpr std::size_t kRecentKeys = 850'000;
 
 std::filesystem::path made(std::filesystem::path folder) {

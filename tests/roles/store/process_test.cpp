@@ -48,10 +48,12 @@ class StoreProcesses : public ::testing::Test {
   void expect_nothing_lost() {
     EXPECT_THAT(load("verify"), ::testing::AllOf(HasSubstr("exit 0"), HasSubstr("\"reads\":5000")));
   }
-  void damage_tables(const std::string& name) {
+  // A table begins with positions, and the log of changes follows them.
+  void damage_tables(const std::string& name, double where = 0.5) {
     for (const fs::directory_entry& file : fs::directory_iterator(data(name))) {
       if (file.path().extension() != ".sst") continue;
-      std::fstream(file.path()).seekp(static_cast<std::streamoff>(file.file_size() / 2)) << "oops";
+      std::fstream(file.path()).seekp(static_cast<std::streamoff>(file.file_size() * where))
+          << "oops";
     }
   }
   void kill(const std::string& name) {
@@ -104,7 +106,7 @@ TEST_F(StoreProcesses, ADamagedReplicaRebuildsItselfWhileAnotherRestarts) {
   ASSERT_THAT(load("fill"), HasSubstr("exit 0"));
   kill("store-1");
   cluster.start_all();  // Opening moves the positions from the write-ahead log to a table.
-  damage_tables("store-1");
+  damage_tables("store-1", 0.01);
   kill("store-2");
   fs::remove_all(data("store-2"));
   cluster.start("store-2");
