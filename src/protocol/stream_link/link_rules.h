@@ -12,6 +12,10 @@ namespace convoy::stream_link {
 
 // A server sends at this interval.
 inline constexpr Duration kTick = 40ms;
+// A message costs the same whatever it holds. So a server that has little to send, and no trouble,
+// rests for a beat instead. Each end speaks at least that often.
+inline constexpr int kTicksInBeat = 3;
+inline constexpr Duration kBeat = kTicksInBeat * kTick;
 // What TCP makes of a blackout of 250 ms on a busy link: a tick until it sends, 200 ms until it
 // tries again and fails, and 400 ms until it succeeds.
 inline constexpr Duration kBlackoutSilence = 680ms;
@@ -33,9 +37,9 @@ constexpr int ticks_in_run(Duration age) {
 // take over unnoticed.
 inline constexpr Duration kStarvedAfter = 3 * kTick;
 
-inline constexpr Duration kEdgeBeat = 100ms;
 // An edge gives a server up after this much silence.
 inline constexpr Duration kServerSilence = kBlackoutSilence + kCatchingUp + kTick;
+static_assert(kBlackoutSilence - kTick + kBeat < kServerSilence);
 // A server frees a silent edge's slots before that edge's viewers need them again elsewhere.
 inline constexpr Duration kEdgeSilence = kServerSilence - kTick / 2;
 

@@ -13,8 +13,9 @@ constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
 constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kBeatWhenIdle = 4500ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
-// to a tick after that.
-constexpr Duration kDeafAfter = stream_link::kServerSilence - 2 * stream_link::kTick;
+// to a beat after that.
+constexpr Duration kDeafAfter =
+    stream_link::kServerSilence - stream_link::kBeat - stream_link::kTick;
 constexpr Duration kSilentViewer = 20s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;

@@ -26,10 +26,14 @@ double cached_rank(LectureId lecture, const std::string& server, double load) {
   return std::floor(load / kLoadStep) + std::ldexp(mix(lecture, hash_name(server)) >> 32, -32);
 }
 
+Duration longest_healthy_silence(const ServerLinks::Server& server) {
+  return std::max(kSuspectAfter, server.next_within + kTick);
+}
+
 }  // namespace
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
-  return network_.read_until(now) - server.in_touch() > kSuspectAfter;
+  return network_.read_until(now) - server.in_touch() > longest_healthy_silence(server);
 }
 
 ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Demand demand,
@@ -171,7 +175,7 @@ Time ServerLinks::poll(Time now) {
     unheard_since_ = kNever;
     for (auto& [address, server] : servers_) {
       tend(now, server);
-      if (server.answering) unheard_since_ = std::min(unheard_since_, server.next_beat - kEdgeBeat);
+      if (server.answering) unheard_since_ = std::min(unheard_since_, server.next_beat - kBeat);
     }
     std::erase_if(servers_,
                   [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
@@ -203,7 +207,7 @@ void ServerLinks::tend(Time now, Server& server) {
       (server.answering && (congested_ || server.congested) ? kCongestedSilence : 0s);
   // A server whose frames come is kept, however late its echo. A deaf one stops by itself, and its
   // silence then counts from when it last listened.
-  const bool quiet = network_.read_until(now) - server.heard > kSuspectAfter;
+  const bool quiet = network_.read_until(now) - server.heard > longest_healthy_silence(server);
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
     server.link = network_.dial_for_video(server.entry.address, *this);
@@ -227,7 +231,7 @@ void ServerLinks::send_orders(Time now, Server& server) {
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
-  server.next_beat = now + kEdgeBeat;
+  server.next_beat = now + kBeat;
 }
 
 void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
@@ -235,10 +239,14 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   if (!reader_.read(message)) return lose(now, server, "it sent a malformed delivery");
   const Delivery& delivery = reader_.rest();
   // After a blackout the echo comes last, behind all that was held up.
-  if (now - server.heard > kSuspectAfter && server.owes_since != kNever) {
+  if (now - server.heard > longest_healthy_silence(server) && server.owes_since != kNever) {
     server.owes_since += now - std::max(server.heard, server.owes_since);
   }
   server.heard = last_heard_ = now;
+  server.next_within = std::min<Duration>(delivery.next_us() * 1us, kBeat);
+  // A beat that cannot wait for the next delivery goes now. So those of all edges reach the server
+  // together, and it need not wake for each.
+  if (server.next_beat + kRound < now + server.next_within) hurry(server);
   if (delivery.has_clock_us())
     servers_clock_offset_ = Duration(delivery.clock_us()) - now.time_since_epoch();
   // Any newer echo shows that it hears, however long its deliveries take to come.

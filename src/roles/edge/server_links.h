@@ -22,6 +22,7 @@ class ServerLinks : public VideoLinkHandler {
     bool listed = true;
     bool answering = false;
     Time heard;
+    Duration next_within{};    // By its own word, from `heard` to its next delivery.
     Time awaited = kNever;     // The stamp of orders that the server has not yet echoed.
     Time owes_since = kNever;  // By then those orders had left this process.
     Time next_beat;

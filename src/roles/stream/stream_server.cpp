@@ -51,10 +51,13 @@ double StreamServer::stream_seconds_of(LectureId lecture) const {
 void StreamServer::on_open(Time now, LinkId link) {
   drop_edges_after_stall(now);
   if (edges_.empty()) next_tick_ = now + kTick;
+  end_rest(now);
   kept_.expire(now);
-  edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first->second.heard = now;
+  EdgeLink& edge = edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first->second;
+  edge.heard = now;
   stats_.edges = edges_.size();
-  send_delivery(now, link);
+  describe(now);
+  send_delivery(now, link, edge);
 }
 
 void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view message) {
@@ -93,19 +96,24 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
   if (orders_.open_size() == 0) return;
+  describe(now);
   // A first frame does not wait for the tick.
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
-    if (runs_.size() >= kDeliveryBytes) send_delivery(now, link);
+    if (runs_.size() >= kDeliveryBytes) send_delivery(now, link, edge);
     if (stream != edge.streams.end())
       edge.frames += append_due_frames(now, stream->first, stream->second, kMostAtOnce);
   }
-  send_delivery(now, link);
+  send_delivery(now, link, edge);
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
-    if (stream == edge.streams.end() || ++opened_this_tick_ > kWholeLeadsATick) continue;
+    if (stream == edge.streams.end() ||
+        ++opened_this_turn_ > kWholeLeadsATick * (1 + resting_ticks_)) {
+      end_rest(now);
+      continue;
+    }
     edge.frames += append_due_frames(now, stream->first, stream->second, kLead);
-    if (runs_.size() > 0) send_delivery(now, link);
+    if (runs_.size() > 0) send_delivery(now, link, edge);
   }
 }
 
@@ -123,10 +131,10 @@ void StreamServer::disown(LinkId link) {
 Time StreamServer::poll(Time now) {
   drop_edges_after_stall(now);
   if (edges_.empty()) return kNever;
-  if (now < next_tick_) return next_tick_;
+  if (now < next_turn()) return next_turn();
   review_room(now);
-  opened_this_tick_ = 0;
-  ++ticks_;
+  opened_this_turn_ = 0;
+  ticks_ += 1 + resting_ticks_;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
     const bool congested = edge->second.congested || room_.congested(now);
@@ -134,16 +142,36 @@ Time StreamServer::poll(Time now) {
         kEdgeSilence + (congested ? kCongestedSilence : 0s)) {
       spdlog::warn("an edge fell silent: freeing its {} streams", edge->second.streams.size());
       edge = drop_edge(now, edge);
-      continue;
+    } else {
+      ++edge;
     }
-    for (auto& [id, stream] : edge->second.streams) {
-      if (runs_.size() >= kDeliveryBytes) send_delivery(now, edge->first);
-      edge->second.frames += append_due_frames(now, id, stream, kMostAtOnce);
-    }
-    send_delivery(now, edge->first);
-    ++edge;
   }
-  return next_tick_;
+  resting_ticks_ = can_rest(now) ? kTicksInBeat - 1 : 0;
+  describe(now);
+  for (auto& [link, edge] : edges_) {
+    for (auto& [id, stream] : edge.streams) {
+      if (runs_.size() >= kDeliveryBytes) send_delivery(now, link, edge);
+      edge.frames += append_due_frames(now, id, stream, kMostAtOnce);
+      if (stream.next < std::min<double>(stream.end, stream.position(now + kLead))) end_rest(now);
+    }
+    send_delivery(now, link, edge);
+  }
+  return next_turn();
+}
+
+// A beat's work then takes no longer than a full server's tick, and is one delivery for each edge.
+bool StreamServer::can_rest(Time now) const {
+  const auto calm = [now](const Edges::value_type& entry) {
+    const EdgeLink& edge = entry.second;
+    return edge.work.bytes * to_seconds(kBeat) < kDeliveryBytes && now - edge.heard < 2 * kBeat &&
+           !edge.congested && !edge.way.congested(now);
+  };
+  return load().share() * kTicksInBeat < 1 && !room_.congested(now) && kept_.millislots() == 0 &&
+         std::ranges::all_of(edges_, calm);
+}
+
+void StreamServer::end_rest(Time now) {
+  while (resting_ticks_ > 0 && next_turn() - kTick > now) --resting_ticks_;
 }
 
 void StreamServer::review_room(Time now) {
@@ -163,7 +191,7 @@ void StreamServer::review_room(Time now) {
     spdlog::warn("the way to one edge cannot carry its {} streams: shedding {:.0f}% of them",
                  edge.streams.size(), 100 * edge.shed_share);
   }
-  if (!room_.look(now, {work_, stats_.frames, now - next_tick_ > kTick / 2})) return;
+  if (!room_.look(now, {work_, stats_.frames, now - next_turn() > kTick / 2})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
   spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
@@ -191,6 +219,7 @@ StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator 
   for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);
   // Its viewers will ask other edges for these.
   kept_.keep(now, used - stats_.used_millislots + edge->second.promised_millislots);
+  end_rest(now);
   const auto next = edges_.erase(edge);
   stats_.edges = edges_.size();
   return next;
@@ -289,14 +318,15 @@ void StreamServer::release(EdgeLink& edge, const Stream& stream) {
 }
 
 int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
-  const double needed = stream.position(now + kLead);
+  const auto rest = static_cast<int>(std::max<Duration>(next_turn() - now - 1us, 0s) / kTick);
+  const double needed = stream.position(now + kLead + rest * kTick);
   if (stream.next >= needed) {
     stream.behind_since = kNever;
     return 0;
   }
   // A run reaches to the stream's next turn. So streams that opened together never make a burst.
-  const Duration spared =
-      kTick * static_cast<int>((stream.turn - ticks_) % ticks_in_run(now - stream.opened));
+  const auto ticks = static_cast<int>((stream.turn - ticks_) % ticks_in_run(now - stream.opened));
+  const Duration spared = kTick * (ticks - ticks % (1 + rest) + rest);
   const double horizon =
       std::min(stream.position(now + kLead + spared),
                std::max(stream.next, stream.first) + stream.rate * to_seconds(most + spared));
@@ -315,6 +345,7 @@ int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Durat
   const auto count = static_cast<int>(payloads_.size());
   if (count > 0) append_run(runs_, {id, first, payloads_});
   payloads_.clear();
+  if (behind) end_rest(now);
   stream.behind_since = behind ? std::min(stream.behind_since, now) : kNever;
   if (behind && (stream.reader->failing() || now - stream.behind_since >= kStarvedAfter)) {
     delivery_.add_starving(id);
@@ -325,26 +356,31 @@ int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Durat
   return count;
 }
 
-void StreamServer::send_delivery(Time now, LinkId link) {
-  EdgeLink& edge = edges_.at(link);
-  delivery_.set_sent_micros(edge.sent_micros);
+void StreamServer::describe(Time now) {
   delivery_.set_used_millislots(stats_.used_millislots);
   const std::uint64_t room = room_millislots();
   delivery_.set_total_millislots(room);
   delivery_.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery_.set_promised_millislots(promised_millislots());
-  const Shortage unguarded = room_.full_of_bursts() ? Shortage::kLink : tightest();
-  delivery_.set_tightest(
-      static_cast<std::uint32_t>(guard(edge) != Shortage::kNone ? guard(edge) : unguarded));
-  delivery_.set_guarded(guard(edge) != Shortage::kNone);
+  tightest_unguarded_ = room_.full_of_bursts() ? Shortage::kLink : tightest();
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
     delivery_.set_clock_us(clock->count());
   delivery_.set_unready(library_.lost());
   delivery_.set_empty(library_.empty());
+}
+
+void StreamServer::send_delivery(Time now, LinkId link, EdgeLink& edge) {
+  const Shortage guarded = guard(edge);
+  delivery_.set_sent_micros(edge.sent_micros);
+  delivery_.set_next_us(std::max<Duration>(next_turn() - now, 0s) / 1us);
+  delivery_.set_tightest(
+      static_cast<std::uint32_t>(guarded != Shortage::kNone ? guarded : tightest_unguarded_));
+  delivery_.set_guarded(guarded != Shortage::kNone);
   delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
   runs_.append(delivery_.SerializeAsString());
-  delivery_.Clear();
+  delivery_.clear_refused();
+  delivery_.clear_starving();
   stats_.message_bytes += runs_.size();
   network_.send(link, Encoding::kBinary, std::make_shared<const Parcel>(std::exchange(runs_, {})));
 }

@@ -89,6 +89,9 @@ class StreamServer : public LinkHandler, public Actor {
   };
   using Edges = std::map<LinkId, EdgeLink>;
 
+  Time next_turn() const { return next_tick_ + resting_ticks_ * stream_link::kTick; }
+  bool can_rest(Time now) const;
+  void end_rest(Time now);
   void drop_edges_after_stall(Time now);
   Edges::iterator drop_edge(Time now, Edges::iterator edge);
   Shortage tightest() const;
@@ -100,7 +103,9 @@ class StreamServer : public LinkHandler, public Actor {
   void release(EdgeLink& edge, const Stream& stream);
   // Returns how many.
   int append_due_frames(Time now, StreamId id, Stream& stream, Duration most);
-  void send_delivery(Time now, LinkId link);
+  // Sets the part of the next deliveries that is the same for every edge.
+  void describe(Time now);
+  void send_delivery(Time now, LinkId link, EdgeLink& edge);
 
   Network& network_;
   Library& library_;
@@ -113,11 +118,13 @@ class StreamServer : public LinkHandler, public Actor {
   // The next delivery: its runs, and the rest.
   Parcel runs_;
   stream_link::Delivery delivery_;
+  Shortage tightest_unguarded_ = Shortage::kSlots;
   stream_link::Orders orders_;   // Reused, to keep its memory.
   std::vector<Slice> payloads_;  // Likewise.
   Time next_tick_;
   std::uint64_t ticks_ = 0;
-  int opened_this_tick_ = 0;
+  int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
+  int opened_this_turn_ = 0;
   StreamServerStats stats_;
 };
 

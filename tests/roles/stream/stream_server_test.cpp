@@ -29,7 +29,7 @@ class StreamServerTest : public ::testing::Test, public LinkHandler, public Acto
   Time poll(Time now) override {
     if (now >= next_beat) {
       send({});
-      next_beat = now + kEdgeBeat;
+      next_beat = now + kBeat;
     }
     return next_beat;
   }
