@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -26,6 +27,17 @@ std::string File::read(std::uint64_t offset, std::size_t size) const {
     done += count;
   }
   return bytes;
+}
+
+std::size_t File::read_if_cached(std::uint64_t offset, std::span<char> space) const {
+  const iovec part{space.data(), space.size()};
+  return std::max<ssize_t>(::preadv2(descriptor_, &part, 1, static_cast<off_t>(offset), RWF_NOWAIT),
+                           0);
+}
+
+void File::expect_read(std::uint64_t offset, std::size_t size) const {
+  ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
 }
 
 void File::append(std::string_view bytes) {

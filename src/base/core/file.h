@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,11 @@ class File {
   ~File();
 
   std::string read(std::uint64_t offset, std::size_t size) const;
+  // Fills as much of `space` as it can without waiting for a disk, and returns how much. Never
+  // throws.
+  std::size_t read_if_cached(std::uint64_t offset, std::span<char> space) const;
+  // Has the kernel begin to fetch these bytes into the page cache.
+  void expect_read(std::uint64_t offset, std::size_t size) const;
   void append(std::string_view bytes);
   void sync() const;
   // `operation` as for flock(2). False if it has LOCK_NB and somebody else holds the lock.

@@ -30,10 +30,12 @@ struct LectureInfo {
   Frame first = 0;                          // A key frame. Those before it are trimmed away.
 };
 
-// Reads one lecture forwards. Never blocks.
+// Reads one lecture forwards. Never blocks. For one thread at a time.
 class FrameReader {
  public:
   virtual ~FrameReader() = default;
+  // Only a hint: so many frames are about to be taken.
+  virtual void expect(Frame /*count*/) {}
   // The next frame's payload, or nothing if the disk has not delivered it yet.
   virtual std::optional<Slice> next() = 0;
   // The latest read met damage, so waiting is unlikely to help.
