@@ -46,13 +46,14 @@ MachineGauges::MachineGauges(Time now, Link link, std::size_t threads, std::func
       last_(count(now)) {}
 
 MachineGauges::Counts MachineGauges::count(Time now) const {
-  const Own own = own_();
+  Own own = own_();
+  own.threads.insert(own.threads.begin(), from_seconds(seconds_on(CLOCK_THREAD_CPUTIME_ID)));
   const bool on_loopback = link_.interface.empty();
   auto bytes = on_loopback ? std::optional(own.bytes_sent) : bytes_sent_on(link_.interface);
   if (bytes) *bytes -= own.yielding_bytes * (on_loopback ? 1 : kBytesWithHeaders);
   return {.time = now,
           .ran = seconds_on(CLOCK_PROCESS_CPUTIME_ID),
-          .deciding = seconds_on(CLOCK_THREAD_CPUTIME_ID),
+          .threads = std::move(own.threads),
           .greeting = own.greeting_seconds,
           .idle = idle_(),
           .bytes = bytes};
@@ -72,16 +73,21 @@ Usage MachineGauges::read(Time now) {
   update(bytes_per_second_, &Counts::bytes);
   const double ran = rate(&Counts::ran);
   const double lasting = std::max(ran - rate(&Counts::greeting), 0.0);
-  const double deciding = rate(&Counts::deciding);
+  // No other thread can take over its work.
+  double busiest = 0;
+  for (std::size_t at = 0; at < before.threads.size(); ++at) {
+    busiest = std::max(busiest, to_seconds(last_.threads[at] - before.threads[at]) /
+                                    to_seconds(now - before.time));
+  }
   const double most =
       std::min(static_cast<double>(std::min(threads_, usable_cores())), quota_of_cores());
   const double open = std::min(ran + idle_cores_, most);
   // Beside a rival nothing is left idle, though there is more to be had.
   const double could_have = std::max(open, kFairShare * most);
   return {.processor = std::max(lasting / could_have,
-                                std::min(deciding, lasting) / std::min(could_have, 1.0)),
+                                std::min(busiest, lasting) / std::min(could_have, 1.0)),
           .greeting = (ran - lasting) / could_have,
-          .saturated = deciding > kSaturated || ran > kSaturated * open,
+          .saturated = busiest > kSaturated || ran > kSaturated * open,
           .cores = std::min<double>(most, kMostUsefulCores),
           .bytes_per_second = bytes_per_second_,
           .link_bytes_per_second = link_.mbit_s * kBytesPerMbit};

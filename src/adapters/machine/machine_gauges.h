@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "adapters/machine/link.h"
 #include "base/core/gauges.h"
@@ -20,6 +21,7 @@ class MachineGauges final : public Gauges {
     double bytes_sent = 0;        // The loopback interface's count would include other processes'.
     double greeting_seconds = 0;  // And other work that gives way to viewers.
     double yielding_bytes = 0;    // Those of the bytes sent that do. They are left out.
+    std::vector<Duration> threads;  // The processor time of each that serves sockets apart.
   };
 
   using Idle = std::function<std::optional<double>()>;
@@ -34,7 +36,7 @@ class MachineGauges final : public Gauges {
   struct Counts {
     Time time;
     double ran = 0;
-    double deciding = 0;
+    std::vector<Duration> threads;  // With the one that decides.
     double greeting = 0;
     // Absent if Linux could not be asked.
     std::optional<double> idle;

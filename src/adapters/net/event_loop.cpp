@@ -168,6 +168,14 @@ struct EventLoop::State {
     return listener;
   }
 
+  Address listen_nodes(const Address& address, Adopt adopt) {
+    Listener& listener = listen(address, std::move(adopt));
+    // One link carries hundreds of streams. Reno and Cubic would read a little loss as a full link.
+    listener.use_congestion_control("bbr", "lost packets will slow its links");
+    listener.resend_after(kResendWait);
+    return listener.address();
+  }
+
   void make_room() {
     connections.make_room();
     if (socket_threads) socket_threads->make_room();
@@ -292,16 +300,22 @@ void EventLoop::watch(int descriptor, std::function<void(Time)> handler) {
                          std::move(handler));
 }
 
-Address EventLoop::listen_nodes(const Address& address, LinkHandler& handler) {
+EventLoop::Adopt EventLoop::serve_nodes(LinkHandler& handler) {
   const auto make_link = [&context = state_->node_context, &handler] {
     return make_node_link(NodeRole::kAcceptor, context, handler);
   };
-  Listener& listener = state_->listen(
-      address, state_->serve(State::always(nullptr), state_->counters.nodes, make_link));
-  // One link carries hundreds of streams. Reno and Cubic would read a little loss as a full link.
-  listener.use_congestion_control("bbr", "lost packets will slow its links");
-  listener.resend_after(kResendWait);
-  return listener.address();
+  return state_->serve(State::always(nullptr), state_->counters.nodes, make_link);
+}
+
+Address EventLoop::listen_nodes(const Address& address, LinkHandler& handler) {
+  return state_->listen_nodes(address, serve_nodes(handler));
+}
+
+Address EventLoop::listen_for_edges(const Address& address, LinkHandler& handler) {
+  if (state_->options.socket_threads == 0) return listen_nodes(address, handler);
+  invariant(!state_->socket_threads, "socket threads serve one port");
+  SocketThreads& threads = state_->socket_threads.emplace(*this, state_->options, handler);
+  return state_->listen_nodes(address, std::bind_front(&SocketThreads::adopt, &threads));
 }
 
 Address EventLoop::listen_viewers(ViewerPort port, ViewerLinkHandler& handler) {
@@ -417,6 +431,13 @@ void EventLoop::expect_sends(std::span<const LinkId> links) const {
   if (!state_->socket_threads) state_->connections.expect_sends(links);
 }
 
+void EventLoop::compose(LinkId link, Compose make) {
+  if (state_->socket_threads && state_->socket_threads->serves(link)) {
+    return state_->socket_threads->compose(link, std::move(make));
+  }
+  make(std::bind_front(&EventLoop::send, this, link, Encoding::kBinary));
+}
+
 void EventLoop::expect_send(LinkId link) const {
   fetch_early(state_->connections.find(link), sizeof(TcpConnection));
 }
@@ -458,6 +479,10 @@ std::shared_ptr<const SocketGauge> EventLoop::gauge(LinkId link) {
 Time EventLoop::unread_since() const { return state_->unread_since; }
 
 std::size_t EventLoop::threads() const { return 1 + state_->options.socket_threads; }
+
+std::vector<Duration> EventLoop::times_of_threads() const {
+  return state_->socket_threads ? state_->socket_threads->times() : std::vector<Duration>();
+}
 
 LoopCounters EventLoop::counters() const {
   LoopCounters counters = state_->counters;

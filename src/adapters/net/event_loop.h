@@ -33,7 +33,8 @@ struct LoopOptions {
   Duration handshake_timeout = 5s;
   // Threads that serve the viewer port's sockets, each with one more for its TLS handshakes.
   // Another then serves the links that bring video. With none the loop serves them all. Handlers
-  // are called on the loop's thread either way.
+  // are called on the loop's thread either way. In a loop with no such port, they serve the links
+  // of listen_for_edges.
   std::size_t socket_threads = 0;
   // For TLS handshakes. With none, the loop gives them a short time in each turn: on a single core
   // a thread has nothing to add.
@@ -117,6 +118,8 @@ class EventLoop final : public Network {
   // Each returns the address with the port that was bound (ask for port 0 to get a free one), or
   // throws std::runtime_error.
   Address listen_nodes(const Address& address, LinkHandler& handler);
+  // The same, for links that send video.
+  Address listen_for_edges(const Address& address, LinkHandler& handler);
   Address listen_viewers(ViewerPort port, ViewerLinkHandler& handler);
   // With `tls` it speaks both HTTPS and HTTP: see HttpRequest::is_confidential. With `nodes` it
   // also takes links between nodes, at kNodeLinkPath.
@@ -139,9 +142,16 @@ class EventLoop final : public Network {
   std::optional<PathState> path(LinkId link) const override;
   std::string peer_host(LinkId link) const override;
 
+  // Calls `make` once, on the thread that serves the link, with a function that sends on it. The
+  // calls for one link keep their order.
+  using Compose = std::function<void(const std::function<void(Bytes)>&)>;
+  void compose(LinkId link, Compose make);
+
   LoopCounters counters() const;
   // Those that serve sockets: this one and the socket threads.
   std::size_t threads() const;
+  // The processor time of each of the others, so far.
+  std::vector<Duration> times_of_threads() const;
 
  private:
   friend class SocketThreads;
@@ -153,6 +163,7 @@ class EventLoop final : public Network {
   std::size_t room_for_greetings() const;
   // The result serves a socket that somebody has accepted on that port.
   Adopt serve_viewers(ViewerPort port, ViewerLinkHandler& handler);
+  Adopt serve_nodes(LinkHandler& handler);
   void dial_for_video(LinkId link, const Address& address, VideoLinkHandler& handler);
   // Only a hint, for prefetching.
   void expect_send(LinkId link) const;

@@ -13,7 +13,9 @@ namespace convoy::net {
 // The queues are read in the order in which bytes pass them, so a byte that moves on meanwhile may
 // count twice, but is never missed.
 std::optional<PathState> SocketGauge::path(std::uint64_t sent_bytes) const {
-  const std::size_t not_taken = sent_bytes - taken_bytes_.load(std::memory_order_acquire);
+  // What the link's own thread composes is taken without being sent.
+  const std::size_t not_taken =
+      sent_bytes - std::min(sent_bytes, taken_bytes_.load(std::memory_order_acquire));
   const std::size_t backlog = backlog_bytes();
   const int socket = socket_;
   tcp_info tcp{};

@@ -32,7 +32,9 @@ std::size_t memory_of(const HttpRequest& request) {
 
 LoopOptions for_one_thread(const LoopOptions& options) {
   const auto share = [&](std::size_t all) { return (all - 1) / options.socket_threads + 1; };
-  return {.handshake_timeout = options.handshake_timeout,
+  return {.cluster_secret = options.cluster_secret,
+          .encrypt_node_links = options.encrypt_node_links,
+          .handshake_timeout = options.handshake_timeout,
           .handshake_threads = 1,
           .max_strangers = share(options.max_strangers),
           .max_unfinished_handshakes = share(options.max_unfinished_handshakes)};
@@ -71,12 +73,12 @@ struct SocketThreads::Order {
 };
 
 struct SocketThreads::Event {
-  enum class Kind : std::uint8_t { kViewer, kMessage, kOpen, kVideo, kEnd };
+  enum class Kind : std::uint8_t { kAccepted, kMessage, kOpen, kVideo, kEnd };
   Kind kind;
   LinkId link;
   std::string message;
   Encoding encoding{};
-  std::unique_ptr<Grant> grant;
+  std::unique_ptr<Grant> grant;  // Null if a node was accepted.
   std::shared_ptr<Shared> shared;
   Slice video;
 };
@@ -95,11 +97,17 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
     start("video");
   }
 
+  struct ForEdges {};
+  Thread(SocketThreads& owner, const LoopOptions& options, ForEdges /*purpose*/)
+      : owner_(owner), loop_(for_one_thread(options)), adopt_(loop_.serve_nodes(*this)) {
+    start("video");
+  }
+
   ~Thread() override {
     loop_.post([this] { loop_.stop(); });
   }
 
-  // These seven are for the home's thread.
+  // These are for the home's thread.
   void order(Order order) {
     if (order.kind == Order::Kind::kAdopt) ++sockets_given_;
     collected_.push_back(std::move(order));
@@ -119,6 +127,17 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
 
   void make_room() {
     loop_.post([this] { loop_.make_room(); });
+  }
+
+  void compose(LinkId link, EventLoop::Compose make) {
+    loop_.post(
+        [this, link, make = std::move(make)]() mutable { loop_.compose(link, std::move(make)); });
+  }
+
+  Duration time() const {
+    timespec time{};
+    clock_gettime(clock_, &time);
+    return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
   }
 
   std::uint64_t sockets() const { return sockets_given_ - sockets_ended_; }
@@ -156,14 +175,21 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
       pthread_setname_np(pthread_self(), name);
       loop_.run();
     });
+    pthread_getcpuclockid(thread_.native_handle(), &clock_);
   }
 
   void on_viewer(Time /*now*/, LinkId link, const Grant& grant) override {
+    announce(link, std::make_unique<Grant>(grant));
+  }
+
+  void on_open(Time /*now*/, LinkId link) override { announce(link, nullptr); }
+
+  void announce(LinkId link, std::unique_ptr<Grant> grant) {
     const auto& shared = links_[link] = std::make_shared<Shared>();
     shared->gauge = loop_.gauge(link);
-    events_.push_back({.kind = Event::Kind::kViewer,
+    events_.push_back({.kind = Event::Kind::kAccepted,
                        .link = link,
-                       .grant = std::make_unique<Grant>(grant),
+                       .grant = std::move(grant),
                        .shared = shared});
   }
 
@@ -246,6 +272,7 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
   // The home's.
   std::vector<Order> collected_;
   std::uint64_t sockets_given_ = 0;
+  clockid_t clock_{};
 
   alignas(64) mutable std::mutex mutex_;
   std::vector<Order> handed_;
@@ -266,18 +293,25 @@ class SocketThreads::Thread final : ViewerLinkHandler, Actor {
 
 SocketThreads::SocketThreads(EventLoop& home, const LoopOptions& options, const ViewerPort& port,
                              ViewerLinkHandler& handler)
-    : home_(home), http_(port.http), handler_(handler) {
+    : home_(home), http_(port.http), handler_(handler), viewers_(&handler) {
   threads_.push_back(std::make_unique<Thread>(*this, options));
   while (threads_.size() <= options.socket_threads) {
     threads_.push_back(std::make_unique<Thread>(*this, options, port));
   }
 }
 
+SocketThreads::SocketThreads(EventLoop& home, const LoopOptions& options, LinkHandler& edges)
+    : home_(home), handler_(edges) {
+  while (threads_.size() < options.socket_threads) {
+    threads_.push_back(std::make_unique<Thread>(*this, options, Thread::ForEdges{}));
+  }
+}
+
 SocketThreads::~SocketThreads() { hand_over(); }
 
 void SocketThreads::adopt(LinkId link, int socket) {
-  Thread& thread =
-      **std::ranges::min_element(threads_.begin() + 1, threads_.end(), {}, &Thread::sockets);
+  const auto first = threads_.begin() + (viewers_ != nullptr ? 1 : 0);
+  Thread& thread = **std::ranges::min_element(first, threads_.end(), {}, &Thread::sockets);
   thread.order({.kind = Order::Kind::kAdopt, .link = link, .socket = socket});
 }
 
@@ -291,6 +325,10 @@ void SocketThreads::send(LinkId link, Encoding encoding, Bytes&& message) {
   if (found == routes_.end()) return;
   found->second.sent_bytes += message->size();
   found->second.thread->order({Order::Kind::kSend, link, std::move(message), encoding});
+}
+
+void SocketThreads::compose(LinkId link, EventLoop::Compose make) {
+  routes_.at(link).thread->compose(link, std::move(make));
 }
 
 bool SocketThreads::end(LinkId link, bool by_reset) {
@@ -350,12 +388,19 @@ void SocketThreads::add_counters_to(LoopCounters& counters) const {
   }
 }
 
+std::vector<Duration> SocketThreads::times() const {
+  std::vector<Duration> times;
+  std::ranges::transform(threads_, std::back_inserter(times), &Thread::time);
+  return times;
+}
+
 void SocketThreads::deliver(Thread& from, std::vector<Event>& events) {
   const Time now = EventLoop::now();
   for (Event& event : events) {
-    if (event.kind == Event::Kind::kViewer) {
+    if (event.kind == Event::Kind::kAccepted) {
       routes_.emplace(event.link, Route{&from, std::move(event.shared)});
-      handler_.on_viewer(now, event.link, *event.grant);
+      event.grant ? viewers_->on_viewer(now, event.link, *event.grant)
+                  : handler_.on_open(now, event.link);
       continue;
     }
     const auto found = routes_.find(event.link);

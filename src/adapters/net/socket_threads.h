@@ -16,11 +16,14 @@ namespace convoy::net {
 // frames, reads and writes. One more reads and decrypts the links that bring video, so that they
 // never wait behind viewers. Handlers are called on the home's thread, and so are these methods.
 //
+// A stream server's threads serve the links of its edges instead.
+//
 // Each side collects what it has for the other during a turn, and hands it over at the turn's end.
 class SocketThreads {
  public:
   SocketThreads(EventLoop& home, const LoopOptions& options, const ViewerPort& port,
                 ViewerLinkHandler& handler);
+  SocketThreads(EventLoop& home, const LoopOptions& options, LinkHandler& edges);
   // The threads first write what they have been handed, as far as the sockets have room.
   ~SocketThreads();
 
@@ -36,6 +39,10 @@ class SocketThreads {
   std::optional<PathState> path(LinkId link) const;
   std::string peer_host(LinkId link) const;
 
+  bool serves(LinkId link) const { return routes_.contains(link); }
+  // As in EventLoop, for a link that it serves.
+  void compose(LinkId link, EventLoop::Compose make);
+
   void hand_over();
   // Each thread closes a few strangers, for the sake of their files.
   void make_room();
@@ -43,6 +50,7 @@ class SocketThreads {
   // What had arrived by this time has been posted to the home.
   Time posted_until(Time now) const;
   void add_counters_to(LoopCounters& counters) const;
+  std::vector<Duration> times() const;
 
  private:
   class Thread;
@@ -63,10 +71,11 @@ class SocketThreads {
 
   EventLoop& home_;
   HttpHandler http_;
-  ViewerLinkHandler& handler_;
+  LinkHandler& handler_;
+  ViewerLinkHandler* viewers_ = nullptr;  // The same, on a viewer port.
   ThrottledLog log_;
   std::atomic<std::size_t> waiting_request_bytes_ = 0;
-  std::vector<std::unique_ptr<Thread>> threads_;  // The first is for video.
+  std::vector<std::unique_ptr<Thread>> threads_;  // On a viewer port, the first is for video.
   boost::unordered_flat_map<LinkId, Route> routes_;
 };
 
