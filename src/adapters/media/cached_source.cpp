@@ -64,7 +64,7 @@ void CachedSource::attempt(const Place& place, const InHand& in_hand,
     for (const Chunk& chunk : used) cache_.forget(chunk.name());
     failures_.report(place.lecture->id, error.what());
   }
-  done(std::move(payloads));
+  done({std::move(payloads)});
 }
 
 bool CachedSource::read_cached(const Place& place, const InHand& in_hand, std::vector<Chunk>& used,

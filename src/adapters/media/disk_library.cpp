@@ -30,7 +30,7 @@ std::shared_ptr<const Storage> open_storage(const Config::Library& settings, Use
       user);
 }
 
-class DiskLibrary::State : public BlockSource {
+class DiskLibrary::State {
  public:
   State(std::shared_ptr<const Storage> kept_in, Duration rescan, const CacheSettings& settings)
       : storage(std::move(kept_in)), rescan_(rescan) {
@@ -51,17 +51,6 @@ class DiskLibrary::State : public BlockSource {
     catalogue = std::make_shared<const Catalogue>(
         Catalogue{.trouble = "reading the lectures in " + storage->name()});
     scanning_.run({}, [this] { keep_scanning(); });
-  }
-
-  // A cache would go on giving the frames of a lecture that is removed or replaced.
-  void read(Place place, std::optional<Duration> delay, std::weak_ptr<void> wanter,
-            Done done) override {
-    source->read(place, delay, std::move(wanter),
-                 [this, lecture = place.lecture, done = std::move(done)](auto payloads) {
-                   const auto latest = catalogue.load()->find(lecture->id);
-                   if (!latest || latest->cut() != lecture->cut()) payloads.clear();
-                   done(std::move(payloads));
-                 });
   }
 
   // The scan comes first, so that a sound storage never has the lecture refused in between.
@@ -203,7 +192,12 @@ std::unique_ptr<FrameReader> DiskLibrary::open(LectureId lecture, Frame first,
   if (!found || rendition >= found->recording.renditions.size() || state_->source == nullptr) {
     return std::make_unique<NoFrames>();
   }
-  return read_ahead(*state_, {std::move(found), rendition, first});
+  // A cache or an open file would go on giving the frames of a lecture that is removed or replaced.
+  const auto current = [&catalogue = state_->catalogue, lecture, cut = found->cut()] {
+    const auto latest = catalogue.load()->find(lecture);
+    return latest && latest->cut() == cut;
+  };
+  return read_ahead(*state_->source, {std::move(found), rendition, first}, current);
 }
 
 void DiskLibrary::await_cluster() { state_->awaiting = state_->storage != nullptr; }

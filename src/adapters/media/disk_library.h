@@ -48,7 +48,7 @@ class DiskLibrary : public Library, public EditionFollower {
   explicit DiskLibrary(const std::filesystem::path& folder,
                        SyntheticLibrary synthetic = SyntheticLibrary(),
                        Duration rescan = kFolderRescan);
-  // Readers must not be used afterwards.
+  // Readers must not outlive it.
   ~DiskLibrary() override;
 
   std::optional<LectureInfo> find(LectureId lecture,

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "adapters/media/frame_file.h"
+#include "adapters/media/media_folder.h"
+#include "adapters/media/page_cache_cursor.h"
 
 namespace convoy::media {
 namespace {
@@ -68,11 +69,9 @@ void DiskSource::read(Place place, std::optional<Duration> delay, std::weak_ptr<
     const Lecture& lecture = *place.lecture;
     if (wanter.expired()) return;
     if (!take_turn(lecture.id)) return read(place, kWaitForTurn, wanter, done);
-    std::vector<Slice> payloads;
+    Block block;
     try {
-      payloads =
-          read_block([&](const auto&... range) { return storage_.read(lecture.id, range...); },
-                     lecture.recording, place.rendition, place.frame);
+      block = read_now(place);
     } catch (const std::exception& error) {
       if (lacks_descriptors(error)) {
         failures_.report_outage(fmt::format("cannot read the lectures: {}", error.what()));
@@ -82,9 +81,25 @@ void DiskSource::read(Place place, std::optional<Duration> delay, std::weak_ptr<
       }
     }
     end_turn(lecture.id);
-    done(std::move(payloads));
+    done(std::move(block));
   };
   delay ? threads_.run(*delay, std::move(work)) : threads_.run_soon(std::move(work));
+}
+
+BlockSource::Block DiskSource::read_now(const Place& place) {
+  const Lecture& lecture = *place.lecture;
+  std::uint64_t end = 0;  // The frames are read last.
+  const auto read_range = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
+    end = offset + size;
+    return storage_.read(lecture.id, file, offset, size);
+  };
+  auto payloads = read_block(read_range, lecture.recording, place.rendition, place.frame);
+  const Frame next = place.frame + payloads.size();
+  if (next == lecture.recording.frames) return {std::move(payloads)};
+  auto rest = std::make_shared<PageCacheCursor>(
+      MediaFolder(storage_.local_folder()).path_of(lecture.id),
+      lecture.recording.renditions.at(place.rendition), next, end, threads_);
+  return {std::move(payloads), rest->promising() ? rest : nullptr};
 }
 
 bool DiskSource::take_turn(LectureId lecture) {

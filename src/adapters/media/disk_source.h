@@ -43,6 +43,7 @@ class DiskSource : public BlockSource {
     std::chrono::steady_clock::time_point since;  // None has finished since then.
   };
 
+  Block read_now(const Place& place);
   bool take_turn(LectureId lecture);
   void end_turn(LectureId lecture);
 

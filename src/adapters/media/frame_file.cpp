@@ -12,7 +12,6 @@ namespace {
 using little_endian::put;
 using little_endian::take;
 
-constexpr std::size_t kRecordHeaderBytes = 8;
 constexpr std::size_t kPeakBlocks = kPeakSeconds * kFramesPerSecond / kBlockFrames;
 
 // Covers the frame's number too, so a sound record that a damaged index points at is refused.
@@ -73,6 +72,22 @@ StoredRendition FrameFileWriter::finish() {
   return rendition_;
 }
 
+std::size_t record_bytes(std::string_view bytes) {
+  return bytes.size() < kRecordHeaderBytes ? 0 : kRecordHeaderBytes + take<std::uint32_t>(bytes);
+}
+
+std::optional<std::string_view> take_record(std::string_view& bytes, std::uint32_t salt,
+                                            Frame frame) {
+  if (bytes.size() < kRecordHeaderBytes) return std::nullopt;
+  std::string_view rest = bytes;
+  const auto size = take<std::uint32_t>(rest);
+  const auto expected = take<std::uint32_t>(rest);
+  const std::string_view payload = rest.substr(0, size);
+  if (payload.size() != size || checksum(salt, frame, payload) != expected) return std::nullopt;
+  bytes = rest.substr(size);
+  return payload;
+}
+
 std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
                               Rendition rendition, Frame first) {
   const StoredRendition& stored = recording.renditions.at(rendition);
@@ -91,18 +106,9 @@ std::vector<Slice> read_block(const ReadRange& read, const Recording& recording,
   payloads.reserve(kBlockFrames);
   const Frame block_end = std::min((block + 1) * kBlockFrames, recording.frames);
   for (Frame frame = block * kBlockFrames; frame < block_end; ++frame) {
-    const auto damaged = [frame] {
-      return std::runtime_error(fmt::format("frame {} is damaged", frame));
-    };
-    if (rest.size() < kRecordHeaderBytes) throw damaged();
-    const auto size = take<std::uint32_t>(rest);
-    const auto expected = take<std::uint32_t>(rest);
-    const std::string_view payload = rest.substr(0, size);
-    if (payload.size() != size || checksum(stored.salt, frame, payload) != expected) {
-      throw damaged();
-    }
-    rest.remove_prefix(size);
-    if (frame >= first) payloads.push_back(records.narrowed_to(payload));
+    const auto payload = take_record(rest, stored.salt, frame);
+    if (!payload) throw std::runtime_error(fmt::format("frame {} is damaged", frame));
+    if (frame >= first) payloads.push_back(records.narrowed_to(*payload));
   }
   return payloads;
 }

@@ -17,6 +17,8 @@ inline constexpr Frame kBlockFrames = kFramesPerSecond;
 // Ingest's rate control stays well below this.
 inline constexpr std::size_t kMaxBlockBytes = 1 << 20;
 
+inline constexpr std::size_t kRecordHeaderBytes = 8;
+
 constexpr std::uint64_t index_bytes(Frame frames) {
   return ((frames + kBlockFrames - 1) / kBlockFrames + 1) * sizeof(std::uint64_t);
 }
@@ -41,6 +43,12 @@ class FrameFileWriter {
   std::string block_;
   std::vector<std::uint64_t> offsets_{0};
 };
+
+// Of the record that `bytes` begin with, or 0 if they lack its header.
+std::size_t record_bytes(std::string_view bytes);
+// Takes that record off and gives its payload, if it is whole, sound and that frame's.
+std::optional<std::string_view> take_record(std::string_view& bytes, std::uint32_t salt,
+                                            Frame frame);
 
 // Gives exactly those bytes of one of a lecture's files, or throws.
 using ReadRange =

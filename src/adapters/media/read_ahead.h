@@ -9,6 +9,8 @@
 
 namespace convoy::media {
 
+class PageCacheCursor;
+
 // Reads frames on threads of its own. Any thread may call it.
 class BlockSource {
  public:
@@ -17,8 +19,13 @@ class BlockSource {
     Rendition rendition = kStandardRendition;
     Frame frame = 0;
   };
-  // Takes the payloads from the place to the end of its block, or none if they cannot be read.
-  using Done = std::function<void(std::vector<Slice>)>;
+  struct Block {
+    // From the place to the end of its block, or none if they cannot be read.
+    std::vector<Slice> payloads;
+    // Of those that follow, if the page cache has them.
+    std::shared_ptr<PageCacheCursor> rest;
+  };
+  using Done = std::function<void(Block)>;
 
   virtual ~BlockSource() = default;
   // Begins after `delay`, or soon if it names none, unless `wanter` is gone by then. Never calls
@@ -27,7 +34,10 @@ class BlockSource {
                     Done done) = 0;
 };
 
-// A reader that keeps two to three seconds ahead of its caller. The source must outlive it.
-std::unique_ptr<FrameReader> read_ahead(BlockSource& source, BlockSource::Place first);
+// A reader that takes frames from the page cache while that has them, and otherwise keeps two to
+// three seconds ahead of its caller. It reads no further block once its recording is not `current`,
+// which any thread may ask. The source must outlive it.
+std::unique_ptr<FrameReader> read_ahead(BlockSource& source, BlockSource::Place first,
+                                        std::function<bool()> current);
 
 }  // namespace convoy::media

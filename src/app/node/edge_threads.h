@@ -17,5 +17,9 @@ Cores find_cores();
 // shake hands at once when one fails. `edge` has its defaults filled in.
 net::LoopOptions with_edge_threads(net::LoopOptions options, const Config& config,
                                    const NodeConfig& edge, Cores cores);
+// The same for a stream server, which divides the machine with the edges and its own kind, and has
+// no more threads than its slots can use.
+net::LoopOptions with_stream_threads(net::LoopOptions options, const Config& config,
+                                     const NodeConfig& server, Cores cores);
 
 }  // namespace convoy::node

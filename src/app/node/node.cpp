@@ -36,6 +36,8 @@ net::LoopOptions loop_options(const Config& config, const NodeConfig& node) {
   net::LoopOptions options{
       .cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
       .encrypt_node_links = config.cluster.encrypt};
+  if (node.role == "stream")
+    return with_stream_threads(std::move(options), config, with_defaults(node), find_cores());
   if (node.role != "edge") return options;
   options.gather_time = kEdgeGatherTime;
   return with_edge_threads(std::move(options), config, with_defaults(node), find_cores());

@@ -17,7 +17,10 @@ class StreamService final : public Service {
         relay_(context.loop, server_, [this](LinkId link) { server_.disown(link); }),
         member_(context.loop, context.membership(NodeRole::kStream),
                 {.load = [this](Time) { return server_.report(); }, .library = &library_}) {
-    context.loop.listen_nodes(context.addresses.listen, relay_);
+    context.loop.listen_for_edges(context.addresses.listen, relay_);
+    server_.pack_with([&loop = context.loop](const std::shared_ptr<Shipment>& shipment) {
+      loop.compose(shipment->link, std::bind_front(&Shipment::pack, shipment));
+    });
     context.loop.add(relay_);
     server_.pass_on([this](Time now) { return member_.known_clock(now); });
     context.loop.add(server_);

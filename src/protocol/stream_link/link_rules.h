@@ -33,6 +33,10 @@ constexpr int ticks_in_run(Duration age) {
   return static_cast<int>(std::bit_floor(std::clamp<std::uint64_t>(age / 2s, 1, kMostTicksInRun)));
 }
 
+// A delivery leaves once it has this much, so that both ends copy and encrypt it inside the
+// processor's cache.
+inline constexpr std::size_t kDeliveryBytes = 64 << 10;
+
 // A server reports a stream whose disk is this late. The rest of the lead is for another server to
 // take over unnoticed.
 inline constexpr Duration kStarvedAfter = 3 * kTick;

@@ -25,9 +25,6 @@ constexpr Duration kMostAtOnce = 6 * kTick;
 constexpr int kWholeLeadsATick = 4;
 // Far more than two clocks drift apart.
 constexpr int kClockDriftOneIn = 1000;
-// A delivery leaves once it has this much, so that both ends copy and encrypt it inside the
-// processor's cache.
-constexpr std::size_t kDeliveryBytes = 64 << 10;
 // A transit is known only to the nearest tick.
 constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = kTick * 3 / 2};
 
@@ -41,6 +38,14 @@ double excess(const Room& room, const Work& work) {
 StreamServer::StreamServer(Network& network, Library& library, std::uint32_t slots, Gauges* gauges)
     : network_(network), library_(library), room_(network, gauges, kTolerance) {
   stats_.total_millislots = std::uint64_t{slots} * 1000;
+  pack_with([&network](const std::shared_ptr<Shipment>& shipment) {
+    shipment->pack(std::bind_front(&Network::send, &network, shipment->link, Encoding::kBinary));
+  });
+}
+
+// The readers must not outlive their library.
+StreamServer::~StreamServer() {
+  for (const auto& shipment : under_way_) shipment->cancel();
 }
 
 double StreamServer::stream_seconds_of(LectureId lecture) const {
@@ -53,11 +58,10 @@ void StreamServer::on_open(Time now, LinkId link) {
   if (edges_.empty()) next_tick_ = now + kTick;
   end_rest(now);
   kept_.expire(now);
-  EdgeLink& edge = edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first->second;
-  edge.heard = now;
+  auto& edge = *edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first;
+  edge.second.heard = now;
   stats_.edges = edges_.size();
-  describe(now);
-  send_delivery(now, link, edge);
+  ship(now, edge, describe(now), std::make_shared<Shipment>());
 }
 
 void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view message) {
@@ -86,7 +90,8 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     release(edge, closed->second);
     edge.streams.erase(closed);
   }
-  for (const Open& request : orders_.open()) open(now, edge, request);
+  const auto answer = orders_.open().empty() ? nullptr : std::make_shared<Shipment>();
+  for (const Open& request : orders_.open()) open(now, edge, request, answer->delivery);
   for (const Pace& pace : orders_.pace()) {
     const auto stream = edge.streams.find(pace.stream());
     if (stream == edge.streams.end() || !std::isfinite(pace.position() + pace.drift())) continue;
@@ -95,26 +100,18 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
-  if (orders_.open_size() == 0) return;
-  describe(now);
+  if (!answer) return;
   // A first frame does not wait for the tick.
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
-    if (runs_.size() >= kDeliveryBytes) send_delivery(now, link, edge);
-    if (stream != edge.streams.end())
-      edge.frames += append_due_frames(now, stream->first, stream->second, kMostAtOnce);
+    if (stream == edge.streams.end()) continue;
+    const bool burst = ++opened_this_turn_ > kWholeLeadsATick * (1 + resting_ticks_);
+    add_due_frames(now, stream->first, stream->second, burst ? kMostAtOnce : kLead, *answer);
   }
-  send_delivery(now, link, edge);
-  for (const Open& request : orders_.open()) {
-    const auto stream = edge.streams.find(request.stream());
-    if (stream == edge.streams.end() ||
-        ++opened_this_turn_ > kWholeLeadsATick * (1 + resting_ticks_)) {
-      end_rest(now);
-      continue;
-    }
-    edge.frames += append_due_frames(now, stream->first, stream->second, kLead);
-    if (runs_.size() > 0) send_delivery(now, link, edge);
-  }
+  // Other edges should hear soon that it is full.
+  if (!answer->delivery.refused().empty()) end_rest(now);
+  ship(now, *found, describe(now), answer);
+  if (!under_way_.empty()) end_rest(now);  // Its readers may have had nothing yet.
 }
 
 void StreamServer::on_close(Time now, LinkId link) {
@@ -129,6 +126,7 @@ void StreamServer::disown(LinkId link) {
 }
 
 Time StreamServer::poll(Time now) {
+  settle(now);
   drop_edges_after_stall(now);
   if (edges_.empty()) return kNever;
   if (now < next_turn()) return next_turn();
@@ -146,15 +144,15 @@ Time StreamServer::poll(Time now) {
       ++edge;
     }
   }
-  resting_ticks_ = can_rest(now) ? kTicksInBeat - 1 : 0;
-  describe(now);
-  for (auto& [link, edge] : edges_) {
-    for (auto& [id, stream] : edge.streams) {
-      if (runs_.size() >= kDeliveryBytes) send_delivery(now, link, edge);
-      edge.frames += append_due_frames(now, id, stream, kMostAtOnce);
-      if (stream.next < std::min<double>(stream.end, stream.position(now + kLead))) end_rest(now);
+  resting_ticks_ = !std::exchange(restless_, false) && can_rest(now) ? kTicksInBeat - 1 : 0;
+  const Delivery description = describe(now);
+  for (auto& edge : edges_) {
+    auto shipment = std::make_shared<Shipment>();
+    shipment->items.reserve(edge.second.streams.size());
+    for (auto& [id, stream] : edge.second.streams) {
+      add_due_frames(now, id, stream, kMostAtOnce, *shipment);
     }
-    send_delivery(now, link, edge);
+    ship(now, edge, description, std::move(shipment));
   }
   return next_turn();
 }
@@ -166,11 +164,12 @@ bool StreamServer::can_rest(Time now) const {
     return edge.work.bytes * to_seconds(kBeat) < kDeliveryBytes && now - edge.heard < 2 * kBeat &&
            !edge.congested && !edge.way.congested(now);
   };
-  return load().share() * kTicksInBeat < 1 && !room_.congested(now) && kept_.millislots() == 0 &&
-         std::ranges::all_of(edges_, calm);
+  return under_way_.empty() && load().share() * kTicksInBeat < 1 && !room_.congested(now) &&
+         kept_.millislots() == 0 && std::ranges::all_of(edges_, calm);
 }
 
 void StreamServer::end_rest(Time now) {
+  restless_ = true;
   while (resting_ticks_ > 0 && next_turn() - kTick > now) --resting_ticks_;
 }
 
@@ -191,7 +190,9 @@ void StreamServer::review_room(Time now) {
     spdlog::warn("the way to one edge cannot carry its {} streams: shedding {:.0f}% of them",
                  edge.streams.size(), 100 * edge.shed_share);
   }
-  if (!room_.look(now, {work_, stats_.frames, now - next_turn() > kTick / 2})) return;
+  const bool late = now - next_turn() > kTick / 2 ||
+                    (!under_way_.empty() && now - under_way_.front()->decided > kTick / 2);
+  if (!room_.look(now, {work_, stats_.frames, late})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
   spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
@@ -261,19 +262,19 @@ bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
                              request.newcomer_level()));
 }
 
-void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
+void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery& answer) {
   const auto rendition = static_cast<Rendition>(request.rendition());
   const std::optional<LectureInfo> lecture = library_.find(request.lecture(), rendition);
   const bool held =
       lecture && (request.recording() == 0 || request.recording() == lecture->recording);
-  if (!held) delivery_.add_starving(request.stream());
+  if (!held) answer.add_starving(request.stream());
   const bool valid = held && request.first() >= lecture->first &&
                      request.first() < lecture->frames && is_offered_speed(request.speed()) &&
                      !edge.streams.contains(request.stream());
   const std::uint64_t millislots = valid ? millislots_for(*lecture, request.speed()) : 0;
   const auto refuse = [&] {
     ++stats_.refused;
-    delivery_.add_refused(request.stream());
+    answer.add_refused(request.stream());
   };
   if (!valid || !has_room(edge, millislots, request)) return refuse();
   const Frame from =
@@ -282,7 +283,7 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request) {
   // Another thread may have replaced the recording since it was found.
   if (const auto opened = library_.find(request.lecture(), rendition);
       !opened || opened->recording != lecture->recording) {
-    delivery_.add_starving(request.stream());
+    answer.add_starving(request.stream());
     return refuse();
   }
   const Work work = work_of_sending(*lecture, request.speed());
@@ -317,72 +318,96 @@ void StreamServer::release(EdgeLink& edge, const Stream& stream) {
   if (--stats_.streams == 0) work_ = {};  // Rounding errors end here.
 }
 
-int StreamServer::append_due_frames(Time now, StreamId id, Stream& stream, Duration most) {
+void StreamServer::add_due_frames(Time now, StreamId id, Stream& stream, Duration most,
+                                  Shipment& shipment) {
+  const auto up_to = [&](double position) {
+    return static_cast<Frame>(std::clamp<double>(std::ceil(position), stream.next, stream.end));
+  };
   const auto rest = static_cast<int>(std::max<Duration>(next_turn() - now - 1us, 0s) / kTick);
-  const double needed = stream.position(now + kLead + rest * kTick);
-  if (stream.next >= needed) {
-    stream.behind_since = kNever;
-    return 0;
-  }
+  const double needed = std::min<double>(stream.position(now + kLead + rest * kTick), stream.end);
+  if (stream.next >= needed) stream.behind_since = kNever;
+  if (stream.next >= needed || !stream.reader) return;
   // A run reaches to the stream's next turn. So streams that opened together never make a burst.
   const auto ticks = static_cast<int>((stream.turn - ticks_) % ticks_in_run(now - stream.opened));
   const Duration spared = kTick * (ticks - ticks % (1 + rest) + rest);
-  const double horizon =
-      std::min(stream.position(now + kLead + spared),
-               std::max(stream.next, stream.first) + stream.rate * to_seconds(most + spared));
-  const Frame first = stream.next;
-  bool behind = false;
-  while (stream.next < stream.end && stream.next < horizon) {
-    std::optional<Slice> payload = stream.reader->next();
-    if (!payload) {
-      behind = stream.next < needed;
-      break;
-    }
-    stats_.payload_bytes += payload->size();
-    payloads_.push_back(std::move(*payload));
-    ++stream.next;
-  }
-  const auto count = static_cast<int>(payloads_.size());
-  if (count > 0) append_run(runs_, {id, first, payloads_});
-  payloads_.clear();
-  if (behind) end_rest(now);
-  stream.behind_since = behind ? std::min(stream.behind_since, now) : kNever;
-  if (behind && (stream.reader->failing() || now - stream.behind_since >= kStarvedAfter)) {
-    delivery_.add_starving(id);
-  }
-  stats_.frames += count;
-  stats_.stream_seconds += count / stream.rate;
-  *stream.lecture_seconds += count / stream.rate;
-  return count;
+  const auto horizon = [&](Duration length) {
+    return up_to(
+        std::min(stream.position(now + kLead + spared),
+                 std::max(stream.next, stream.first) + stream.rate * to_seconds(length + spared)));
+  };
+  shipment.items.push_back({.stream = id,
+                            .opening = stream.turn,
+                            .reader = std::move(stream.reader),
+                            .first = stream.next,
+                            .next = stream.next,
+                            .needed = up_to(needed),
+                            .urgent = horizon(kMostAtOnce),
+                            .end = horizon(most),
+                            .overdue = stream.behind_since <= now - kStarvedAfter,
+                            .rate = stream.rate,
+                            .lecture_seconds = stream.lecture_seconds});
+  if (shipment.items.back().end < needed) end_rest(now);
 }
 
-void StreamServer::describe(Time now) {
-  delivery_.set_used_millislots(stats_.used_millislots);
+Delivery StreamServer::describe(Time now) const {
+  Delivery delivery;
+  delivery.set_used_millislots(stats_.used_millislots);
   const std::uint64_t room = room_millislots();
-  delivery_.set_total_millislots(room);
-  delivery_.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
-  delivery_.set_promised_millislots(promised_millislots());
-  tightest_unguarded_ = room_.full_of_bursts() ? Shortage::kLink : tightest();
+  delivery.set_total_millislots(room);
+  delivery.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
+  delivery.set_promised_millislots(promised_millislots());
+  delivery.set_tightest(
+      static_cast<std::uint32_t>(room_.full_of_bursts() ? Shortage::kLink : tightest()));
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
-    delivery_.set_clock_us(clock->count());
-  delivery_.set_unready(library_.lost());
-  delivery_.set_empty(library_.empty());
+    delivery.set_clock_us(clock->count());
+  delivery.set_unready(library_.lost());
+  delivery.set_empty(library_.empty());
+  return delivery;
 }
 
-void StreamServer::send_delivery(Time now, LinkId link, EdgeLink& edge) {
-  const Shortage guarded = guard(edge);
-  delivery_.set_sent_micros(edge.sent_micros);
-  delivery_.set_next_us(std::max<Duration>(next_turn() - now, 0s) / 1us);
-  delivery_.set_tightest(
-      static_cast<std::uint32_t>(guarded != Shortage::kNone ? guarded : tightest_unguarded_));
-  delivery_.set_guarded(guarded != Shortage::kNone);
-  delivery_.set_congested(room_.congested(now) || edge.way.congested(now));
-  delivery_.set_shed_share(std::exchange(edge.shed_share, 0));
-  runs_.append(delivery_.SerializeAsString());
-  delivery_.clear_refused();
-  delivery_.clear_starving();
-  stats_.message_bytes += runs_.size();
-  network_.send(link, Encoding::kBinary, std::make_shared<const Parcel>(std::exchange(runs_, {})));
+void StreamServer::ship(Time now, Edges::value_type& to, const Delivery& description,
+                        std::shared_ptr<Shipment> shipment) {
+  auto& [link, edge] = to;
+  shipment->link = link;
+  shipment->decided = now;
+  Delivery& delivery = shipment->delivery;
+  delivery.MergeFrom(description);
+  delivery.set_sent_micros(edge.sent_micros);
+  delivery.set_next_us(std::max<Duration>(next_turn() - now, 0s) / 1us);
+  delivery.set_guarded(guard(edge) != Shortage::kNone);
+  if (delivery.guarded()) delivery.set_tightest(static_cast<std::uint32_t>(guard(edge)));
+  delivery.set_congested(room_.congested(now) || edge.way.congested(now));
+  delivery.set_shed_share(std::exchange(edge.shed_share, 0));
+  packer_(under_way_.emplace_back(std::move(shipment)));
+  settle(now);
+}
+
+void StreamServer::settle(Time now) {
+  std::erase_if(under_way_, [&](const std::shared_ptr<Shipment>& shipment) {
+    if (!shipment->packed()) return false;
+    stats_.payload_bytes += shipment->payload_bytes;
+    stats_.message_bytes += shipment->message_bytes;
+    const auto edge = edges_.find(shipment->link);
+    for (Shipment::Item& item : shipment->items) {
+      const Frame count = item.next - item.first;
+      stats_.frames += count;
+      stats_.stream_seconds += count / item.rate;
+      *item.lecture_seconds += count / item.rate;
+      std::unique_ptr<FrameReader> reader = std::move(item.reader);
+      if (edge == edges_.end()) continue;
+      edge->second.frames += count;
+      const auto found = edge->second.streams.find(item.stream);
+      // An edge that used its id again has another stream under it.
+      if (found == edge->second.streams.end() || found->second.turn != item.opening) continue;
+      Stream& stream = found->second;
+      stream.reader = std::move(reader);
+      stream.next = item.next;
+      stream.behind_since =
+          item.behind() ? std::min(stream.behind_since, shipment->decided) : kNever;
+      if (item.behind()) end_rest(now);
+    }
+    return true;
+  });
 }
 
 }  // namespace convoy

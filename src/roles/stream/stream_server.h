@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <deque>
 #include <functional>
 #include <map>
 #include <unordered_map>
@@ -11,6 +12,7 @@
 #include "protocol/stream_link/kept_slots.h"
 #include "protocol/stream_link/link_rules.h"
 #include "roles/room/room.h"
+#include "roles/stream/shipment.h"
 
 namespace convoy {
 
@@ -35,6 +37,9 @@ struct StreamServerStats {
 class StreamServer : public LinkHandler, public Actor {
  public:
   StreamServer(Network& network, Library& library, std::uint32_t slots, Gauges* gauges = nullptr);
+  StreamServer(const StreamServer&) = delete;
+  StreamServer& operator=(const StreamServer&) = delete;
+  ~StreamServer() override;
 
   const StreamServerStats& stats() const { return stats_; }
   double stream_seconds_of(LectureId lecture) const;
@@ -48,6 +53,10 @@ class StreamServer : public LinkHandler, public Actor {
   // For edges that have heard no director. It gives nothing while this node has heard none either.
   using Clock = std::function<std::optional<Duration>(Time)>;
   void pass_on(Clock clock) { cluster_clock_ = std::move(clock); }
+  // Has each shipment packed, on any thread but in order for each link. By default the server does
+  // that itself.
+  using Packer = std::function<void(const std::shared_ptr<Shipment>&)>;
+  void pack_with(Packer packer) { packer_ = std::move(packer); }
 
   void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -58,7 +67,7 @@ class StreamServer : public LinkHandler, public Actor {
   struct Stream {
     double position(Time at) const { return anchor_position + rate * to_seconds(at - anchor_time); }
 
-    std::unique_ptr<FrameReader> reader;
+    std::unique_ptr<FrameReader> reader;  // Null while a shipment has it.
     double* lecture_seconds = nullptr;
     std::uint64_t millislots = 0;
     Work work;
@@ -99,13 +108,16 @@ class StreamServer : public LinkHandler, public Actor {
   Shortage guard(const EdgeLink& edge) const;
   bool has_room(const EdgeLink& edge, std::uint64_t millislots,
                 const stream_link::Open& request) const;
-  void open(Time now, EdgeLink& edge, const stream_link::Open& request);
+  void open(Time now, EdgeLink& edge, const stream_link::Open& request,
+            stream_link::Delivery& answer);
   void release(EdgeLink& edge, const Stream& stream);
-  // Returns how many.
-  int append_due_frames(Time now, StreamId id, Stream& stream, Duration most);
-  // Sets the part of the next deliveries that is the same for every edge.
-  void describe(Time now);
-  void send_delivery(Time now, LinkId link, EdgeLink& edge);
+  void add_due_frames(Time now, StreamId id, Stream& stream, Duration most, Shipment& shipment);
+  // The part of a delivery that is the same for every edge.
+  stream_link::Delivery describe(Time now) const;
+  void ship(Time now, Edges::value_type& to, const stream_link::Delivery& description,
+            std::shared_ptr<Shipment> shipment);
+  // Takes back the readers of the shipments that have been packed, and counts their frames.
+  void settle(Time now);
 
   Network& network_;
   Library& library_;
@@ -115,15 +127,13 @@ class StreamServer : public LinkHandler, public Actor {
   stream_link::KeptSlots kept_;
   Edges edges_;
   std::unordered_map<LectureId, double> seconds_by_lecture_;
-  // The next delivery: its runs, and the rest.
-  Parcel runs_;
-  stream_link::Delivery delivery_;
-  Shortage tightest_unguarded_ = Shortage::kSlots;
-  stream_link::Orders orders_;   // Reused, to keep its memory.
-  std::vector<Slice> payloads_;  // Likewise.
+  Packer packer_;
+  std::deque<std::shared_ptr<Shipment>> under_way_;
+  stream_link::Orders orders_;  // Reused, to keep its memory.
   Time next_tick_;
   std::uint64_t ticks_ = 0;
   int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
+  bool restless_ = false;  // Something has been pressing since the last turn began.
   int opened_this_turn_ = 0;
   StreamServerStats stats_;
 };

@@ -1,0 +1,67 @@
+#include "adapters/media/page_cache_cursor.h"
+
+#include <fcntl.h>
+
+namespace convoy::media {
+namespace {
+
+// The kernel is asked for this much more whenever less is left.
+constexpr std::uint64_t kSecondsAhead = 4;
+
+}  // namespace
+
+PageCacheCursor::PageCacheCursor(const std::filesystem::path& folder, const StoredRendition& stored,
+                                 Frame frame, std::uint64_t offset, Threads& threads)
+    : file_(std::make_shared<const File>(folder / stored.frames_file(), O_RDONLY)),
+      threads_(threads),
+      salt_(stored.salt),
+      frame_(frame),
+      offset_(offset),
+      file_bytes_(stored.bytes),
+      second_bytes_(std::min<std::uint64_t>(stored.peak_bits_per_second / 8, kMaxBlockBytes)),
+      asked_until_(offset + kSecondsAhead * second_bytes_),
+      usual_record_bytes_(second_bytes_ / kFramesPerSecond + kRecordHeaderBytes) {
+  file_->expect_read(offset_, asked_until_ - offset_);
+}
+
+// Closing a file that has been deleted waits for the disk.
+PageCacheCursor::~PageCacheCursor() {
+  threads_.run_soon([file = std::move(file_)] {});
+}
+
+bool PageCacheCursor::promising() const {
+  char byte = 0;
+  return file_->read_if_cached(std::min(offset_ + second_bytes_, file_bytes_ - 1), {&byte, 1}) == 1;
+}
+
+bool PageCacheCursor::read(Frame count, std::vector<Slice>& payloads) {
+  if (offset_ + kSecondsAhead * second_bytes_ > asked_until_) {
+    const std::uint64_t size = kSecondsAhead * second_bytes_;
+    threads_.run_soon([file = file_, from = asked_until_, size] { file->expect_read(from, size); });
+    asked_until_ += size;
+  }
+  if (next_record_bytes_ == 0) next_record_bytes_ = record_bytes(read_bytes(kRecordHeaderBytes));
+  const std::size_t guess = next_record_bytes_ + (count - 1) * usual_record_bytes_;
+  const Slice records = read_bytes(std::min(guess, kMaxBlockBytes) + kRecordHeaderBytes);
+  std::string_view rest = records;
+  const Frame first = frame_;
+  for (; frame_ < first + count; ++frame_) {
+    const auto payload = take_record(rest, salt_, frame_);
+    if (!payload) break;
+    payloads.push_back(records.narrowed_to(*payload));
+    // A key frame says little about the others.
+    const std::size_t telling = std::min(payload->size(), 2 * usual_record_bytes_);
+    usual_record_bytes_ = (7 * usual_record_bytes_ + telling + kRecordHeaderBytes) / 8;
+  }
+  offset_ += records.size() - rest.size();
+  next_record_bytes_ = record_bytes(rest);
+  return frame_ > first;
+}
+
+Slice PageCacheCursor::read_bytes(std::size_t size) const {
+  std::shared_ptr<char[]> space = std::make_unique_for_overwrite<char[]>(size);
+  const std::string_view bytes(space.get(), file_->read_if_cached(offset_, {space.get(), size}));
+  return {std::move(space), bytes};
+}
+
+}  // namespace convoy::media

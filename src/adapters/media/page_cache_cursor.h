@@ -1,0 +1,43 @@
+#pragma once
+
+#include "adapters/media/frame_file.h"
+#include "adapters/media/threads.h"
+
+namespace convoy::media {
+
+// Reads a file of frames straight from the page cache, just as they are to be sent. So a stream
+// holds none of them, and they cross the memory bus once (journal/stored-video.md). It never waits
+// for the disk: `threads` ask the kernel for what lies ahead, and must outlive it.
+class PageCacheCursor {
+ public:
+  // Blocks, and throws if the file cannot be opened. The record of `frame` is at `offset`.
+  PageCacheCursor(const std::filesystem::path& folder, const StoredRendition& stored, Frame frame,
+                  std::uint64_t offset, Threads& threads);
+  PageCacheCursor(const PageCacheCursor&) = delete;
+  PageCacheCursor& operator=(const PageCacheCursor&) = delete;
+  ~PageCacheCursor();
+
+  // The page cache seems to have the next second, and this file system can tell.
+  bool promising() const;
+  // Appends at least one frame and at most `count`. False if the next is not in the page cache, or
+  // is damaged.
+  bool read(Frame count, std::vector<Slice>& payloads);
+  Frame frame() const { return frame_; }
+
+ private:
+  Slice read_bytes(std::size_t size) const;
+
+  std::shared_ptr<const File> file_;
+  Threads& threads_;
+  std::uint32_t salt_;
+  Frame frame_;
+  std::uint64_t offset_;
+  std::uint64_t file_bytes_;
+  std::uint64_t second_bytes_;  // At the rendition's peak.
+  std::uint64_t asked_until_;
+  // Only a record's own header has its size, so a read guesses how far its last one reaches.
+  std::size_t next_record_bytes_ = 0;
+  std::size_t usual_record_bytes_;
+};
+
+}  // namespace convoy::media
