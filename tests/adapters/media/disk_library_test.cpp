@@ -46,6 +46,46 @@ TEST_F(DiskLibraryTest, ReadsFromAnyFrameToTheEnd) {
   EXPECT_EQ(library.failed_reads(), 0);
 }
 
+TEST_F(DiskLibraryTest, GivesEveryFrameInRunsOfAnyLengthThoughThePageCacheLosesThem) {
+  const LectureId id = publish_and_wait(2000);
+  const int file = ::open(frames_path(id).c_str(), O_RDONLY);
+  const auto reader = library.open(id, 3);
+  for (Frame first = 3, count = 1; first + count < 2000; first += count++) {
+    if (count % 5 == 0) ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+    reader->expect(count);
+    expect_frames(*reader, first, first + count);
+  }
+  ::close(file);
+  EXPECT_EQ(library.failed_reads(), 0);
+}
+
+TEST_F(DiskLibraryTest, ARunningReaderGivesNoFrameThatHasBeenDamagedSince) {
+  const LectureId id = publish_and_wait(500);
+  const auto reader = library.open(id, 0);
+  expect_frames(*reader, 0, 100);
+  std::string bytes = read_file(frames_path(id));
+  bytes.at(bytes.find(payload_of(300)) + 10) = 'y';
+  write_file(frames_path(id), bytes);
+  expect_frames(*reader, 100, 300);
+  EXPECT_FALSE(reader->next());
+  ASSERT_TRUE(eventually([&] { return reader->failing(); }));
+  EXPECT_FALSE(reader->next());
+}
+
+TEST_F(DiskLibraryTest, ARunningReaderStopsSoonAfterItsLectureIsRemoved) {
+  const LectureId id = publish_and_wait(500);
+  const auto reader = library.open(id, 0);
+  expect_frames(*reader, 0, 110);
+  folder.remove(id);
+  ASSERT_TRUE(eventually([&] { return !library.find(id); }));
+  Frame more = 0;
+  ASSERT_TRUE(eventually([&] {
+    while (reader->next()) ++more;
+    return reader->failing();
+  }));
+  EXPECT_LE(more, 3 * kBlockFrames);
+}
+
 TEST_F(DiskLibraryTest, NoticesARemovalAndSurvivesOpeningAfterIt) {
   const LectureId id = publish_and_wait(10);
   folder.remove(id);

@@ -77,6 +77,31 @@ TEST_P(VideoLinks, AreSilentOnceReset) {
   EXPECT_THAT(edge.closed, IsEmpty());
 }
 
+TEST_P(VideoLinks, CarryWhatTheirOwnThreadComposesInOrder) {
+  const auto [encrypted, threads] = GetParam();
+  Recorder edges;
+  EventLoop sender({.cluster_secret = kSecret,
+                    .encrypt_node_links = encrypted,
+                    .handshake_timeout = 60s,
+                    .socket_threads = threads});
+  Recorder receiver;
+  const LinkId dialled = sender.dial_node(sender.listen_for_edges(kFreePort, edges), receiver);
+  sender.send(dialled, Encoding::kBinary, make_bytes("orders"));
+  run_until(sender, [&] { return !edges.messages.empty(); });
+  for (const char* text : {"a", "b"}) {
+    sender.compose(edges.opened.at(0), [this, text, apart = threads > 0](const auto& send) {
+      EXPECT_EQ(std::this_thread::get_id() != edge.home, apart);
+      send(make_bytes(text));
+      send(make_bytes("and"));
+    });
+  }
+  run_until(sender, [&] { return receiver.messages.size() == 4; });
+  EXPECT_THAT(receiver.messages, ElementsAre("a", "and", "b", "and"));
+  run_until(sender, [&] {
+    return sender.path(edges.opened.at(0)).value_or(PathState{1}).undelivered_bytes == 0;
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(, VideoLinks, testing::Combine(testing::Bool(), testing::Values(0, 2)));
 
 }  // namespace

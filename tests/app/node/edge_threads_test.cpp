@@ -40,5 +40,18 @@ TEST(EdgeThreads, ForHandshakesAreNoMoreThanTheEdgesShareOfCores) {
   EXPECT_EQ(of(0), 0);
 }
 
+TEST(StreamThreads, AreNoMoreThanItsSlotsCanUseAndNoneOnACrowdedMachine) {
+  NodeConfig own = with_defaults({.role = "stream", .listen = "a:1"});
+  Config config;
+  config.nodes = {{"own", own}, {"edge", {.role = "edge", .listen = "a:2"}}};
+  const auto on = [&](Cores cores) {
+    return with_stream_threads({}, config, own, cores).socket_threads;
+  };
+  EXPECT_EQ(on({16, 16}), 1);
+  EXPECT_EQ(on({2, 2}), 0);
+  own.capacity = 100'000;
+  EXPECT_EQ(on({16, 16}), 8);
+}
+
 }  // namespace
 }  // namespace convoy::node

@@ -24,6 +24,7 @@ class StreamServerTest : public ::testing::Test, public LinkHandler, public Acto
     ASSERT_TRUE(delivery.ParseFromArray(message.data(), static_cast<int>(message.size())));
     for (const auto& run : delivery.runs()) frames[run.stream()] += run.payloads_size();
     refused += delivery.refused_size();
+    ++deliveries;
   }
   void on_close(Time, LinkId) override { closed = true; }
   Time poll(Time now) override {
@@ -68,6 +69,7 @@ class StreamServerTest : public ::testing::Test, public LinkHandler, public Acto
   StreamId last_stream = 0;
   std::map<StreamId, int> frames;
   int refused = 0;
+  int deliveries = 0;
   bool closed = false;
 };
 
@@ -111,7 +113,40 @@ TEST_F(StreamServerTest, AnOldStreamGoesInRunsAndNeverHasLessThanItsLead) {
   EXPECT_NEAR(runs, 31, 1);
 }
 
+TEST_F(StreamServerTest, SendsLittleOnceABeatAndKeepsTheLeadThroughout) {
+  open(10, Demand::kNew);
+  world.run_for(1s);
+  deliveries = 0;
+  for (Duration age = 1s + kTick; age <= 31s; age += kTick) {
+    world.run_for(kTick);
+    for (const auto& [stream, count] : frames)
+      ASSERT_GE(count, frames_in(age + kLead, kNormalSpeed));
+  }
+  EXPECT_NEAR(deliveries, 30s / kBeat, 1);
+}
+
+TEST_F(StreamServerTest, AsksForNoFrameTwiceWhileItsShipmentsWaitToBePacked) {
+  std::vector<std::shared_ptr<Shipment>> waiting;
+  server.pack_with([&](const auto& shipment) { waiting.push_back(shipment); });
+  open(2, Demand::kNew);
+  Orders orders;
+  orders.add_close(2);
+  send(orders);
+  for (int turn = 0; turn < 100; ++turn) {
+    world.run_for(100ms);
+    for (const auto& shipment : std::exchange(waiting, {})) {
+      shipment->pack([&](Bytes message) {
+        server_host.send(shipment->link, Encoding::kBinary, std::move(message));
+      });
+    }
+  }
+  world.run_for(kBeat);
+  EXPECT_NEAR(frames[1], frames_in(10s + kLead, kNormalSpeed), 4);
+  EXPECT_EQ(frames[1] + frames[2], server.stats().frames);
+}
+
 TEST_F(StreamServerTest, StreamsThatOpenTogetherTakeTurnsAsTheirRunsGrow) {
+  library = SyntheticLibrary(7500);
   world.run_for(kTick * 9 / 10);
   open(64, Demand::kNew);
   world.run_for(1s);
