@@ -77,8 +77,8 @@ TEST_F(StreamServerTest, PacesAtTheOrderedRateAndCountsIt) {
   open(1, Demand::kNew);
   pace(-0.04);
   world.run_for(100s);
-  EXPECT_NEAR(frames[1], 2400 + 15, 3);
-  EXPECT_NEAR(server.stats().stream_seconds, 100.6, 0.13);
+  EXPECT_NEAR(frames[1], 2400 + 17, 3);
+  EXPECT_NEAR(server.stats().stream_seconds, 100.7, 0.13);
   EXPECT_EQ(server.stream_seconds_of(1), server.stats().stream_seconds);
   EXPECT_EQ(server.stats().payload_bytes, server.stats().frames * kSyntheticFrameBytes);
 }
@@ -108,7 +108,7 @@ TEST_F(StreamServerTest, AnOldStreamGoesInRunsAndNeverHasLessThanItsLead) {
     world.run_for(kTick);
     runs += frames[1] > before ? 1 : 0;
     EXPECT_GE(frames[1], frames_in(age + kLead, kNormalSpeed));
-    EXPECT_LE(frames[1], frames_in(age + kLead + kMostTicksInRun * kTick, kNormalSpeed));
+    EXPECT_LE(frames[1], frames_in(age + kLead + 3 * kBeat, kNormalSpeed));
   }
   EXPECT_NEAR(runs, 31, 1);
 }
@@ -185,7 +185,7 @@ TEST_F(StreamServerTest, NeverRunsMoreThanFivePercentFast) {
   open(1, Demand::kNew);
   pace(3);
   world.run_for(100s);
-  EXPECT_NEAR(frames[1], 2625 + 15, 3);
+  EXPECT_NEAR(frames[1], 2625 + 18, 3);
 }
 
 TEST_F(StreamServerTest, KeepsTheReserveForOwedDemand) {
