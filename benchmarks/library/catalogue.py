@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times listing, searching and editing in catalogues of 100 and 12,000 lectures, and checks each answer.
+"""Times listing, searching and editing in catalogues of several sizes, and checks each answer.
 
-Usage: catalogue.py CONVOY
+Usage: catalogue.py CONVOY LECTURES...
 """
 
 import http.client
@@ -30,6 +30,11 @@ def plain(text: str) -> str:
     return "".join(c for c in unicodedata.normalize("NFD", text.casefold()) if not unicodedata.combining(c))
 
 
+def rare_word() -> str:
+    """One of 100,000, by Zipf's law."""
+    return f"Tópico{int(100_000 ** random.random())}"
+
+
 def rank(title: str, words: list[str]) -> int:
     text, phrase = (f" {plain(each)} " for each in (title, " ".join(words)))
     whole = all(f" {word} " in text for word in phrase.split())
@@ -44,7 +49,7 @@ def fill(convoy: str, library: Path, count: int) -> dict[int, str]:
     file = json.loads((library / "lectures/100000/lecture.json").read_text())
     titles = {}
     for lecture in range(100000, 100000 + count):
-        titles[lecture] = file["lecture"]["title"] = " ".join(random.sample(WORDS, 4)) + f" {lecture % 97}"
+        titles[lecture] = file["lecture"]["title"] = " ".join(random.sample(WORDS, 4)) + f" {rare_word()}"
         fields = json.dumps(file["lecture"], sort_keys=True, separators=(",", ":"), ensure_ascii=False)
         file["checksum"] = zlib.crc32(fields.encode())
         (library / f"lectures/{lecture}").mkdir(exist_ok=True)
@@ -60,18 +65,27 @@ def measure(convoy: str, folder: Path, count: int) -> None:
         print(f"{count}: convoy lectures {' '.join(options)}: {1000 * (time.monotonic() - began):.0f} ms")
 
     command = [convoy, "up", "--folder", str(folder), "--edges", "1", "--stream-servers", "1"]
+    began = time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         assert up.stdout
         try:
             link = urllib.parse.urlsplit(next(line for line in up.stdout if line.startswith("Catalogue")).split()[1])
             edge = http.client.HTTPConnection(link.netloc)
+            plain_titles = {id: plain(title) for id, title in titles.items()}
+            token = link.fragment.removeprefix("token=")
+            print(f"{count}: a cluster's start: {time.monotonic() - began:.1f} s")
+            for query in ("", "order=course", "course=X"):
+                began = time.monotonic()
+                assert len(ask(edge, token, query)) == (1 if query == "course=X" else PAGE)
+                print(f"{count}: /v1/lectures?{query}: {1000 * (time.monotonic() - began):.1f} ms")
             times = []
-            for _ in range(300):
+            for _ in range(30):
                 words = [plain(word).upper() for word in random.sample(WORDS, random.randint(1, 5))]
                 began = time.monotonic()
-                found = search(edge, link.fragment.removeprefix("token="), "  ".join(words))
+                found = ask(edge, token, "title=" + urllib.parse.quote("  ".join(words)))
                 times.append(1000 * (time.monotonic() - began))
-                wanted = [id for id, title in titles.items() if all(plain(word) in plain(title) for word in words)]
+                parts = list(map(plain, words))
+                wanted = [id for id, title in plain_titles.items() if all(part in title for part in parts)]
                 wanted.sort(key=lambda id: (rank(titles[id], words), -id))
                 assert [each["id"] for each in found] == wanted[:PAGE], words
             print(f"{count}: search at an edge: median {statistics.median(times):.1f} ms, slowest {max(times):.0f} ms")
@@ -80,12 +94,12 @@ def measure(convoy: str, folder: Path, count: int) -> None:
             up.communicate()
 
 
-def search(edge: http.client.HTTPConnection, token: str, text: str) -> Any:
-    edge.request("GET", "/v1/lectures?title=" + urllib.parse.quote(text), headers={"Authorization": f"Bearer {token}"})
+def ask(edge: http.client.HTTPConnection, token: str, query: str) -> Any:
+    edge.request("GET", f"/v1/lectures?{query}", headers={"Authorization": f"Bearer {token}"})
     return json.load(edge.getresponse())["lectures"]
 
 
 if __name__ == "__main__":
-    for size in (100, 12_000):
+    for size in map(int, sys.argv[2:]):
         with tempfile.TemporaryDirectory(prefix="convoy-catalogue-") as scratch:
             measure(sys.argv[1], Path(scratch), size)

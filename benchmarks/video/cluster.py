@@ -69,4 +69,4 @@ def measure(convoy: str, library: Path, viewers: int, seed: int, edge_cores: lis
             "playing": round(report["playing_viewers"]),
             "streams_a_viewer": round(report["streams_per_playing_viewer"], 3),
             "first_frame_ms": [round(report["first_frame_ms"][rank]) for rank in ("p50", "p999", "max")],
-            **{name: report[name] for name in ("frames_checked", "refused", "violations")}}
+            **{name: report[name] for name in ("frames_checked", "refused", "refused_by_reason", "violations")}}

@@ -1,4 +1,4 @@
-"""What a start and an edit cost with 12,000 lectures in a store 30 ms away. Usage: large_library.py CONVOY WEED"""
+"""What a start and an edit cost with a store 30 ms away. Usage: large_library.py CONVOY WEED LECTURES"""
 
 import json
 import random
@@ -12,7 +12,7 @@ from store import Cluster, Distance, Store, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 SAMPLE = Path(__file__).parent.parent / "adapters/media/format-2/lectures/100000/lecture.json"
-FIRST, LAST = 100000, 111999
+FIRST, LAST = 100000, 99999 + int(sys.argv[3])
 NODES = 3  # Two edges and a stream server.
 
 
@@ -28,8 +28,9 @@ def fill(store, folder):
             rendition.update(salt=salt, prefix=f"{salt:08x}.", bytes=random.getrandbits(29))
         file["checksum"] = zlib.crc32(json.dumps(lecture, sort_keys=True, separators=(",", ":")).encode())
         (folder / f"descriptions/{number}").write_text(json.dumps(file, indent=2))
-    (folder / "changed").write_text("00c0ffee00c0ffee")
-    store.upload(folder)
+    files = f"{folder}/descriptions/[{FIRST}-{LAST}]"
+    store.request("PUT", "lectures/descriptions/", "-T", files, "--retry", "3", "--parallel").check_returncode()
+    store.request("PUT", "lectures/changed", "--data", "00c0ffee00c0ffee").check_returncode()
 
 
 def measure(cluster, distance):
