@@ -436,6 +436,7 @@ void EventLoop::compose(LinkId link, Compose make) {
     return state_->socket_threads->compose(link, std::move(make));
   }
   make(std::bind_front(&EventLoop::send, this, link, Encoding::kBinary));
+  state_->connections.flush();  // While the processor's cache has it.
 }
 
 void EventLoop::expect_send(LinkId link) const {

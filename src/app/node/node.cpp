@@ -17,7 +17,7 @@ namespace convoy::node {
 namespace {
 
 // Saves a tenth of an edge's CPU time, for as much delay at most (journal/wake-ups.md).
-constexpr Duration kEdgeGatherTime = 2ms;
+constexpr Duration kGatherTime = 2ms;
 
 constexpr Duration kReviewPeriod = 100ms;
 // A stall this long uses up the rate promise's margin.
@@ -36,10 +36,10 @@ net::LoopOptions loop_options(const Config& config, const NodeConfig& node) {
   net::LoopOptions options{
       .cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
       .encrypt_node_links = config.cluster.encrypt};
+  if (node.role != "edge" && node.role != "stream") return options;
+  options.gather_time = kGatherTime;
   if (node.role == "stream")
     return with_stream_threads(std::move(options), config, with_defaults(node), find_cores());
-  if (node.role != "edge") return options;
-  options.gather_time = kEdgeGatherTime;
   return with_edge_threads(std::move(options), config, with_defaults(node), find_cores());
 }
 

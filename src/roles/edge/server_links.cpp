@@ -33,7 +33,15 @@ Duration longest_healthy_silence(const ServerLinks::Server& server) {
 }  // namespace
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
-  return network_.read_until(now) - server.in_touch() > longest_healthy_silence(server);
+  return network_.read_until(now) - server.heard > kBeat || overdue(now, server);
+}
+
+bool ServerLinks::overdue(Time now, const Server& server) const {
+  const Time read = network_.read_until(now);
+  if (read - server.in_touch() > longest_healthy_silence(server)) return true;
+  return read - kSuspectAfter > server.owes_answer_since &&
+         read - kSuspectAfter - network_.path(server.link).value_or(PathState{}).round_trip >
+             server.owes_answer_since;
 }
 
 ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Demand demand,
@@ -202,6 +210,7 @@ void ServerLinks::follow_directory() {
 void ServerLinks::tend(Time now, Server& server) {
   // Orders leave at the end of the turn that stamps them, which on a starved edge is much later.
   if (server.awaited < now) server.owes_since = std::min(server.owes_since, now);
+  if (server.asked < now) server.owes_answer_since = std::min(server.owes_answer_since, now);
   const Duration out_of_touch =
       network_.read_until(now) - server.in_touch() -
       (server.answering && (congested_ || server.congested) ? kCongestedSilence : 0s);
@@ -228,6 +237,7 @@ void ServerLinks::send_orders(Time now, Server& server) {
   server.orders.set_sent_micros(now.time_since_epoch().count());
   server.orders.set_congested(congested_);
   server.awaited = std::min(server.awaited, now);
+  if (!server.orders.open().empty()) server.asked = std::min(server.asked, now);
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
@@ -253,6 +263,7 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   if (std::exchange(server.echo, delivery.sent_micros()) != delivery.sent_micros()) {
     server.awaited = server.owes_since = kNever;
   }
+  if (Time(Duration(server.echo)) >= server.asked) server.asked = server.owes_answer_since = kNever;
   const bool is_back = !std::exchange(server.answering, true);
   server.back_off = {};
   server.used_millislots = delivery.used_millislots();
@@ -289,7 +300,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
     if (!orphans_fit()) short_until_ = now + promise::kRecovery;
     review_reserve(now);
   }
-  server.awaited = server.owes_since = kNever;
+  server.awaited = server.owes_since = server.asked = server.owes_answer_since = kNever;
   server.orders.Clear();
   server.back_off = std::clamp(server.back_off * 2, kFirstBackOff, kLongestBackOff);
   server.next_dial = now + random_between(random_, server.back_off / 2, server.back_off);

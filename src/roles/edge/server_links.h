@@ -25,6 +25,9 @@ class ServerLinks : public VideoLinkHandler {
     Duration next_within{};    // By its own word, from `heard` to its next delivery.
     Time awaited = kNever;     // The stamp of orders that the server has not yet echoed.
     Time owes_since = kNever;  // By then those orders had left this process.
+    // The same two for orders that open a stream, whose answer waits for no beat.
+    Time asked = kNever;
+    Time owes_answer_since = kNever;
     Time next_beat;
     std::int64_t echo = 0;
     Time next_dial;
@@ -69,6 +72,8 @@ class ServerLinks : public VideoLinkHandler {
         listener_(listener) {}
 
   // Quiet, or deaf, for longer than a healthy server ever is, though not yet given up.
+  bool overdue(Time now, const Server& server) const;
+  // That, or its beat is late. Others get the new streams meanwhile.
   bool suspect(Time now, const Server& server) const;
   // The least loaded server that seems to have room, or null. For a lecture that servers cache,
   // every edge prefers the same ones, until they are well above the least loaded.

@@ -143,7 +143,7 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   Source& source = *sources_.at(stream);
   if (now < source.yields_until) return;
   const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
-  const bool unanswered = tap.server != nullptr && links_.suspect(now, *tap.server);
+  const bool unanswered = tap.server != nullptr && links_.overdue(now, *tap.server);
   if (now < source.request.deadline) {
     if (tap.server != nullptr) {
       if (unanswered) try_server(now, stream, source);
@@ -280,6 +280,7 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
     adopt_trial(now, stream, source);
     source.starved_on.clear();
     source.evicted_from.clear();
+    source.stuck = false;
   }
   source.starving_since = kNever;
   const bool had_started = source.started();
@@ -346,13 +347,13 @@ void SourcePool::move_some(Time now, const ServerLinks::Server& from) {
     Source& source = *sources_.at(stream);
     if (!source.started()) continue;
     // One that the other servers cannot read must not hold up the rest.
-    const bool stuck = !source.starved_on.empty();
+    source.stuck |= !source.starved_on.empty();
     if (source.trial.server == nullptr) {
       // A server whose cache was cold a moment ago has been fetching since.
       if (source.starving_since == kNever) source.starved_on.clear();
       if (!try_server(now, stream, source)) continue;
     }
-    if (!stuck && --moves == 0) return;
+    if (!source.stuck && --moves == 0) return;
   }
 }
 

@@ -88,6 +88,7 @@ class SourcePool : ServerLinks::Listener {
     Time starving_since = kNever;
     std::optional<Schedule> schedule;
     bool pace_owed = false;
+    bool stuck = false;        // A server could not read it when it was to move.
     bool met_no_room = false;  // While it was opening.
 
     bool started() const { return next > request.first; }

@@ -7,6 +7,15 @@
 #include "protocol/stream_link/runs.h"
 
 namespace convoy {
+namespace {
+
+Parcel roomy_parcel() {
+  std::string room;
+  room.reserve(stream_link::kDeliveryBytes / 2);
+  return Parcel(std::move(room));
+}
+
+}  // namespace
 
 void Shipment::pack(const Send& send) {
   const std::scoped_lock lock(packing_);
@@ -31,6 +40,7 @@ void Shipment::cancel() {
 
 void Shipment::read(Item& item, Frame end) {
   const Frame first = item.next;
+  if (runs_.size() == 0) runs_ = roomy_parcel();
   item.reader->expect(end - first);
   for (; item.next < end; ++item.next) {
     std::optional<Slice> payload = item.reader->next();

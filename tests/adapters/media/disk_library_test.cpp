@@ -117,9 +117,10 @@ TEST_F(DiskLibraryTest, StopsAtDamageAndGoesOnOnceItIsRestored) {
   const LectureId id = publish_and_wait(75);
   const fs::path file = frames_path(id);
   const std::string whole = read_file(file);
-  fs::resize_file(file, whole.size() - 1);
+  fs::resize_file(file, whole.find(payload_of(50)) + 1);
   const auto reader = library.open(id, 0);
   expect_frames(*reader, 0, 50);
+  EXPECT_FALSE(reader->next());
   ASSERT_TRUE(eventually([&] { return library.failed_reads() > 0; }));
   EXPECT_FALSE(reader->next());
   write_file(file, whole);
