@@ -33,7 +33,9 @@ Duration longest_healthy_silence(const ServerLinks::Server& server) {
 }  // namespace
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
-  return network_.read_until(now) - server.heard > kBeat || overdue(now, server);
+  // A delay that all servers share does not end for all in the same moment.
+  return now < server.silence_ended + kTick || network_.read_until(now) - server.heard > kBeat ||
+         overdue(now, server);
 }
 
 bool ServerLinks::overdue(Time now, const Server& server) const {
@@ -248,8 +250,10 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   Server& server = *by_link_.at(link);
   if (!reader_.read(message)) return lose(now, server, "it sent a malformed delivery");
   const Delivery& delivery = reader_.rest();
+  const bool was_silent = now - server.heard > longest_healthy_silence(server);
+  if (was_silent) server.silence_ended = now;
   // After a blackout the echo comes last, behind all that was held up.
-  if (now - server.heard > longest_healthy_silence(server) && server.owes_since != kNever) {
+  if (was_silent && server.owes_since != kNever) {
     server.owes_since += now - std::max(server.heard, server.owes_since);
   }
   server.heard = last_heard_ = now;

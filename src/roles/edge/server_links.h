@@ -28,6 +28,7 @@ class ServerLinks : public VideoLinkHandler {
     // The same two for orders that open a stream, whose answer waits for no beat.
     Time asked = kNever;
     Time owes_answer_since = kNever;
+    Time silence_ended = Time::min();
     Time next_beat;
     std::int64_t echo = 0;
     Time next_dial;
@@ -73,7 +74,7 @@ class ServerLinks : public VideoLinkHandler {
 
   // Quiet, or deaf, for longer than a healthy server ever is, though not yet given up.
   bool overdue(Time now, const Server& server) const;
-  // That, or its beat is late. Others get the new streams meanwhile.
+  // That, or its beat is late or has just been. Others get the new streams meanwhile.
   bool suspect(Time now, const Server& server) const;
   // The least loaded server that seems to have room, or null. For a lecture that servers cache,
   // every edge prefers the same ones, until they are well above the least loaded.
