@@ -85,7 +85,6 @@ export class Editor {
     field("language").value = LANGUAGE;
     [part("#course").hidden, part("#editor").hidden] = [true, false];
     this.showTrim();
-    this.figures.open(lecture);
     part("#back").focus();
     scrollTo(0, 0);
   }
@@ -138,6 +137,7 @@ export class Editor {
       (event) => (this.frame = (event as CustomEvent<number>).detail),
     );
     part("#stage").replaceChildren(player);
+    this.figures.open(this.lecture);
   }
 
   private chosenRelease(): string {

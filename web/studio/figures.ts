@@ -47,7 +47,11 @@ export class Figures {
     if (text === undefined || lecture !== this.lecture) return;
     const { hidden, spans } = JSON.parse(text) as { hidden: boolean; spans: Span[] };
     const seconds = spans.reduce((sum, span) => sum + span.watched * (span.to_s - span.from_s), 0);
-    this.draw(gather(spans, MOST_BARS), hidden ? WORDS.tooFew : WORDS.inAll(timeText(seconds)));
+    // Those who finish would dwarf all who leave before.
+    const last = spans.find(({ to_s }) => to_s >= lecture.frames / FRAMES_PER_SECOND);
+    const totals = WORDS.inAll(timeText(seconds), countText(last?.left ?? 0));
+    if (last) last.left = 0;
+    this.draw(gather(spans, MOST_BARS), hidden ? WORDS.tooFew : totals);
   }
 
   private draw(bars: Span[], hint: string): void {

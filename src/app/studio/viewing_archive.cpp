@@ -22,7 +22,7 @@ constexpr std::int64_t kHour = 3600;
 constexpr std::int64_t kDay = 24 * kHour;
 // No edge holds on to a batch for longer.
 constexpr std::int64_t kRememberSenders = 30 * kDay;
-constexpr std::size_t kMostBytesAtOnce = 16 << 20;
+constexpr std::size_t kMostBytesAtOnce = 128 << 20;
 
 std::string group_of(std::uint64_t student) {
   return fmt::format("viewings/{:02}/", student % kGroups);
@@ -80,8 +80,9 @@ bool is_erased(const Row& row, const std::map<std::uint64_t, std::int64_t>& eras
 }
 
 struct Part {
-  const Batch* batch;
-  const viewings::Figures* figures;
+  std::uint64_t sender;
+  std::uint64_t sequence;
+  std::string figures;
 };
 
 bool add_new(viewings::LectureFigures& kept, const std::vector<Part>& parts, std::int64_t now) {
@@ -90,11 +91,13 @@ bool add_new(viewings::LectureFigures& kept, const std::vector<Part>& parts, std
     if (last.time() < now - kRememberSenders) kept.mutable_added()->erase(sender);
   }
   bool changed = false;
-  for (const auto& [batch, figures] : parts) {
-    if (batch->sequence() <= before[batch->sender()].sequence()) continue;
-    add((*kept.mutable_courses())[figures->course()], *figures);
-    auto& last = (*kept.mutable_added())[batch->sender()];
-    last.set_sequence(batch->sequence());
+  for (const auto& [sender, sequence, encoded] : parts) {
+    if (sequence <= before[sender].sequence()) continue;
+    viewings::Figures figures;
+    figures.ParseFromString(encoded);
+    add((*kept.mutable_courses())[figures.course()], figures);
+    auto& last = (*kept.mutable_added())[sender];
+    last.set_sequence(sequence);
     last.set_time(now);
     changed = true;
   }
@@ -110,20 +113,27 @@ void ViewingArchive::receive(const Batch& batch) const {
 
 bool ViewingArchive::file_batches(std::int64_t now, const std::stop_token& stop) const {
   std::vector<std::string> keys;
-  std::vector<Batch> batches;
+  // These are encoded, as decoded they would take several times the memory.
+  std::map<LectureId, std::vector<Part>> lectures;
+  std::map<std::string, std::vector<std::string>> rows;
   std::size_t bytes = 0;
   for (const std::string& name : objects_.names(kBatches)) {
     if (bytes >= kMostBytesAtOnce || stop.stop_requested()) break;
     const std::string& key = keys.emplace_back(kBatches + name);
-    bytes += batches.emplace_back(decode<Batch>(key, objects_.get(key))).ByteSizeLong();
+    const auto batch = decode<Batch>(key, objects_.get(key));
+    bytes += batch.ByteSizeLong();
+    for (const auto& figures : batch.figures()) {
+      lectures[figures.lecture()].push_back(
+          {batch.sender(), batch.sequence(), figures.SerializeAsString()});
+    }
+    for (const Row& row : batch.rows()) {
+      if (is_expired(began(row), now)) continue;
+      const std::int64_t hour = std::min(began(row), now) / kHour;
+      rows[group_of(row.student()) + std::to_string(hour)].push_back(row.SerializeAsString());
+    }
   }
-  if (batches.empty()) return false;
-  file_rows(batches, now);
-  std::map<LectureId, std::vector<Part>> lectures;
-  for (const Batch& batch : batches) {
-    for (const auto& figures : batch.figures())
-      lectures[figures.lecture()].push_back({&batch, &figures});
-  }
+  if (keys.empty()) return false;
+  file_rows(rows);
   for (const auto& lecture : lectures) {
     if (stop.stop_requested()) return false;
     change<viewings::LectureFigures>(
@@ -134,21 +144,15 @@ bool ViewingArchive::file_batches(std::int64_t now, const std::stop_token& stop)
   return bytes >= kMostBytesAtOnce;
 }
 
-void ViewingArchive::file_rows(const std::vector<Batch>& batches, std::int64_t now) const {
+void ViewingArchive::file_rows(
+    const std::map<std::string, std::vector<std::string>>& by_key) const {
   const Erasures known = erasures();
-  std::map<std::string, std::vector<const Row*>> by_key;
-  for (const Batch& batch : batches) {
-    for (const Row& row : batch.rows()) {
-      if (is_erased(row, known) || is_expired(began(row), now)) continue;
-      const std::int64_t hour = std::min(began(row), now) / kHour;
-      by_key[group_of(row.student()) + std::to_string(hour)].push_back(&row);
-    }
-  }
   for (const auto& more : by_key) {
     change<Batch>(objects_, more.first, [&](Batch& kept) {
       std::vector<Row> rows;
       std::ranges::move(*kept.mutable_rows(), std::back_inserter(rows));
-      for (const Row* row : more.second) rows.push_back(*row);
+      for (const std::string& row : more.second) rows.emplace_back().ParseFromString(row);
+      std::erase_if(rows, [&](const Row& row) { return is_erased(row, known); });
       keep_latest_revisions(rows);
       kept.clear_rows();
       for (Row& row : rows) *kept.add_rows() = std::move(row);

@@ -35,7 +35,7 @@ class ViewingArchive {
 
   Erasures erasures() const;
   bool is_expired(std::int64_t time, std::int64_t now) const;
-  void file_rows(const std::vector<viewings::Batch>& batches, std::int64_t now) const;
+  void file_rows(const std::map<std::string, std::vector<std::string>>& by_key) const;
   void scrub(std::uint64_t student, std::int64_t time) const;
 
   const uploads::Objects& objects_;

@@ -65,8 +65,8 @@ export const en = {
   saveRelease: "Save release",
   figures: "How it was watched",
   tooFew: "These figures appear once five students of this course have watched.",
-  inAll: (time: string) =>
-    `Students have watched for ${time} in all. Click a plot to see that moment.`,
+  inAll: (time: string, finished: string) =>
+    `Students have watched for ${time} in all. Viewings that reached the end: ${finished}. Click a plot to see that moment.`,
   watched: "Times watched",
   rewound: "Went back to here",
   left: "Left here",

@@ -69,8 +69,8 @@ export const es: Words = {
   saveRelease: "Guardar publicación",
   figures: "Cómo se ha visto",
   tooFew: "Estas cifras aparecen cuando la hayan visto cinco estudiantes de este curso.",
-  inAll: (time: string) =>
-    `Los estudiantes han visto ${time} en total. Haz clic en un gráfico para ver ese momento.`,
+  inAll: (time: string, finished: string) =>
+    `Los estudiantes han visto ${time} en total. Veces que llegaron al final: ${finished}. Haz clic en un gráfico para ver ese momento.`,
   watched: "Veces que se vio",
   rewound: "Volvieron aquí",
   left: "Lo dejaron aquí",

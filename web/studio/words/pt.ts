@@ -68,8 +68,8 @@ export const pt: Words = {
   saveRelease: "Salvar publicação",
   figures: "Como foi assistida",
   tooFew: "Estes números aparecem quando cinco estudantes deste curso tiverem assistido.",
-  inAll: (time: string) =>
-    `Os estudantes assistiram a ${time} no total. Clique em um gráfico para ver aquele momento.`,
+  inAll: (time: string, finished: string) =>
+    `Os estudantes assistiram a ${time} no total. Vezes em que chegaram ao fim: ${finished}. Clique em um gráfico para ver aquele momento.`,
   watched: "Vezes assistida",
   rewound: "Voltaram para cá",
   left: "Saíram aqui",

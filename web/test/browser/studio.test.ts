@@ -171,7 +171,9 @@ test(
       await theirs.waitForFunction(() => painted.at(-1)?.frame === 174);
       classmates.push(classmate);
     }
-    await frame.locator("#left").getByText("most: 5, at 0:05").waitFor({ timeout: 120_000 });
+    await frame.getByText("reached the end: 5.").waitFor({ timeout: 120_000 });
+    await frame.locator("#watched").getByText("most: 2, at 0:05").waitFor();
+    assert((await frame.locator("#watched path").boundingBox())!.height > 50);
     await assertAccessible(frame);
     const download = teacher.page.waitForEvent("download");
     await press(frame, "Download as CSV");
