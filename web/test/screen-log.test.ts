@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { LECTURE } from "./support/network.js";
 import { Rig } from "./support/rig.js";
 
 function reporting(): Rig {
@@ -41,6 +42,13 @@ test("steady play is reported in every fourth save, and when the page may vanish
   rig.viewing.savePlace();
   rig.viewing.tick();
   assert.equal(all(rig, "runs").at(-1), rig.viewing.position);
+});
+
+test("the last frames of a lecture are reported as it ends", () => {
+  const rig = reporting();
+  rig.viewing.seek(LECTURE.frames - 50);
+  rig.run(4000);
+  assert.equal(all(rig, "runs").at(-1), LECTURE.frames);
 });
 
 test("an outage is told in requests while it lasts, and as a freeze afterwards", () => {

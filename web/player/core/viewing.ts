@@ -224,6 +224,7 @@ export class Viewing implements FeedListener {
   pause(): void {
     if (this.paused) return;
     this.mode = "paused";
+    this.log.onRest(this.environment.now());
     this.connectAt = -Infinity;
     this.stopAtPicture();
     const waits = this.awaitsAnswer || (this.jump && this.id === 0);
