@@ -72,3 +72,14 @@ Left: the limits are for each process and each file. Only the package's unit bou
 Deep Linking and a copy were tried in Chromium against WordPress 6.1 with ceLTIc's LTI Platform 2.3.2, where a post is a course. It accepted the signed answer by the
 published key, and wrote a link. That link played for a student, was refused in a copy of the post, and played there after the press. The request was opened by its
 address, and not from WordPress's editor.
+
+## A large upload
+
+In one request each, 32 MiB and then 4,300 MiB left the studio's peak memory at 60 MiB. A video that was padded to 2,150 MiB was also converted, at a peak of 77 MiB.
+An upload of 20 GB was accepted, but not sent.
+
+## A frozen editor, and a full disk
+
+A folder's edits held a file lock, which only its holder's death frees. They now go as a bucket's do: read, edit, and write only if nothing has changed, in the turn that uploads already took.
+
+Even a removal needs a few blocks. Leaving room free is not enough, as others share the disk. So a studio keeps a spare file, and deletes it when the disk is full.
