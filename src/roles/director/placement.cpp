@@ -18,6 +18,9 @@ constexpr double kBusyGroup = 0.03;
 constexpr double kTakersMark = share::kHeavy - kBusyGroup;
 // A larger band is halved, and two that hold less are joined: half as much, if their owners differ.
 constexpr double kLargestBand = 0.25;
+// An edge that owns less has nothing to give away, and cuts would only part its viewers if it
+// failed.
+constexpr double kLightOwner = 2 * kLargestBand;
 
 // Viewers who ask for one place are a rush from this many a second, and a herd from this many
 // shares a second.
@@ -201,7 +204,9 @@ void Round::halve_large_bands() {
   for (auto& [key, group] : groups_) {
     BandLayout& layout = group.layout;
     for (std::size_t band = 0; band < layout.size();) {
-      const bool large = layout.owner(band) && layout.viewers(band) > kLargestBand * share_;
+      const auto owner = layout.owner(band);
+      const bool large = owner && edges_[*owner].owned_shares() > kLightOwner &&
+                         layout.viewers(band) > kLargestBand * share_;
       if (!large || !layout.halve(band)) ++band;
     }
   }

@@ -35,6 +35,14 @@ TEST(Placement, KeepsALectureOnOneEdgeWhileThatIsLight) {
   EXPECT_EQ(model.totals.handed_over, 0);
 }
 
+TEST(Placement, LeavesALightEdgesLectureToOneHeir) {
+  AudienceModel model = settled_lecture(3, 100);
+  const NodeName owner = model.router().map().placements.at({kLecture}).bands[0].owners[0];
+  model.kill_edge(owner);
+  model.run(10);
+  EXPECT_DOUBLE_EQ(model.fullest_over_mean(), 2);
+}
+
 TEST(Placement, SpreadsAClusterThatHasFarMoreRoomThanViewers) {
   AudienceModel model(16, 10 * kCapacity, kParty, 1);
   for (int second = 0; second < 200; ++second) {
