@@ -280,9 +280,9 @@ TEST_F(AdmittingToASlide, AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit) {
   }
   world.run_for(15s);
   // The first ten asked at once, and jitter decided their order.
-  EXPECT_TRUE(
-      std::any_of(clients.begin(), std::next(clients.begin(), 10),
-                  [](const Client& client) { return client.frames.back().rendition == 0; }));
+  EXPECT_GE(std::count_if(clients.begin(), std::next(clients.begin(), 10),
+                          [](const Client& client) { return client.frames.back().rendition == 0; }),
+            5);
   EXPECT_EQ(edge->stats().fed_viewers, 90U);
   EXPECT_LT(worst_drift(), 0.05);
 }
