@@ -24,6 +24,7 @@ std::set<std::string> names_in(const fs::path& folder) {
 void KeptRecordings::keep(const Catalogue& catalogue) {
   std::map<std::string, const Lecture*> wanted;
   names_.clear();
+  whole_at_.reset();
   for (const auto& [id, lecture] : catalogue.lectures) {
     const std::string name = fmt::format("{}-{:08x}", id, lecture->cut());
     wanted[name] = lecture.get();
@@ -45,7 +46,13 @@ void KeptRecordings::keep(const Catalogue& catalogue) {
   }
 }
 
-bool KeptRecordings::lost() const { return !std::ranges::includes(names_in(folder_), names_); }
+bool KeptRecordings::lost() {
+  std::error_code missing;
+  const fs::file_time_type changed = fs::last_write_time(folder_, missing);
+  if (changed != whole_at_ && !std::ranges::includes(names_in(folder_), names_)) return true;
+  whole_at_ = changed;
+  return false;
+}
 
 Catalogue KeptRecordings::recall() const {
   Catalogue catalogue;

@@ -14,11 +14,12 @@ class KeptRecordings {
   void keep(const Catalogue& catalogue);
   Catalogue recall() const;
   // Some of it has been deleted since, or could not be written.
-  bool lost() const;
+  bool lost();
 
  private:
   const std::filesystem::path folder_;
   std::set<std::string> names_;  // Of the files that should be there.
+  std::optional<std::filesystem::file_time_type> whole_at_;  // The folder's time when all were.
   bool failing_ = false;
 };
 

@@ -62,12 +62,24 @@ Query::Match SearchForms::match(const Query& query, const Lecture& lecture) {
   if (query.empty()) return Query::Match::kTitle;
   Entry& entry = entries_[lecture.id];
   if (entry.title != lecture.title || entry.courses != lecture.courses) {
-    const std::string title = search_form(lecture.title);
+    const std::string title = form_of(lecture.title);
     entry = {lecture.title,
              lecture.courses,
-             {title, title + search_form(boost::join(lecture.courses, " ")).substr(1)}};
+             {title, title + form_of(boost::join(lecture.courses, " ")).substr(1)}};
   }
   return query.match(entry.text);
+}
+
+// The rules take a microsecond for each letter, and most words come in many titles.
+std::string SearchForms::form_of(const std::string& text) {
+  std::vector<std::string> words;
+  std::string form = " ";
+  for (const std::string& word : boost::split(words, text, boost::is_any_of(" "))) {
+    const auto [known, fresh] = words_.try_emplace(word);
+    if (fresh) known->second = search_form(word).substr(1);
+    form += known->second;
+  }
+  return form;
 }
 
 }  // namespace convoy::media

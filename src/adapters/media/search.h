@@ -47,7 +47,10 @@ class SearchForms {
     Query::Text text;
   };
 
+  std::string form_of(const std::string& text);
+
   std::unordered_map<LectureId, Entry> entries_;
+  std::unordered_map<std::string, std::string> words_;
 };
 
 }  // namespace convoy::media

@@ -69,10 +69,12 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
   std::map<Place, const Lecture*> found;
   for (auto entry = catalogue->lectures.rbegin(); entry != catalogue->lectures.rend(); ++entry) {
     const Lecture& lecture = *entry->second;
-    if (!is_listed(lecture, grant)) continue;
+    if (!grant.allows(lecture.id, lecture.courses)) continue;
     if (!course.empty() && !lecture.in_course(course)) continue;
     const Place place = place_of(lecture);
     if (std::get<0>(place) == media::Query::Match::kNone || place <= after) continue;
+    if (found.size() > kPageLectures && place > found.rbegin()->first) continue;
+    if (!is_open(lecture, grant)) continue;  // Last, as it costs the most.
     found.emplace(place, &lecture);
     if (found.size() > kPageLectures + 1) found.erase(std::prev(found.end()));
     if (words.empty() && !by_course && found.size() > kPageLectures) break;

@@ -10,10 +10,16 @@ class SyntheticReader : public FrameReader {
   SyntheticReader(LectureId lecture, Frame first, std::size_t words)
       : lecture_(lecture), frame_(first), words_(words) {}
 
+  void expect(Frame count) override {
+    space_ = std::make_shared_for_overwrite<char[]>(count * words_ * 4);
+    places_left_ = count;
+  }
+
   std::optional<Slice> next() override {
-    auto payload = std::make_shared_for_overwrite<char[]>(words_ * 4);
-    const std::string_view content(payload.get(), words_ * 4);
-    auto* bytes = reinterpret_cast<unsigned char*>(payload.get());
+    if (places_left_ == 0) expect(1);
+    char* const place = space_.get() + --places_left_ * words_ * 4;
+    const std::string_view content(place, words_ * 4);
+    auto* bytes = reinterpret_cast<unsigned char*>(place);
     const std::uint32_t seed = lecture_ * 0x9E3779B1U + frame_ * 0x85EBCA77U;
     const auto fill = [bytes, seed](std::size_t first, std::size_t count) {
       for (std::size_t index = 0; index < count; ++index) {
@@ -28,13 +34,15 @@ class SyntheticReader : public FrameReader {
     boost::endian::store_little_u32(bytes, lecture_);
     boost::endian::store_little_u32(bytes + 4, frame_);
     ++frame_;
-    return Slice(std::move(payload), content);
+    return Slice(places_left_ == 0 ? std::move(space_) : space_, content);
   }
 
  private:
   LectureId lecture_;
   Frame frame_;
   std::size_t words_;
+  std::shared_ptr<char[]> space_;
+  Frame places_left_ = 0;
 };
 
 }  // namespace
