@@ -66,7 +66,9 @@ FROM_CACHE = """
 """
 
 
-def watch(folder: Path, port: int, viewers: int, start: float, cores: list[int]) -> None:
+def watch(folder: Path, port: int, viewers: int, start: float, cores: list[int]) -> tuple[int, float]:
+    """Returns how many segments came after the warm rounds, and by how many seconds the last was late."""
+    counted = 0
     os.sched_setaffinity(0, cores)
     chance = random.Random()
     tls = ssl.create_default_context(cafile=folder / "tls.crt")
@@ -80,8 +82,8 @@ def watch(folder: Path, port: int, viewers: int, start: float, cores: list[int])
         link.request("GET", f"/{name}{unseen}")
         if link.getresponse().read() != (folder / name).read_bytes():
             raise RuntimeError(f"{name} arrived wrong")
-    if time.monotonic() > due + 0.5:
-        raise RuntimeError("the viewers fell behind")
+        counted += time.monotonic() > start + WARM_ROUNDS * SEGMENT_SECONDS
+    return counted, time.monotonic() - due
 
 
 def prepare(folder: Path) -> None:
@@ -125,9 +127,8 @@ def measure(viewers: int, cached: bool, front_cores: list[int], other_cores: lis
         time.sleep(start + WARM_ROUNDS * SEGMENT_SECONDS - time.monotonic())
         families = {tier: processes.family_of(pid) for tier, pid in tiers.items()}
         before = {tier: processes.cpu_seconds(pids) for tier, pids in families.items()}
-        for client in clients:
-            client.result()
-        watched = share * len(clients) * ROUNDS * SEGMENT_SECONDS
+        segments, lateness = zip(*(client.result() for client in clients))
+        watched = sum(segments) * SEGMENT_SECONDS
         micros = {tier: round(1e6 * (processes.cpu_seconds(pids) - before[tier]) / watched)
                   for tier, pids in families.items()}
-    return {"micros": sum(micros.values()), **micros}
+    return {"micros": sum(micros.values()), **micros, "behind_ms": round(1000 * max(lateness))}

@@ -18,7 +18,7 @@ class KeptRecordings {
 
  private:
   const std::filesystem::path folder_;
-  std::set<std::string> names_;  // Of the files that should be there.
+  std::set<std::string> names_;                              // Of the files that should be there.
   std::optional<std::filesystem::file_time_type> whole_at_;  // The folder's time when all were.
   bool failing_ = false;
 };

@@ -19,9 +19,10 @@ TEST_F(Playback, StartsAtOnceOnTheFrameAskedFor) {
 
 TEST_F(Playback, NearbyViewersEndOnOneStreamWithinThePromises) {
   start();
+  Random random(1);  // The world's would draw other viewers whenever nodes send one message more.
   for (int i = 0; i < 30; ++i) {
-    play(1000 + random_below(world.random(), 100));
-    world.run_for(random_between(world.random(), 0s, 500ms));
+    play(1000 + random_below(random, 100));
+    world.run_for(random_between(random, 0s, 500ms));
   }
   world.run_for(400s);
   EXPECT_EQ(streams_served(), 1U);

@@ -655,7 +655,7 @@ TEST_F(SavingInACrowd, ARoutineAnswerWaitsForTheNextFramesAndAnAwaitedOneDoesNot
   await_frames();
   const std::size_t before = answers(client);
   client.send(wire::Save{.sequence = ++client.sequence, .position = 10, .awaited = true});
-  world.run_for(100ms);
+  world.run_for(60ms);
   EXPECT_EQ(answers(client), before + 1);
   client.save(20);
   world.run_for(100ms);
