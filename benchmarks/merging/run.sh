@@ -34,14 +34,13 @@ list_workload_jobs() {
     for policy in none odd-even simple greedy; do
       job 1 policies "$policy" "$name" --policy "$policy" --lead 0
     done
-    job 1 policies snapshot-10s "$name" --policy snapshot --period 10 --horizon 3600 --lead 0
     for policy in snapshot s2; do job 3 policies "$policy" "$name" --policy "$policy" --lead 0; done
     job 3 policies convoy-no-lead "$name" --lead 0
     job 3 policies convoy "$name" --policy convoy
     for value in 100 265 360; do job 1 delay "$value" "$name" --delay "$value"; done
   done
   for name in night buffered; do
-    for value in 0 30 120 300 600 900; do job 1 buffers "$value" "$name" --buffer "$value"; done
+    for value in 0 120 600 900; do job 1 buffers "$value" "$name" --buffer "$value"; done
   done
   for name in brief study buffered; do
     for value in 1 10 20; do job 1 edges "$value" "$name" --edges "$value"; done

@@ -1,15 +1,13 @@
 // The fifth promise on a real edge. tests/tools/sim judges the planner alone.
 
-#include <gtest/gtest-spi.h>
-
-#include "simulation/scenario.h"
 #include "tools/check/fraction.h"
+#include "simulation/scenario.h"
 #include "tools/trace/workload.h"
 
 namespace convoy::testing {
 namespace {
 
-TEST(KnownBug, AnEdgeThatIsNearlyFullPassesTheBoundOfBrief) {
+TEST(Fraction, AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief) {
   constexpr double kViewers = 2500;
   constexpr double kLinkRate = kViewers * 2900;  // Admission books 87% of it.
   constexpr Duration kSteady = 300s;
@@ -29,8 +27,7 @@ TEST(KnownBug, AnEdgeThatIsNearlyFullPassesTheBoundOfBrief) {
     streams += static_cast<double>(stats.streams);
     bound += check::bound_of_habit("brief", false).value().early * std::sqrt(stats.fed_viewers);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(streams, bound), "bound");
-  EXPECT_LT(streams, 1.15 * bound);
+  EXPECT_LE(streams, bound);
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ constexpr int kTelling = 10;
 constexpr int kReviewsToStopSteering = 8;
 constexpr int kReviewsToResumeSteering = 64;
 
+// By messages that are longer than those which a viewer is booked for.
+double bytes_spared(SpeedPercent speed, int batch) {
+  return bytes_on_link(0) *
+         std::max(kBatchesPerSecond - nominal_frames_per_second(speed) / batch, 0.0);
+}
+
 bool grows(const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   return work_of_sending(request.lecture, request.play.speed).bytes > viewer.place.work().bytes;
@@ -173,6 +179,7 @@ void Admission::review_streams(Time now) {
   Work sending;
   Work receiving;
   Work steering;
+  Work spared;
   carried_.spared_processor = 0;
   key_frames_.clear();
   for (const auto& [id, stream] : table_.streams()) {
@@ -183,6 +190,7 @@ void Admission::review_streams(Time now) {
     sending += copy * members;
     receiving += work_of_receiving(stream.lecture(), speed);
     steering += steered * members;
+    spared.bytes += bytes_spared(speed, stream.batch()) * members;
     if (stream.scheduled()) {
       key_frames_.book(
           now, {stream.lecture(), speed, stream.schedule().position(now), stream.audience_size()});
@@ -205,8 +213,8 @@ void Admission::review_streams(Time now) {
   bytes_.add(work.bytes * flowing_share, elapsed);
 
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked
-  // and handshakes do not need.
-  const Room::Load load = load_of(work + steering, Demand::kNew);
+  // and handshakes do not need, and the bytes that longer ones spare.
+  const Room::Load load = load_of(work + steering + spared * -1, Demand::kNew);
   const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);

@@ -396,7 +396,9 @@ Needs StreamTable::needs_of(Time now, const SharedStream& stream) const {
   const Work copy = work_of_sending(stream.lecture(), stream.group().speed);
   const auto others = static_cast<double>(stream.members().size()) - 1;
   if (sender_.spreads(others * copy.bytes / kBatchesPerSecond)) needs.unbraked = true;
-  needs.frugal = std::ldexp(mix(stream.id(), 0) >> 32, -32) >= steering_share_;
+  // The largest audiences go first, as they save the most writes for the same loss of speed.
+  const double share = std::pow(steering_share_, std::max<double>(stream.members().size(), 1));
+  needs.frugal = std::ldexp(mix(stream.id(), 0) >> 32, -32) >= share;
   return needs;
 }
 

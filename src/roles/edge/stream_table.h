@@ -60,7 +60,7 @@ class StreamTable : SourcePool::Listener {
   void postpone_all(Time now, Duration by);
 
   void brake(Time now, Viewer& viewer, const wire::Late& late);
-  // The share of the streams that may go in small messages. The rest steer only in full batches.
+  // The share of lone viewers that may go in small messages. The rest steer only in full batches.
   void set_steering_share(double share) { steering_share_ = share; }
 
   SourcePool& sources() { return sources_; }
