@@ -1,15 +1,13 @@
 #include "adapters/ingest/copying.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/crc.hpp>
-#include <cstring>
 #include <random>
 
 #include "adapters/ingest/hls.h"
+#include "adapters/ingest/muxed.h"
 #include "adapters/ingest/stored_frames.h"
-#include "adapters/media/hollow_files.h"
 
 namespace convoy::media {
 namespace {
@@ -32,52 +30,7 @@ std::uint32_t texts_of(const Lecture& lecture) {
   return crc.checksum();
 }
 
-// Passes a muxer's file to the writer. It need not know the container, as the pictures are found
-// by their bytes.
-class Muxed {
- public:
-  Muxed(const fs::path& path, HollowWriter& writer)
-      : file_(path, O_RDONLY), size_(fs::file_size(path)), writer_(writer) {}
-
-  void pass_through(std::string_view unit, std::uint64_t offset) {
-    const void* found = nullptr;
-    while ((found = ::memmem(rest_.data(), rest_.size(), unit.data(), unit.size())) == nullptr) {
-      keep(rest_.size() - std::min(rest_.size(), unit.size()));
-      if (!read_more()) throw std::runtime_error("the file that FFmpeg wrote lacks a picture");
-    }
-    keep(static_cast<const char*>(found) - rest_.data());
-    writer_.refer(unit, offset);
-    rest_.remove_prefix(unit.size());
-  }
-
-  void pass_rest() {
-    do {
-      keep(rest_.size());
-    } while (read_more());
-  }
-
- private:
-  void keep(std::size_t bytes) {
-    writer_.keep(rest_.substr(0, bytes));
-    rest_.remove_prefix(bytes);
-  }
-
-  bool read_more() {
-    const std::size_t bytes = std::min<std::uint64_t>(kMaxBlockBytes, size_ - read_);
-    rest_ = held_ = std::string(rest_) + file_.read(read_, bytes);
-    read_ += bytes;
-    return bytes > 0;
-  }
-
-  const File file_;
-  const std::uint64_t size_;
-  HollowWriter& writer_;
-  std::uint64_t read_ = 0;
-  std::string held_;
-  std::string_view rest_ = held_;
-};
-
-// MP4 has each of a picture's NAL units as it is stored, behind a size in place of a start code.
+// Both containers have each of a picture's NAL units as it is stored.
 void pass_pictures(const ReadRange& read, const Lecture& lecture, Rendition rendition,
                    Muxed& muxed) {
   const Trim kept = lecture.bounds();
@@ -106,11 +59,11 @@ Copies store_hollow(const ReadRange& read, const Unpacked& unpacked, const fs::p
       (lecture.bounds().end - lecture.bounds().first) / kFramesPerSecond / kSegmentSeconds + 1;
   for (const auto& [name, rendition] : files) {
     // A request for a segment should not rebuild many others.
-    const bool in_segments = name != kMp4Copy && name.ends_with(".mp4");
+    const bool in_segments = name.ends_with(".ts");
     const std::uint64_t asked = fs::file_size(folder / name) / (in_segments ? segments : 1);
     writer.begin(rendition.value_or(kStandardRendition),
                  std::clamp<std::uint64_t>(asked, kLeastPieceBytes, kLargestPieceBytes));
-    Muxed muxed(folder / name, writer);
+    Muxed muxed(folder / name, in_segments && rendition, writer);
     if (rendition) pass_pictures(read, lecture, *rendition, muxed);
     muxed.pass_rest();
     copies.parts[name] = writer.finish();

@@ -60,8 +60,8 @@ std::map<std::string, std::optional<Rendition>> hls_files(const Lecture& lecture
   const auto add = [&](const std::string& name, const char* kind, std::optional<Rendition> of) {
     files.insert({{name + ".m3u8", std::nullopt}, {name + kind, of}});
   };
-  for (const Rendition each : pictures_of(lecture.recording)) add(picture_name(each), ".mp4", each);
-  if (lecture.recording.sound) add(kSound, ".mp4", std::nullopt);
+  for (const Rendition each : pictures_of(lecture.recording)) add(picture_name(each), ".ts", each);
+  if (lecture.recording.sound) add(kSound, ".ts", std::nullopt);
   for (const CaptionTrack& each : lecture.captions) add(captions_name(each), ".vtt", std::nullopt);
   return files;
 }
@@ -92,9 +92,10 @@ void mux_hls(const Unpacked& unpacked, const std::filesystem::path& mp4) {
     // A bare H.264 stream has only its decoding times.
     append(outputs, {"-c", "copy", "-bsf", "setts=pts=DTS", "-f", "hls"});
     append(outputs, {"-hls_time", std::to_string(kSegmentSeconds), "-hls_playlist_type", "vod"});
-    append(outputs, {"-hls_segment_type", "fmp4", "-hls_flags", "single_file"});
+    // With no delay their clock is the captions'.
+    append(outputs, {"-muxdelay", "0", "-hls_flags", "single_file"});
     const std::string path = output_name(unpacked.folder / name);
-    append(outputs, {"-hls_segment_filename", path + ".mp4", path + ".m3u8"});
+    append(outputs, {"-hls_segment_filename", path + ".ts", path + ".m3u8"});
   };
   const Recording& recording = unpacked.lecture.recording;
   for (const Rendition each : pictures_of(recording))

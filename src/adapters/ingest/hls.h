@@ -3,7 +3,8 @@
 #include "adapters/ingest/unpacked.h"
 
 // A lecture as HLS (RFC 8216), in its unpacked folder. Each picture, and the sound, is one
-// fragmented MP4 file, whose playlist names the segments by their bytes.
+// MPEG-TS file, whose playlist names the segments by their bytes. In fragmented MP4, players that
+// are built on FFmpeg 5.1 cannot seek.
 
 namespace convoy::media {
 

@@ -44,6 +44,7 @@ HttpResponse later(int status, std::string why) {
 HttpResponse head_of(const media::Lecture& lecture, const std::string& name) {
   HttpResponse head{
       .content_type = name.ends_with(".mp4")   ? "video/mp4"
+                      : name.ends_with(".ts")  ? "video/mp2t"
                       : name.ends_with(".vtt") ? "text/vtt; charset=utf-8"
                                                : "application/vnd.apple.mpegurl",
       .headers = {{"Accept-Ranges", "bytes"},

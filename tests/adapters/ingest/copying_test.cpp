@@ -76,7 +76,10 @@ TEST_F(CopyingTest, TheyHaveExactlyWhatTheTrimLeaves) {
     EXPECT_NEAR((tone - sound.begin()) / 8000.0, 1, 0.06) << name;
     EXPECT_NEAR(sound.size() / 8000.0, 113 / 25.0, 0.06) << name;
   }
-  EXPECT_THAT(probe("sound.mp4", "stream=codec_name,profile"), ElementsAre("aac,LC"));
+  EXPECT_THAT(probe("sound.ts", "stream=codec_name,profile"), ::testing::Contains("aac,LC"));
+  const std::string seek = fmt::format("-ss 3.9 -i {} -map 0:v:0 ", (scratch / kHlsCopy).string());
+  const std::string end = read_file(make("out.gray", seek + kGray));
+  EXPECT_TRUE(!end.empty() && kept(0).ends_with(end));
   EXPECT_THAT(probe(kMp4Copy, "stream=codec_name"),
               ElementsAre("h264", "aac", "mov_text", "bin_data"));
   EXPECT_THAT(probe(kMp4Copy, "chapter=start_time:chapter_tags"),
@@ -91,7 +94,7 @@ TEST_F(CopyingTest, TheyHaveExactlyWhatTheTrimLeaves) {
 TEST_F(CopyingTest, TheyStoreNoPictureAgainAndFollowEachEdit) {
   Lecture lecture = copied(ingest_talk());
   const fs::path first = folder.path_of(lecture.id) / lecture.copies.file;
-  EXPECT_LT(fs::file_size(first), lecture.recording.standard().bytes / 3);
+  EXPECT_LT(fs::file_size(first), lecture.recording.standard().bytes * 3 / 4);
   EXPECT_FALSE(copies_are_due(amend(folder, lecture.id, {.title = "Edited"}).lecture));
 
   lecture = amend(folder, lecture.id, {.captions = {{scratch / "a.vtt", "es"}}}).lecture;

@@ -7,6 +7,8 @@ import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
 
 const RETRY_MS = 2000;
+// hls.js would try every other size of picture first, under the same link.
+const LINK_REFUSED = [401, 403, 404, 409, 410];
 
 export interface PlainOptions {
   frame: number;
@@ -107,7 +109,9 @@ export class PlainPlayer {
       if (!Player) return void (video.src = link);
       // A worker would need an exception in the page's security policy.
       this.hls = new Player({ startPosition: this.wantedTime, enableWorker: false });
-      this.hls.on(Player.Events.ERROR, (_, { fatal }) => fatal && failed(undefined));
+      this.hls.on(Player.Events.ERROR, (_, { fatal, response }) => {
+        if (fatal || LINK_REFUSED.includes(response?.code ?? 0)) failed(undefined);
+      });
       this.hls.loadSource(link);
       this.hls.attachMedia(video);
     });

@@ -120,6 +120,21 @@ test("on a network that refuses WebSockets it plays HLS, until the student is si
   await page.locator("convoy-player").getByText("You have been signed out").waitFor();
 });
 
+test("with no Media Source, as on an iPhone, the browser plays the playlist itself", async (t) => {
+  const { page } = await open(
+    t,
+    { script: `${NO_DECODER}; delete window.MediaSource` },
+    `${lecture}&t=30`,
+  );
+  await page.locator("#plain").press("Shift");
+  await page.evaluate(() => player.play());
+  await until(page, `${SHOWN} > 760 && ${SHOWN} < 1400`);
+  assert(
+    (await page.locator("#plain").evaluate((video: HTMLVideoElement) => video.played.start(0))) >
+      29,
+  );
+});
+
 test("a lecture that allows no downloads offers none, and no HLS", async (t) => {
   const { page } = await open(t, {}, `${forbidden}`);
   await page.locator("#settings").click();
