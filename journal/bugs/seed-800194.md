@@ -1,6 +1,6 @@
 # A distant seek is late if the present edge wins it and is cut off before the first frame
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 Seed 800194 found it at c475f0f. A seek took 603 ms, at a round trip of 80 ms with TLS.
@@ -9,6 +9,6 @@ Seed 800194 found it at c475f0f. A seek took 603 ms, at a round trip of 80 ms wi
 
 `Feed::awaits_proof` keeps the rivals until a first frame, but not when the present edge admits.
 
-**Fix.** None was tried. The present edge's admission has already ended the old frames, so holding it back needs a new state in both players. The cut must fall between two messages that leave together.
+**Fix.** Both players hold back the present edge's admission too. We had thought that this needs a new state, but a message that is held is no different from one that is still on its way.
 
-**Test.** `KnownBugOfALateAdmission.ASeekIsLateIfThePresentEdgeWinsItAndIsCutOff` is expected to fail.
+**Tests.** `ALateAdmission.ASeekIsOnTimeIfThePresentEdgeWinsItAndIsCutOff`, and the scenario "the present edge's late admission ends no rival until its first frame".

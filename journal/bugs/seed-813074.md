@@ -1,6 +1,6 @@
 # A distant start is late if a slow edge admits it and is cut off before the first frame
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 Seed 813074 found it at c475f0f. A change of speed, made before the play had an answer, took 509 ms at a round trip of about 100 ms.
@@ -9,6 +9,7 @@ Seed 813074 found it at c475f0f. A change of speed, made before the play had an 
 
 `EdgeWatch::first_frame_hedge` counts from the admission, and takes that to have come one round trip after the action.
 
-**Fix.** None was tried. The wait could end by the action's own deadline. But a viewer whose path is merely slow would then doubt a sound edge sooner, and both players would have to change. As in [800194](seed-800194.md), the cut must fall between two messages that leave together.
+**Fix.** In both players the first frame gets half of what is left of the action's time, less a handshake, and 150 ms at most. Leaving the rival only 50 ms to work gave 501 ms in the test.
+A viewer whose path is merely slow doubts a sound edge sooner. We did not measure how often.
 
-**Test.** `KnownBugOfALateAdmission.AStartIsLateIfASlowEdgeAdmitsItAndIsCutOff` is expected to fail.
+**Tests.** `ALateAdmission.AStartIsOnTimeIfASlowEdgeAdmitsItAndIsCutOff`, and the scenario "a late admission leaves less time for its first frame".
