@@ -102,3 +102,15 @@ Sittings of a minute, each a start and two far seeks, old and new in turn (`web/
 
 Most of the gap on `mobile` came from two of the last three sittings. Those three were run again, and froze for 0.55% of the time with the old player and 0.92% with the new.
 One seed gave 1,425 ms and then 400 ms with the same program, so this may be noise. But the new player was worse both times, and we have not found a cause.
+
+A longer comparison with 0.4.0 found no such gap. Each pair of sittings of 162 s ran at the same time on the same three cores, so both met the same stalls of the machine.
+One seed does not give two players the same outages, as the emulator draws those from the generator that every packet also draws from. So the first set has holds at fixed times.
+
+| Link | Player | Frozen in each sitting, ms | Time frozen | kbit/s |
+|---|---|---|---|---|
+| `mobile,outage=0,hold=1000/41` | 0.4.0 | 866, 0, 637, 1,241, 468, 150 | 0.35% | 825 |
+| | New | 900, 698, 764, 0, 866, 448 | 0.38% | 722 |
+| `mobile` | 0.4.0 | 1,550, 493, 307, 0 | 0.37% | 790 |
+| | New | 1,652, 198, 331, 0 | 0.34% | 819 |
+
+The new player froze 15 ms more in a sitting, with a standard error of 160 ms. The earlier gap would have been 600 ms. Median starts and seeks were 0.43 to 0.46 s with both.
