@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -93,9 +91,8 @@ TEST(Overload, ARefusedSeekLeavesTheOldStreamPlayingThoughTheOneBeforeItWasAdmit
   EXPECT_THAT(problems_of_scrubbing_for(110ms), IsEmpty());
 }
 
-TEST(KnownBug, AReserveOfOneSlotLetsAScreenStall) {
-  const std::vector<std::string> problems = problems_of_scrubbing_for(700ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, IsEmpty()), "no frame on the screen");
+TEST(Overload, ALongScrubStallsNoScreenThoughTheReserveIsOneSlot) {
+  EXPECT_THAT(problems_of_scrubbing_for(700ms), IsEmpty());
 }
 
 // Every edge keeps a small part of the reserve, and a class's route names a few of them.

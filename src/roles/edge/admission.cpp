@@ -46,10 +46,10 @@ double lead_in_bytes(const Viewer& viewer) {
   const Frame frames = request.play.frame ? *request.play.frame % interval : interval / 2;
   if (!jumps(viewer) || frames == 0) return 0;
   const Work second = work_of_sending(request.lecture, kNormalSpeed);
-  return second.bytes / second.frames * frames + key_frame_excess(request.lecture);
+  return second.bytes / second.frames * frames + Copies{request.lecture}.key_frame_bytes();
 }
 
-KeyFrames::Audience audience_of(const Viewer::Request& request) {
+Copies copies_of(const Viewer::Request& request) {
   return {request.lecture, request.play.speed, static_cast<double>(request.play.frame.value_or(0))};
 }
 
@@ -97,16 +97,19 @@ Shortage Admission::confirm(Viewer& viewer) {
   if (!bursts_fit(viewer)) return Shortage::kLink;
   const Shortage short_of = grows(viewer) ? book(viewer) : Shortage::kNone;
   if (short_of != Shortage::kNone) return short_of;
-  room_.book_burst(lead_in_bytes(viewer));
-  if (jumps(viewer)) key_frames_.book(looked_, audience_of(request));
+  if (!jumps(viewer)) return Shortage::kNone;
+  LinkDebt& debt = table_.debt();
+  debt.add(lead_in_bytes(viewer));
+  debt.add_key_frames(copies_of(request));
+  if (!viewer.fed()) debt.add_steady(copies_of(request).steady_bytes());
   return Shortage::kNone;
 }
 
 bool Admission::bursts_fit(const Viewer& viewer) const {
   const Viewer::Request& request = *viewer.request;
-  if (lead_in_bytes(viewer) > 0 && room_.full_of_bursts()) return false;
-  return !jumps(viewer) || !request.play.frame ||
-         key_frames_.fit(looked_, audience_of(request), room_.link_rate());
+  const LinkDebt& debt = table_.debt();
+  if (lead_in_bytes(viewer) > 0 && debt.full()) return false;
+  return !jumps(viewer) || !request.play.frame || !debt.full_for(copies_of(request));
 }
 
 Shortage Admission::book(Viewer& viewer) {
@@ -129,9 +132,14 @@ Shortage Admission::book(Viewer& viewer) {
   if (each_stream_.processor == 0) each_stream_ = stream;
   Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
   const Shortage tightest = load.tightest();
-  // Beyond its lead-in a seek costs the link nothing, unless it is to a higher rate.
-  if (!grows(viewer)) load.link = 0;
-  if (load.share() > (owed ? 1 : directory_.newcomer_level())) return tightest;
+  double level = owed ? 1 : directory_.newcomer_level();
+  if (!grows(viewer)) {
+    // A paused viewer's place was kept for this. A seek costs the link only its lead-in, so it
+    // takes nothing from the reserve while the link is the fuller.
+    level = viewer.state() == Viewer::State::kIdle ? 1 : std::max(level, load.link);
+    load.link = 0;
+  }
+  if (load.share() > level) return tightest;
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
   if (owed && request.intent == Intent::kRecovery) ++victims_;
@@ -159,8 +167,11 @@ void Admission::watch(Time now, const Viewer& viewer) {
 
 bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
-  looked_ = now;
-  if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
+  table_.debt().pay_until(now);
+  if (now - reviewed_ >= Room::kReadEvery) {
+    review_streams(now);
+    review_debt(now);
+  }
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
@@ -181,7 +192,6 @@ void Admission::review_streams(Time now) {
   Work steering;
   Work spared;
   carried_.spared_processor = 0;
-  key_frames_.clear();
   for (const auto& [id, stream] : table_.streams()) {
     const SpeedPercent speed = stream.group().speed;
     const auto members = static_cast<double>(stream.members().size());
@@ -191,10 +201,6 @@ void Admission::review_streams(Time now) {
     receiving += work_of_receiving(stream.lecture(), speed);
     steering += steered * members;
     spared.bytes += bytes_spared(speed, stream.batch()) * members;
-    if (stream.scheduled()) {
-      key_frames_.book(
-          now, {stream.lecture(), speed, stream.schedule().position(now), stream.audience_size()});
-    }
     if (!multicasts_) continue;
     const auto listeners = static_cast<double>(std::ranges::count_if(
         stream.members(), [](const Viewer* viewer) { return viewer->listening.hears(); }));
@@ -218,6 +224,29 @@ void Admission::review_streams(Time now) {
   const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
+}
+
+void Admission::review_debt(Time now) {
+  LinkDebt& debt = table_.debt();
+  debt.set_rates(room_.link_rate(), 0, places_.bytes);
+  debt.forget_key_frames();
+  std::vector<StreamId> classes;
+  for (const auto& [id, stream] : table_.streams()) {
+    const Copies copies = copies_of(now, stream);
+    debt.add_steady(copies.steady_bytes());
+    debt.add_key_frames(copies);
+    if (stream.kept_apart() || (copies.viewers > 1 && copies.key_frame_bytes() > 0))
+      classes.push_back(id);
+  }
+  for (const StreamId id : classes) {
+    SharedStream& stream = *table_.find(id);
+    const Copies copies = copies_of(now, stream);
+    // Every stream passes a large class's moment in each key interval that it drifts. So those that
+    // add less than a player notices drift on, or all would come to stand there.
+    table_.keep_apart(
+        now, stream,
+        debt.time_for(copies.key_frame_bytes()) > promise::kLateFrame && !debt.may_gather(copies));
+  }
 }
 
 void Admission::describe(EdgeStats& stats) const {

@@ -2,7 +2,6 @@
 
 #include "roles/edge/edge.h"
 #include "roles/edge/stream_table.h"
-#include "roles/room/key_frames.h"
 #include "roles/room/room.h"
 
 namespace convoy {
@@ -41,6 +40,8 @@ class Admission {
   // Its lead-in and its key frames.
   bool bursts_fit(const Viewer& viewer) const;
   void review_streams(Time now);
+  // Books every stream's key frames anew, and stops the classes that drift into too much debt.
+  void review_debt(Time now);
 
   const EdgeDirectory& directory_;
   std::size_t ceiling_;
@@ -54,8 +55,6 @@ class Admission {
   Work each_stream_;                      // The mean.
   Room::Carried carried_;
   double victims_ = 0;  // Of the last few seconds.
-  KeyFrames key_frames_;
-  Time looked_;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;

@@ -45,7 +45,8 @@ Time Connections::poll(Time now) {
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // A source lost inside that poll has begun a gathering.
-  return std::min({early, table, sender_.poll(now), plays_.next_look(), recovery_.next_round()});
+  return std::min(
+      {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});
 }
 
 // Servers count from the last orders that they had, which are older than the stall.
@@ -61,7 +62,7 @@ void Connections::notice_stall(Time now) {
   spdlog::warn("this process stalled for {:.1f} s: detaching its viewers",
                to_seconds(now - next_round_));
   next_round_ = now;
-  sender_.drop_waiting();
+  sender_.pacer().drop_waiting();
   for (auto& [link, viewer] : viewers_) {
     viewer.conduct.last_heard_ = now;
     viewer.rider.reset();  // Its player must hear first that it is detached.
@@ -96,7 +97,6 @@ void Connections::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   next_round_ = now + kRound;
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
-  sender_.set_link_rate(admission_.room().link_rate());
   sender_.set_crowded(admission_.places_taken() >= standbys_from_);
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;

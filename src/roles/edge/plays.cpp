@@ -261,9 +261,8 @@ void Plays::send_off(Time now, Viewer& viewer, const wire::Detached& word) {
 void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   const Duration patience = viewer.patience.until_ - now;
   SharedStream* passing = table_.next_to_pass(now, *viewer.group, frame, patience, except);
-  if (passing != nullptr && !is_full(*passing)) {
-    return table_.seat(now, viewer, *passing, frame);
-  }
+  if (passing != nullptr && may_gather(copies_of(now, *passing)))
+    return gather(now, viewer, *passing, frame);
   if (patience <= 0s) return open_for(now, viewer, frame);
   viewer.patience.parked_at_ = frame;
   Parked& parked = parked_[spot_of(viewer)] = {&viewer};
@@ -275,8 +274,20 @@ void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
   table_.sources().set_promised(table_.sources().promised_millislots() + millislots);
 }
 
-bool Plays::is_full(const SharedStream& stream) const {
-  return table_.should_split(stream.lecture(), stream.group().speed, stream.audience_size());
+std::size_t Plays::free_slots(const Copies& copies) const {
+  return table_.sources().links().free_millislots() /
+         stream_link::millislots_for(copies.lecture, copies.speed);
+}
+
+bool Plays::may_gather(const Copies& copies) const {
+  return table_.debt().may_gather(copies) || free_slots(copies) == 0;
+}
+
+void Plays::gather(Time now, Viewer& viewer, SharedStream& stream, Frame frame) {
+  Copies one = copies_of(now, stream);
+  one.viewers = 1;
+  table_.debt().add_key_frames(one);
+  table_.seat(now, viewer, stream, frame);
 }
 
 Plays::Spot Plays::spot_of(const Viewer& viewer) {
@@ -291,14 +302,18 @@ Frame Plays::unpark(Viewer& viewer) {
 void Plays::open_for(Time now, Viewer& viewer, Frame frame) {
   const GroupKey group = *viewer.group;
   SharedStream& stream = table_.create(now, group, viewer.lecture, frame);
-  table_.seat(now, viewer, stream, frame);
+  gather(now, viewer, stream, frame);
   // The stream would pass these before their next look.
   const auto end = parked_.lower_bound({group, frame + frames_in(kCompanionReach, group.speed)});
-  for (auto next = parked_.lower_bound({group, frame}); next != end && !is_full(stream);) {
+  auto next = parked_.lower_bound({group, frame});
+  // They were promised one slot between them, so the free ones must do for all.
+  const std::size_t least =
+      1 + std::distance(next, end) / std::max<std::size_t>(free_slots(copies_of(now, stream)), 1);
+  while (next != end && (stream.audience_size() < least || may_gather(copies_of(now, stream)))) {
     Viewer& companion = *(next++)->second.viewer;
     if (*companion.patience.parked_at_ - frame <=
         frames_in(companion.patience.until_ - now, group.speed)) {
-      table_.seat(now, companion, stream, unpark(companion));
+      gather(now, companion, stream, unpark(companion));
     }
   }
   table_.open_source(now, stream, false, stream.demand(), now + kPatientTimeToOpen);
@@ -313,17 +328,24 @@ void Plays::look_again(Time now, Viewer& viewer) {
   const Frame frame = unpark(viewer);
   wait_for(now, viewer, frame);
   const Duration patience = viewer.patience.until_ - now;
-  if (!viewer.patience.parked_at_ || patience >= kCompanionReach) return;
+  const SpeedPercent speed = viewer.group->speed;
+  const double rate = nominal_frames_per_second(speed);
+  // The last looks leave a whole key interval in which to find a moment to start.
+  const Duration choice = std::max(kLookEvery, from_seconds(viewer.lecture.key_interval / rate));
+  if (!viewer.patience.parked_at_ || patience >= kLookEvery + choice) return;
   // Companions who would each need a stream in a moment share one, from the rearmost's frame.
-  const Frame reach = std::min(frame, frames_in(patience, viewer.group->speed));
+  const Frame reach = std::min(frame, frames_in(std::min(patience, kCompanionReach), speed));
   const auto first = parked_.lower_bound({*viewer.group, frame - reach});
   Viewer& rearmost = *first->second.viewer;
-  if (&rearmost == &viewer) return;
-  // Too many for one stream each start at their own time, which keeps their key frames apart.
-  const auto end =
-      parked_.lower_bound({*viewer.group, frame + frames_in(kCompanionReach, viewer.group->speed)});
-  if (table_.should_split(viewer.lecture, viewer.group->speed, std::distance(first, end))) return;
-  open_for(now, rearmost, unpark(rearmost));
+  const double if_last_moment = frame - rate * to_seconds(patience);
+  if (&rearmost == &viewer && may_gather({viewer.lecture, speed, if_last_moment})) return;
+  // Starting early puts the key frames at another moment, so it tries until the link has one free.
+  for (Viewer* starter : {&rearmost, &viewer}) {
+    const Copies if_now{viewer.lecture, speed, static_cast<double>(*starter->patience.parked_at_)};
+    if (table_.debt().at_key_frames(if_now) < promise::kLateFrame || free_slots(if_now) <= 1)
+      return open_for(now, *starter, unpark(*starter));
+  }
+  looks_.bring_forward(parked_.at(spot_of(viewer)).next_look, now + kCountEvery, spot_of(viewer));
 }
 
 void Plays::count_promises(Time now) {
@@ -381,6 +403,11 @@ bool Plays::join_passing_stream(Time now, Viewer& viewer) {
   follow_present_stream(viewer);
   const Viewer::Request& request = *viewer.request;
   const Frame frame = *request.play.frame;
+  // A player may overtake this action and then need its old video again, for which a viewer who has
+  // left companions would find no slot.
+  if (viewer.state() == Viewer::State::kMember && stream_of_own(viewer) == 0 &&
+      !request.play.switching)
+    return false;
   // A running stream has no lead-in to give.
   if (request.intent == Intent::kHandover || frame % request.lecture.key_interval != 0 ||
       frame >= request.lecture.frames) {

@@ -72,7 +72,10 @@ class Plays {
   SharedStream& open_for_request(Time now, const Viewer& viewer, bool popular);
   void admit_onto(Time now, Viewer& viewer, SharedStream& stream);
   bool join_passing_stream(Time now, Viewer& viewer);
-  bool is_full(const SharedStream& stream) const;
+  // For more streams like theirs.
+  std::size_t free_slots(const Copies& copies) const;
+  bool may_gather(const Copies& copies) const;
+  void gather(Time now, Viewer& viewer, SharedStream& stream, Frame frame);
   Frame unpark(Viewer& viewer);
   void open_for(Time now, Viewer& viewer, Frame frame);
   void look_again(Time now, Viewer& viewer);

@@ -7,7 +7,6 @@
 
 #include "base/core/invariant.h"
 #include "protocol/routing/hashing.h"
-#include "roles/room/key_frames.h"
 
 namespace convoy {
 namespace {
@@ -341,7 +340,7 @@ void StreamTable::review_audiences(Time now) {
                waiters_fit_apart(*stream)) {
       listener_.on_deserted(now, *stream);
       invariant(stream->audience_size() == 0, "a deserted stream is emptied");
-    } else if (stream->upkeep_.planned && !keep_apart(now, *stream)) {
+    } else if (stream->upkeep_.planned) {
       groups_.at(stream->group()).planner.set_viewers(stream->id(), stream->members().size());
       stream->upkeep_.next_advice = now;
     }
@@ -355,20 +354,14 @@ bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
          (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
 }
 
-bool StreamTable::should_split(const LectureInfo& lecture, SpeedPercent speed,
-                               std::size_t viewers) const {
-  return is_full_class(lecture, viewers, sender_.link_rate()) &&
-         stream_link::millislots_for(lecture, speed) <= sources_.links().millislots_for_newcomers();
-}
-
-bool StreamTable::keep_apart(Time now, SharedStream& stream) {
-  const bool full = is_full_class(stream.lecture(), stream.audience_size(), sender_.link_rate());
-  if (full) hold_steady(now, stream, now + kSettlingTime);
-  return stream.upkeep_.kept_apart = full;
+void StreamTable::keep_apart(Time now, SharedStream& stream, bool apart) {
+  if (apart && !stream.upkeep_.planned) return;
+  if (apart) hold_steady(now, stream, now + kSettlingTime);
+  stream.upkeep_.kept_apart = apart;
 }
 
 void StreamTable::plan(Time now, SharedStream& stream) {
-  if (keep_apart(now, stream)) return;
+  if (stream.upkeep_.kept_apart) return;
   Group& group = groups_
                      .try_emplace(stream.group(), settings_for(stream), stream.lecture().frames,
                                   stream.group().speed)
@@ -395,7 +388,10 @@ Needs StreamTable::needs_of(Time now, const SharedStream& stream) const {
   // A copy's turn comes sooner when others leave, which no brake can foresee.
   const Work copy = work_of_sending(stream.lecture(), stream.group().speed);
   const auto others = static_cast<double>(stream.members().size()) - 1;
-  if (sender_.spreads(others * copy.bytes / kBatchesPerSecond)) needs.unbraked = true;
+  const Duration last_turn =
+      from_seconds(others * copy.bytes / kBatchesPerSecond / debt().link_rate());
+  needs.shortcut += last_turn - last_turn % promise::kQuickestPathDoubt;
+  needs.rough = needs.rough || last_turn >= wire::kDelayOfALoss;
   // The largest audiences go first, as they save the most writes for the same loss of speed.
   const double share = std::pow(steering_share_, std::max<double>(stream.members().size(), 1));
   needs.frugal = std::ldexp(mix(stream.id(), 0) >> 32, -32) >= share;

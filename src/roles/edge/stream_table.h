@@ -11,6 +11,13 @@
 
 namespace convoy {
 
+// One that has not begun counts as beginning now.
+inline Copies copies_of(Time now, const SharedStream& stream) {
+  return {stream.lecture(), stream.group().speed,
+          stream.scheduled() ? stream.schedule().position(now) : stream.next(),
+          stream.audience_size()};
+}
+
 // The edge's streams from opening to closing: releases their frames on time and carries out their
 // merge groups' orders. A stream is destroyed only inside poll, once nobody needs it.
 class StreamTable : SourcePool::Listener {
@@ -40,8 +47,6 @@ class StreamTable : SourcePool::Listener {
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);
-  // The key frames of so many fill the link, and there is a slot to spare for any more.
-  bool should_split(const LectureInfo& lecture, SpeedPercent speed, std::size_t viewers) const;
   const std::map<StreamId, SharedStream>& streams() const { return streams_; }
 
   void seat(Time now, Viewer& viewer, SharedStream& stream, Frame first);
@@ -58,11 +63,14 @@ class StreamTable : SourcePool::Listener {
   static void start_steady(SharedStream& stream, Time until) { stream.upkeep_.plan_from = until; }
   // Moves every schedule, so that no frame leaves for so long.
   void postpone_all(Time now, Duration by);
+  // While it is kept apart, it comes no nearer to any other stream.
+  void keep_apart(Time now, SharedStream& stream, bool apart);
 
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of lone viewers that may go in small messages. The rest steer only in full batches.
   void set_steering_share(double share) { steering_share_ = share; }
 
+  LinkDebt& debt() const { return sender_.pacer().debt(); }
   SourcePool& sources() { return sources_; }
   const SourcePool& sources() const { return sources_; }
   Time poll(Time now);
@@ -95,8 +103,6 @@ class StreamTable : SourcePool::Listener {
   void obey(Time now, const Merge& merge);
   void review_audiences(Time now);
   bool waiters_fit_apart(const SharedStream& stream) const;
-  // True if it is a full class, which then runs at nominal rate and merges with no other.
-  bool keep_apart(Time now, SharedStream& stream);
   void plan(Time now, SharedStream& stream);
   void unplan(Time now, SharedStream& stream);
   Needs needs_of(Time now, const SharedStream& stream) const;

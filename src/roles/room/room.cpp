@@ -17,8 +17,6 @@ constexpr double kUsableLink = 0.85;
 // The interface also counts other programs' bytes. The list price has the headers, so only tunnels
 // and repeats make a byte dearer. What they add beyond this is set aside like another program's.
 constexpr double kMostBytesForOne = 1.2;
-// What a link has left when owed demand has taken all that it may.
-constexpr double kLeastSpareLink = 0.05;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
@@ -61,22 +59,6 @@ double Room::link_rate() const {
   return 1 / std::max(share_of_a_byte(usage_), kUsableLink * link_.overload(1));
 }
 
-double Room::spare_rate(double least_share) const {
-  return std::max(link_rate() - flowing_bytes_, least_share * link_rate());
-}
-
-// The steady flows are held up until the bursts are gone. Owed demand that has taken the margin
-// must not end everybody's seeks.
-bool Room::full_of_bursts() const {
-  return bursts_ > spare_rate(1 - kUsableLink) * to_seconds(promise::kCoveredDelay);
-}
-
-void Room::carry_bursts(Duration elapsed, const Work& flowing) {
-  flowing_bytes_ = flowing.bytes;
-  const double spare = spare_rate(kLeastSpareLink);
-  bursts_ = std::isfinite(spare) ? std::max(bursts_ - spare * to_seconds(elapsed), 0.0) : 0;
-}
-
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
 Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
@@ -85,7 +67,6 @@ bool Room::look(Time now, const Carried& carried) {
   if (!totals_) totals_ = at_reading_ = before_trouble_ = {.time = now};
   const Duration elapsed = now - totals_->time;
   links_.look(now);
-  carry_bursts(elapsed, carried.flowing);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
              static_cast<double>(carried.frames), links_.bytes()};
   if (now - at_reading_.time >= kReadEvery) calibrate(carried.spared_processor);

@@ -61,10 +61,6 @@ class Room {
   bool in_doubt() const { return link_.in_doubt(); }
   // In the bytes of Work. Infinite until it is stated or found.
   double link_rate() const;
-  // Bytes that go at once, beside the steady flows. The link carries them in what those leave.
-  void book_burst(double bytes) { bursts_ += bytes; }
-  // One more would hold the steady flows up for longer than their viewers can cover.
-  bool full_of_bursts() const;
 
   LinkWatch& links() { return links_; }
   const LinkWatch& links() const { return links_; }
@@ -87,9 +83,6 @@ class Room {
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
   void calibrate(double spared_processor);
-  // What the steady flows leave of the link, and at least this share of it.
-  double spare_rate(double least_share) const;
-  void carry_bursts(Duration elapsed, const Work& flowing);
   void start_afresh();
   // Lowers the capacity, and says so, once a backlog has lasted and still grows.
   bool judge_backlog(const Work& flowing);
@@ -102,11 +95,9 @@ class Room {
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;
-  double flowing_bytes_ = 0;  // In each second, at the last look.
-  double bursts_ = 0;         // Bytes that the link has not had time for yet.
-  Duration trouble_{};        // How long it has lasted, less the time since in which it has not.
-  double most_behind_ = 0;    // In seconds of work, during it.
-  Work fits_;                 // What got through, in each second.
+  Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
+  double most_behind_ = 0;  // In seconds of work, during it.
+  Work fits_;               // What got through, in each second.
   Duration time_for_backlog_{};
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();

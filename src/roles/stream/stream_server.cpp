@@ -7,7 +7,6 @@
 
 #include "base/core/promises.h"
 #include "protocol/stream_link/runs.h"
-#include "roles/room/key_frames.h"
 
 namespace convoy {
 namespace {
@@ -174,6 +173,8 @@ void StreamServer::end_rest(Time now) {
 }
 
 void StreamServer::review_room(Time now) {
+  debt_.set_rates(room_.link_rate(), work_.bytes, work_.bytes);
+  debt_.pay_until(now);
   kept_.expire(now);
   for (auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
@@ -255,7 +256,7 @@ bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
   const Demand demand = request.has_newcomer_level() ? Demand::kNew : Demand::kOwed;
   const std::uint64_t room = room_millislots(demand);
   if (stats_.used_millislots + millislots > room) return false;
-  if (request.can_wait() && room_.full_of_bursts()) return false;
+  if (request.can_wait() && debt_.full()) return false;
   return demand == Demand::kOwed ||
          (guard(edge) == Shortage::kNone &&
           fits_below_reserve(millislots, stats_.used_millislots + promised_millislots(), room,
@@ -303,8 +304,8 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery&
                                     .end = lecture->frames};
   stats_.used_millislots += millislots;
   work_ += work;
-  room_.book_burst(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
-                   key_frame_excess(*lecture));
+  debt_.add(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
+            Copies{*lecture}.key_frame_bytes());
   edge.work += work;
   if (!request.has_newcomer_level()) kept_.take(millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
@@ -357,7 +358,7 @@ Delivery StreamServer::describe(Time now) const {
   delivery.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery.set_promised_millislots(promised_millislots());
   delivery.set_tightest(
-      static_cast<std::uint32_t>(room_.full_of_bursts() ? Shortage::kLink : tightest()));
+      static_cast<std::uint32_t>(debt_.full() ? Shortage::kLink : tightest()));
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
     delivery.set_clock_us(clock->count());
   delivery.set_unready(library_.lost());

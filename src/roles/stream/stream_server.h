@@ -11,6 +11,7 @@
 #include "protocol/routing/load_report.h"
 #include "protocol/stream_link/kept_slots.h"
 #include "protocol/stream_link/link_rules.h"
+#include "roles/room/link_debt.h"
 #include "roles/room/room.h"
 #include "roles/stream/shipment.h"
 
@@ -123,7 +124,8 @@ class StreamServer : public LinkHandler, public Actor {
   Library& library_;
   Clock cluster_clock_;
   Room room_;
-  Work work_;  // Of all streams.
+  LinkDebt debt_;  // For the lead-ins and leads of new streams.
+  Work work_;      // Of all streams.
   stream_link::KeptSlots kept_;
   Edges edges_;
   std::unordered_map<LectureId, double> seconds_by_lecture_;

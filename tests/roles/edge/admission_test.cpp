@@ -26,7 +26,7 @@ class Admitting : public EdgeBench {
     world.run_for(2s);
   }
   // A viewer on a narrow link seeks after a failure has left newcomers no room.
-  const Client& seek_with_the_reserve_gone() {
+  const Client& seek_with_the_reserve_gone(bool paused) {
     edge_host.machine().set_link(250e3, 250e3);
     start(2, 500, {.gauges = &edge_host.machine()});
     world.run_for(1s);
@@ -34,7 +34,7 @@ class Admitting : public EdgeBench {
     play(0);
     world.run_for(3s);
     directory.level = 0;
-    client.send(wire::Halt{});
+    if (paused) client.send(wire::Halt{});
     world.run_for(3s);
     client.send(seek(client, 50'000));
     world.run_for(1s);
@@ -258,6 +258,24 @@ TEST_F(AdmittingToASlide, ThoseWhoseKeyFramesAreApartFillTheLinkAndMergeOnlyInto
   EXPECT_LT(worst_drift(), 0.05);
 }
 
+class MergingOnASlide : public AdmittingToASlide, public ::testing::WithParamInterface<int> {};
+
+// Streams drift through each other's moments, so the link's debt depends on how viewers arrived.
+TEST_P(MergingOnASlide, KeepsTheRateOnAFullLink) {
+  Random random(GetParam());
+  const Duration most_apart = random_between(random, 40ms, 400ms);
+  for (int i = 0; i < 120; ++i) {
+    connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+    world.run_for(random_between(random, 0ms, most_apart));
+  }
+  world.run_for(3min);
+  EXPECT_GT(edge->stats().fed_viewers, 100U);
+  EXPECT_EQ(edge->stats().detached, 0U);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MergingOnASlide, ::testing::Range(13, 19));
+
 TEST_F(AdmittingToASlide, AClassThatLeavesItsBuffersTogetherGetsSeveralStreams) {
   for (Frame i = 0; i < 100; ++i) book_slide(500 + i / 2, 8s);
   world.run_for(30s);
@@ -318,16 +336,18 @@ TEST_F(Admitting, AServerThatHasLostItsLibraryIsNoPartOfTheReserve) {
   EXPECT_EQ(streams_served(), 10U);
 }
 
-TEST_F(Admitting, ASeekThatAFullLinkRefusesDoesNotBlameTheProcessor) {
-  EXPECT_EQ(seek_with_the_reserve_gone().told<wire::Refused>().at(0).short_of, Shortage::kLink);
+TEST_F(Admitting, APausedViewerResumesOnTheirOwnPlaceWhileTheReserveIsGone) {
+  EXPECT_GT(seek_with_the_reserve_gone(/*paused=*/true).next(), 50'000U);
+}
+
+TEST_F(Admitting, ASeekTakesNothingFromTheReserveOfALink) {
+  EXPECT_GT(seek_with_the_reserve_gone(/*paused=*/false).next(), 50'000U);
+  const Client& newcomer = play(0);
+  world.run_for(1s);
+  EXPECT_EQ(newcomer.told<wire::Refused>().at(0).short_of, Shortage::kLink);
 }
 
 using KnownBug = Admitting;
-
-TEST_F(KnownBug, APausedViewerCannotResumeOnTheirOwnPlaceWhileTheReserveIsGone) {
-  const Client& client = seek_with_the_reserve_gone();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(client.next(), 50'000U), "client.next()");
-}
 
 // As the players of 3915fcf do. Nothing can make one go back to the speed that it holds a place
 // for.
@@ -350,34 +370,32 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().fed_viewers, playing), "fed_viewers");
 }
 
-using KnownBugOfASlide = AdmittingToASlide;
-
-// On a real network such a class loses the pace, which the simulated link does not show.
-TEST_F(KnownBugOfASlide, AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame) {
+TEST_F(AdmittingToASlide, AClassOnMovingVideoNeedsLessThanTheCoveredDelayForAKeyFrame) {
   for (int i = 0; i < 60; ++i) connect({.lecture = BenchLibrary::kTalk, .frame = 0});
   world.run_for(15s);
   const double copy = bytes_on_link(library.find(BenchLibrary::kTalk, 0)->largest_frame_bytes);
   const double needed = static_cast<double>(edge->stats().fed_viewers) * copy / kRate;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(needed, to_seconds(promise::kCoveredDelay)), "needed");
+  EXPECT_LT(needed, to_seconds(promise::kCoveredDelay));
 }
 
 // All have gone back to one frame, and their buffers end at different ones. A booking is admitted
 // before the moment of its key frames is known.
-TEST_F(KnownBugOfASlide, AClassWhoseScreensCameTogetherInItsBuffersLosesTheRate) {
+TEST_F(AdmittingToASlide, AClassWhoseScreensCameTogetherInItsBuffersKeepsTheRate) {
   for (Frame i = 0; i < 100; ++i) book_slide(500 + i * 5, 8s + i * 200ms);
   world.run_for(1s);
   ASSERT_EQ(edge->stats().fed_viewers, 100U);
   world.run_for(45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_drift(), 0.05), "worst_drift");
+  EXPECT_EQ(edge->stats().detached, 0U);
+  EXPECT_LT(worst_drift(), 0.05);
 }
 
-class KnownBugOfAFullCluster : public AdmittingToASlide {
+class AdmittingToAFullCluster : public AdmittingToASlide {
  protected:
-  KnownBugOfAFullCluster() : AdmittingToASlide(/*slots=*/20) {}
+  AdmittingToAFullCluster() : AdmittingToASlide(/*slots=*/20) {}
 };
 
 // Companions are promised one slot between them.
-TEST_F(KnownBugOfAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherLosesTheRate) {
+TEST_F(AdmittingToAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherKeepsTheRate) {
   for (Frame i = 0; i < 100; ++i) {
     book_slide(500 + i / 2, 8s - i * 10ms);
     world.run_for(10ms);
@@ -388,7 +406,8 @@ TEST_F(KnownBugOfAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherLosesTh
   world.run_for(1s);
   ASSERT_GT(edge->stats().refused_for.of(Shortage::kSlots), 0U);
   world.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_drift(), 0.05), "worst_drift");
+  EXPECT_EQ(edge->stats().detached, 0U);
+  EXPECT_LT(worst_drift(), 0.05);
 }
 
 // A distant player gives its edge little time.
