@@ -1,7 +1,5 @@
 // Capacity, moves and refusals stay calm on machines that are not.
 
-#include <gtest/gtest-spi.h>
-
 #include <cmath>
 
 #include "simulation/scenario.h"
@@ -79,10 +77,7 @@ TEST_P(Stalls, LeaveCapacityAsItWasAndMoveNobodyIfShort) {
   stall(simulation, role == NodeRole::kEdge ? static_cast<Node&>(edge) : cluster.stream_servers[0],
         31s, length, network);
   simulation.run_until(45s);
-  // See KnownBug.AShortFreezeRaisesAnEdgesRoom.
-  const bool rises = role == NodeRole::kEdge && length == 600ms && !network;
-  EXPECT_GE(edge->edge.stats().room, 0.95 * room);
-  EXPECT_LE(edge->edge.stats().room, (rises ? 1.1 : 1.05) * room);
+  EXPECT_NEAR(edge->edge.stats().room, room, 0.05 * room);
   EXPECT_GT(cluster.stream_servers[0]->server.report().room, 3000);  // It has found no limit.
   if (length > 600ms) return;
   EXPECT_EQ(simulation.findings(audience).connections, connections);
@@ -114,14 +109,13 @@ double rise_of_room_after_a_freeze(std::uint32_t seed) {
   return room() / before - 1;
 }
 
-// Only some runs show it, and a seed's course depends on the compiler.
-TEST(KnownBug, AShortFreezeRaisesAnEdgesRoom) {
-  constexpr double kMostRise = 0.05;
-  double rise = 0;
-  for (std::uint32_t trial = 0; trial < 16 && rise <= kMostRise; ++trial) {
-    rise = rise_of_room_after_a_freeze(kSeed + trial);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(rise, kMostRise), "rise");
+// Its streams' batches then leave together, so that some readings have none.
+TEST(Calm, AShortFreezeDoesNotRaiseAnEdgesRoom) {
+  constexpr std::uint32_t kTrials = 8;
+  double rises = 0;
+  for (std::uint32_t trial = 0; trial < kTrials; ++trial)
+    rises += rise_of_room_after_a_freeze(kSeed + trial);
+  EXPECT_LE(rises / kTrials, 0.03);
 }
 
 class Hiccups : public ::testing::TestWithParam<std::tuple<NodeRole, double>> {};

@@ -12,8 +12,9 @@ constexpr double kLeastViewers = 250;
 constexpr double kLeastOfRoom = 0.4;
 // The heavy mark stays this far above the mean even in a full cluster.
 constexpr double kLeastSlack = 1.05;
-// Room for more than this many times the mean edge's viewers earns no larger share.
-constexpr int kAmple = 3;
+// Room for more than this many times the mean edge's viewers earns no larger share. An edge trusts
+// its own measurement only from half of its room.
+constexpr int kAmple = 2;
 
 }  // namespace
 

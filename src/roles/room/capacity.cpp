@@ -66,7 +66,8 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
                                  to_seconds(ceiling_lasts_ <= kTest ? kTest / 2 : kCeilingDoubles))
           : std::numeric_limits<double>::infinity();
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
-  const double weight = is_own(elapsed, reading) ? reading.done : 0;
+  // By `done`, the readings that a batch falls into would weigh most, and make work seem cheap.
+  const double weight = is_own(elapsed, reading) ? reading.booked : 0;
   work_.add(weight * reading.done, elapsed);
   share_.add(weight * reading.share, elapsed);
   price_ = reading.list_price;

@@ -27,6 +27,7 @@ class Capacity {
     double least_price = 0;
     // Work never costs more. The rest of a share that says otherwise is another program's.
     double most_price = std::numeric_limits<double>::infinity();
+    double booked = done;  // What `done` would be if work came evenly.
   };
 
   // `usable` is the share of the resource that can be filled with nobody noticing.

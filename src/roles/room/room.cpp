@@ -27,8 +27,8 @@ constexpr Duration kLasting = 1s;
 // and then recovers.
 constexpr Duration kHiccup = 2250ms;
 constexpr double kHiccupCarries = 0.55;
-// When still less gets through, it shows the collapse and not the capacity, and those who stay need
-// room to dial anew. If not even this fits, the next verdict finds that.
+// When less than this gets through, it shows the collapse and not the capacity, and those who stay
+// need room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
 // A deep backlog ends the connections that show it, and may go on for this long with no sign.
 constexpr Duration kUnseenBacklog = 10s;
@@ -101,15 +101,20 @@ void Room::calibrate(double spared_processor) {
   const Duration elapsed = totals_->time - at_reading_.time;
   // A reading that spans a stall says nothing about what work costs.
   const Work done = elapsed < kLasting ? done_since(at_reading_) : Work{};
+  const Work booked = elapsed < kLasting
+                          ? (totals_->expected - at_reading_.expected) * (1 / to_seconds(elapsed))
+                          : Work{};
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = share_of_a_byte(usage_);
   const double per_core = gauges_ != nullptr ? 1 / usage_.cores : 0;
-  processor_.calibrate(elapsed,
-                       {done.processor, usage_.processor + spared_processor * per_core, per_core});
+  processor_.calibrate(elapsed, {.done = done.processor,
+                                 .share = usage_.processor + spared_processor * per_core,
+                                 .list_price = per_core,
+                                 .booked = booked.processor});
   // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
   link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte,
-                            kMostBytesForOne * per_byte});
+                            kMostBytesForOne * per_byte, booked.bytes});
 }
 
 void Room::expect_victims(Time now) {
@@ -137,7 +142,7 @@ bool Room::judge_backlog(const Work& flowing) {
   const double behind = to_seconds(lasted) * (1 - through);
   // The first second says most, as later players dial anew and TCP repeats itself.
   if (lasted <= kLasting || expected.frames * through > fits_.frames)
-    fits_ = expected * (through < kHiccupCarries ? kFitsAfterCollapse : through);
+    fits_ = expected * std::max(through, kFitsAfterCollapse);
   if (!(behind > 0) && lasted >= kLasting) start_afresh();
   // A node that is no further behind than before is working a burst off.
   if (!(behind > most_behind_)) return false;
