@@ -167,6 +167,7 @@ void Admission::watch(Time now, const Viewer& viewer) {
 
 bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
+  looked_ = now;
   table_.debt().pay_until(now);
   if (now - reviewed_ >= Room::kReadEvery) {
     review_streams(now);

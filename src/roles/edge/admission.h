@@ -55,6 +55,7 @@ class Admission {
   Work each_stream_;                      // The mean.
   Room::Carried carried_;
   double victims_ = 0;  // Of the last few seconds.
+  Time looked_;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;
