@@ -31,3 +31,6 @@ A copy that its disk holds back is now taken for steady, which refuses victims a
 
 Not mended. Stream servers could refuse a second stream for one pass, but each edge uses other servers. Naming the edges in the pass would keep a class from the reserve of the rest.
 Asking the store puts a quorum on the path of every recovery. None was built.
+
+We also thought through a count at the director, after the fact. It cannot refuse the second edge, as a copy and a failover look alike there. To end the older copy it must tell a live connection from a dead one, which behind a proxy takes 20 s, and a student can dial anew sooner.
+Voiding a pass that several edges have seen would hit honest viewers, whose refills go from edge to edge.

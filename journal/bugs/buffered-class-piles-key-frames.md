@@ -1,6 +1,6 @@
 # A class on a slide that leaves its buffers together escaped the booking of key frames
 
-**State:** partly fixed
+**State:** fixed
 
 **Cost:** Such a class takes more streams where the link's rate is known
 
@@ -15,3 +15,5 @@ Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s
 **Left.** Companions are promised one slot between them. So with no slot free for newcomers they still share one stream, as a stall would be worse. Screens whose key frames come to coincide by a change of speed are not moved apart. Nor are those that went back to one frame in their buffers, even while slots are free. On the simulated 50 Mbit/s, 100 viewers lose the pace by 13% either way. With free slots and key frames spread over 2 s it is 2.3%. With them spread over 1 s the edge let 83 of 125 go. No fix was tried: a buffer that runs out cannot be refused, and nothing splits a class.
 
 **Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 twice, with a worst pace of 4.9% and 2.6%, so the margin can be thin. `KnownBugOfAFullCluster.AClassOnASlideThatLeavesItsBuffersTogetherLosesTheRate` and `KnownBugOfASlide.AClassWhoseScreensCameTogetherInItsBuffersLosesTheRate` show what is left.
+
+**Later.** With [the pacer](../link-pacer.md) they start early, at moments that the link has free, in groups for which the free slots will do. Both tests now end in `KeepsTheRate`.

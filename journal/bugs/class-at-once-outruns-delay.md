@@ -1,6 +1,6 @@
 # A class that started at once on moving video lost the pace
 
-**State:** open
+**State:** fixed
 
 **Cost:** None
 
@@ -16,3 +16,5 @@ Found by an independent tester (a model). 39 viewers were admitted onto one stre
 As both admitted as many, the pass may have been chance, and the bound on key frames alone may not be enough. Neither was kept.
 
 **Test.** `KnownBugOfASlide.AClassOnMovingVideoNeedsLongerThanTheCoveredDelayForAKeyFrame` is expected to fail. It checks the time that the copies need, as the simulated viewers keep the pace.
+
+**Later.** [The link's debt](../link-pacer.md) counts whole key frames, of moving video too. The test is now `AdmittingToASlide.AClassOnMovingVideoNeedsLessThanTheCoveredDelayForAKeyFrame`.

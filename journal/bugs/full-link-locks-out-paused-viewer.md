@@ -1,6 +1,6 @@
 # While an edge's reserve is gone, a paused viewer cannot resume on their own booked place
 
-**State:** open
+**State:** fixed
 
 **Cost:** None, as nothing changed
 
@@ -14,3 +14,5 @@ The paused keep their bookings, so this lasts until the edge returns or others l
 edge processor time, so a class that scatters could use up a reserve that the processor limits. That was reasoned, not measured, and the seeds were not run on it. A sound fix needs a level for each resource from the director.
 
 **Test.** `KnownBug.APausedViewerCannotResumeOnTheirOwnPlaceWhileTheReserveIsGone`, which fails under that attempt.
+
+**Later.** A resume on a booked place may fill the whole room, and a seek is judged by the processor only while that is the fuller. The test is now `Admitting.APausedViewerResumesOnTheirOwnPlaceWhileTheReserveIsGone`.

@@ -13,3 +13,5 @@ Found by an independent tester (a model). After an edge's death, 136 refusals sa
 **Test.** `Admitting.ASeekThatAFullLinkRefusesDoesNotBlameTheProcessor` fails on the old code. The tester's script and its control exit 0.
 
 **Left.** By a tester's reading, a seek that the processor refuses now names the link if the link is fuller still. It was not run.
+
+**Later.** Such a seek is admitted. `Admitting.ASeekTakesNothingFromTheReserveOfALink` checks that, and what a newcomer is told.

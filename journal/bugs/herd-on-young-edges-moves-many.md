@@ -1,6 +1,6 @@
 # A premiere on edges that have just started can move over a twentieth of the viewers
 
-**State:** open
+**State:** fixed
 **Cost:** A few more handovers than intended. Nobody was refused or detached, and no promise broke
 
 With 1,920 viewers on 32 simulated edges, four seeds gave 105, 100, 82 and 90 offers of a handover. The limit is 96.
@@ -13,3 +13,5 @@ Shares follow the rooms, so the edges that have measured theirs probably count a
 
 **Test.** `KnownBug.AHerdOnYoungEdgesMovesOverATwentiethOfTheViewers` has the limit of 96, and is too slow for the sanitizers' build.
 Until it is mended, `Calm.AHerdOnThirtyTwoRoughEdgesIsAdmittedAndSetsOffNoStorm` allows a fifteenth, which is 128.
+
+**Later.** [Weighing readings by booked work](freeze-raises-room.md) alone gave 80, 91 and 65 offers. An edge trusts its price only from half of its room, so room for over twice the mean now earns no larger share, where the mark was three times. With both it is 41, 56 and 50, and the test allows 96 again.

@@ -1,6 +1,6 @@
 # A refused seek stalled the screen, if the one before it had been admitted
 
-**State:** partly fixed
+**State:** fixed
 
 **Cost:** For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames
 
@@ -18,3 +18,5 @@ can spread less than a second. Asking again at each such halt was not tried: it 
 
 **Test.** `Overload.ARefusedSeekLeavesTheOldStreamPlayingThoughTheOneBeforeItWasAdmitted` and `WaitingForAStream.AVictimsPlaceIsTheEndOfTheBuffer` fail without their fixes.
 `KnownBug.AReserveOfOneSlotLetsAScreenStall` shows the long scrub, and no longer searches seeds.
+
+**Later.** With no slot free, a seek no longer leaves companions for a passing stream. It is refused, and the old video plays on. The test is now `Overload.ALongScrubStallsNoScreenThoughTheReserveIsOneSlot`.

@@ -169,10 +169,7 @@ bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
   looked_ = now;
   table_.debt().pay_until(now);
-  if (now - reviewed_ >= Room::kReadEvery) {
-    review_streams(now);
-    review_debt(now);
-  }
+  if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
@@ -193,6 +190,10 @@ void Admission::review_streams(Time now) {
   Work steering;
   Work spared;
   carried_.spared_processor = 0;
+  LinkDebt& debt = table_.debt();
+  debt.set_rates(room_.link_rate(), 0, places_.bytes);
+  debt.forget_key_frames();
+  std::vector<StreamId> classes;
   for (const auto& [id, stream] : table_.streams()) {
     const SpeedPercent speed = stream.group().speed;
     const auto members = static_cast<double>(stream.members().size());
@@ -202,11 +203,20 @@ void Admission::review_streams(Time now) {
     receiving += work_of_receiving(stream.lecture(), speed);
     steering += steered * members;
     spared.bytes += bytes_spared(speed, stream.batch()) * members;
+    if (std::isfinite(debt.link_rate())) {
+      const Copies copies = copies_of(now, stream);
+      debt.add_steady(copies.steady_bytes());
+      debt.add_key_frames(copies);
+    }
+    if (stream.lecture().largest_frame_bytes > 0 &&
+        (stream.audience_size() > 1 || stream.kept_apart()))
+      classes.push_back(id);
     if (!multicasts_) continue;
     const auto listeners = static_cast<double>(std::ranges::count_if(
         stream.members(), [](const Viewer* viewer) { return viewer->listening.hears(); }));
     carried_.spared_processor += (copy + steered).processor * std::max(listeners - 1, 0.0);
   }
+  for (const StreamId id : classes) review_class(now, *table_.find(id));
   carried_.flowing = sending + receiving + steering;
   if (!table_.streams().empty()) each_stream_ = receiving * (1.0 / table_.streams().size());
 
@@ -227,27 +237,13 @@ void Admission::review_streams(Time now) {
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
 }
 
-void Admission::review_debt(Time now) {
-  LinkDebt& debt = table_.debt();
-  debt.set_rates(room_.link_rate(), 0, places_.bytes);
-  debt.forget_key_frames();
-  std::vector<StreamId> classes;
-  for (const auto& [id, stream] : table_.streams()) {
-    const Copies copies = copies_of(now, stream);
-    debt.add_steady(copies.steady_bytes());
-    debt.add_key_frames(copies);
-    if (stream.kept_apart() || (copies.viewers > 1 && copies.key_frame_bytes() > 0))
-      classes.push_back(id);
-  }
-  for (const StreamId id : classes) {
-    SharedStream& stream = *table_.find(id);
-    const Copies copies = copies_of(now, stream);
-    // Every stream passes a large class's moment in each key interval that it drifts. So those that
-    // add less than a player notices drift on, or all would come to stand there.
-    table_.keep_apart(
-        now, stream,
-        debt.time_for(copies.key_frame_bytes()) > promise::kLateFrame && !debt.may_gather(copies));
-  }
+// Every stream passes a large class's moment in each key interval that it drifts. So those that add
+// less than a player notices drift on, or all would come to stand there.
+void Admission::review_class(Time now, SharedStream& stream) {
+  const LinkDebt& debt = table_.debt();
+  const Copies copies = copies_of(now, stream);
+  const bool noticed = debt.time_for(copies.key_frame_bytes()) > promise::kLateFrame;
+  table_.keep_apart(now, stream, noticed && !debt.may_gather(copies));
 }
 
 void Admission::describe(EdgeStats& stats) const {

@@ -40,8 +40,8 @@ class Admission {
   // Its lead-in and its key frames.
   bool bursts_fit(const Viewer& viewer) const;
   void review_streams(Time now);
-  // Books every stream's key frames anew, and stops the classes that drift into too much debt.
-  void review_debt(Time now);
+  // Stops it if it drifts into too much debt.
+  void review_class(Time now, SharedStream& stream);
 
   const EdgeDirectory& directory_;
   std::size_t ceiling_;
