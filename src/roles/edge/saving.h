@@ -18,7 +18,7 @@ class Saving {
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
                         wire::Shortage short_of) = 0;
     // As Room has it.
-    virtual bool may_go_unheard(Time now) const = 0;
+    virtual bool explains_timeout(Time now) = 0;
 
    protected:
     ~Listener() = default;

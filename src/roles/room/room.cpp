@@ -89,6 +89,14 @@ bool Room::look(Time now, const Carried& carried) {
   return troubled && judge_backlog(carried.flowing);
 }
 
+bool Room::explains_timeout(Time now) {
+  if (now >= unheard_until_)
+    return links_.most_fall_behind() || links_.backlog() > promise::kCoveredDelay;
+  // Timeouts that began with a backlog may be all that still shows it.
+  unheard_until_ = now + kUnseenBacklog;
+  return true;
+}
+
 Work Room::done_since(const Totals& then) const {
   const Work expected = totals_->expected - then.expected;
   if (expected.frames < 1) return {};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/core/gauges.h"
-#include "base/core/promises.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/room/capacity.h"
 #include "roles/room/link_watch.h"
@@ -51,11 +50,8 @@ class Room {
   Duration time_for_backlog() const { return time_for_backlog_; }
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
-  // An answer that does not come may be held up by this node's own backlog.
-  bool may_go_unheard(Time now) const {
-    return now < unheard_until_ || links_.most_fall_behind() ||
-           links_.backlog() > promise::kCoveredDelay;
-  }
+  // For each answer that does not come: whether this node's own backlog may have held it up.
+  bool explains_timeout(Time now);
 
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }

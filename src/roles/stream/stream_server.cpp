@@ -357,8 +357,7 @@ Delivery StreamServer::describe(Time now) const {
   delivery.set_total_millislots(room);
   delivery.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery.set_promised_millislots(promised_millislots());
-  delivery.set_tightest(
-      static_cast<std::uint32_t>(debt_.full() ? Shortage::kLink : tightest()));
+  delivery.set_tightest(static_cast<std::uint32_t>(debt_.full() ? Shortage::kLink : tightest()));
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
     delivery.set_clock_us(clock->count());
   delivery.set_unready(library_.lost());
