@@ -12,9 +12,6 @@ constexpr double kLeastViewers = 250;
 constexpr double kLeastOfRoom = 0.4;
 // The heavy mark stays this far above the mean even in a full cluster.
 constexpr double kLeastSlack = 1.05;
-// Room for more than this many times the mean edge's viewers earns no larger share. An edge trusts
-// its own measurement only from half of its room.
-constexpr int kAmple = 2;
 
 }  // namespace
 
@@ -28,7 +25,10 @@ std::vector<double> of(std::span<const Holding> edges, bool short_of_slots) {
   // Rooms that are far from full are guesses, and matching them would move viewers for nothing.
   double smallest = std::numeric_limits<double>::infinity();
   for (const Holding& edge : edges) smallest = std::min(smallest, edge.room);
-  const double ample = std::max(smallest, kAmple * all.used / static_cast<double>(edges.size()));
+  // An edge trusts its own measurement only from half of its room. As the mean passes that of the
+  // smallest, more room counts: three times the mean by the time that it would be full.
+  const double mean = all.used / static_cast<double>(edges.size());
+  const double ample = smallest + 4 * std::max(mean - smallest / 2, 0.0);
   for (const Holding& edge : edges) all.room += std::min(edge.room, ample);
   std::vector<double> shares;
   shares.reserve(edges.size());
