@@ -15,4 +15,4 @@ Shares follow the rooms, so the edges that have measured theirs probably count a
 Until it is mended, `Calm.AHerdOnThirtyTwoRoughEdgesIsAdmittedAndSetsOffNoStorm` allows a fifteenth, which is 128.
 
 **Later.** [Weighing readings by booked work](freeze-raises-room.md) alone gave 80, 91 and 65 offers. Counting room only up to twice the mean, and not three times, gave 41, 56 and 50, but overloads a small edge beside a large one.
-An edge trusts its price only from half of its room. So shares are now equal until the smallest would be half full, and the test allows 96 again.
+An edge trusts its price only from half of its room. So shares are now equal until the smallest would be half full. That gives 42, 62 and 47, and the test allows 96 again.
