@@ -62,10 +62,10 @@ Testers (models) who had not written the changes found the others as strict as b
 | `Coincidences.ABurstFromASuccessor…` | Allows any slow window, which the checker used to excuse. The window grew from 5.2% to 7.1% slow | Weaker. It has a `KnownBug` twin |
 | `Replicas.FailingOneAfterAnother…DelayNoSave` | Its 50 ms hold only with no gathering. A twin allows 800 ms with it | Weaker, by design |
 | "a moment to start at belongs to one lecture" | Waits for the first save before it pauses | Same assertions. `Saving.OnlyASaveThatNobodyWaitsForIsGathered` guards what it found |
-| The `OneStudent` fixture, and two tests of steering | Keep the lead of 170 ms, which is no longer the default | Not checked |
-| Two `Braking` tests | The longest gap is one message: 360 ms, from 205 | Not checked |
-| `AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit` | Any of the first ten must have switched, not the first | Not checked |
-| `AChaserStopsBatchingInTimeToTurnAtFullSpeed` | Replaced with its mechanism | Not checked |
-| `Ownership.PlantedBugsLoseAPlace` | Searches on past a planted bug's other symptoms, and still requires a loss | Not checked |
+| The `OneStudent` fixture, and two tests of steering | Keep the lead of 170 ms, which is no longer the default | Was weaker. Both tests of steering and three of the fixture have the default again. Six keep 170 ms as `OneTimedStudent`, with cause: they assert exact positions, which a stream that runs 1% fast passes by up to five frames |
+| Two `Braking` tests | The longest gap is one message: 360 ms, from 205 | As strict, by reading. A message takes 356 ms where it took 200, so the slack is 4 ms where it was 5 |
+| `AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit` | Any of the first ten must have switched, not the first | Was weaker, as one switch was enough. Five of the ten must now switch, and seven do |
+| `AChaserStopsBatchingInTimeToTurnAtFullSpeed` | Replaced with its mechanism | Was weaker: nothing held short chases to full speed, and [they lost it](failures-by-chance.md). `AShortChaseHasFullSpeed…` now does. A long chaser still repays a pair after its merge, by design |
+| `Ownership.PlantedBugsLoseAPlace` | Searches on past a planted bug's other symptoms, and still requires a loss | As strict, by reading. The same 2,000 seeds must show a lost place for each bug |
 | `Calm/Stalls…EdgeFrozen600`, and the herd on 32 edges | Allow 10% more room, from 5%, and 128 handovers, from 96 | Weaker. The old limits are `KnownBug` tests |
 | Seeds 481, 4721, 5572 and 5871 | Must show their late starts, and nothing else | Open bugs |

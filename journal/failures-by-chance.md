@@ -1,0 +1,52 @@
+# Tests that failed by chance
+
+## The problem
+
+CI failed once on `Network.ADelayOnADistantPathBreaksNoPromise`, with 0.805 streams a viewer against a limit of 0.8. A pass says nothing of the margin, so we printed the value
+behind each numeric limit of the real clusters' benchmarks, and repeated the tests. All runs shared a busy virtual machine, and a dozen ran at once.
+
+## Merging on a distant path
+
+Thirty viewers start 270 ms apart in four classes, 100 ms from their edge.
+
+| Build | Runs | Mean | Range |
+|---|---|---|---|
+| 0.4.0 | 12 | 0.757 | 0.726 to 0.781 |
+| With [long messages](long-messages.md) | 12 | 0.782 | 0.752 to 0.808 |
+| That, and a stream's room counts as at most eight times the gap that it is closing | 12 | 0.741 | 0.713 to 0.786 |
+| Or, a slow stream whose viewer hurries keeps a slow stream's lead | 12 | 0.778 | 0.751 to 0.799 |
+| **Both** | 12 | 0.735 | 0.723 to 0.752 |
+| Both, while the host took up to 10% of the time | 48 | 0.741 | 0.701 to 0.832 |
+
+A lead grew with the distance between a stream's two neighbours. The front stream of a class had the next class 600 s ahead and its chaser 0.3 s behind.
+So it sent four frames a message, which left it nothing to slow down with. The first change alone cost the simulated rush of release night 4.43 messages a viewer-second, from 4.36, with the same streams.
+
+A distant viewer hurries for the first seconds, to gain a cushion. That gave a slow stream the longest lead, whose debt kept it from slowing for 10 s more. 0.4.0 did that too.
+
+Five of the 48 runs broke a promise, three of them with the generator 390 to 530 ms late. Of the other 43, one had 0.802, and in it every viewer hurried for twice as long as usual.
+The generator gave all players the round trip of its first fetch of the map, which the test's link holds up in about 2% of runs. That cause is inferred. It now takes the quicker of two fetches.
+
+## One draw against another
+
+`SimulatorOfEdges` failed with real streams at 79% of the simulated, where 80% are allowed. Six real runs had 0.289 to 0.338 streams a viewer, and the failed one 0.251.
+The simulator's one figure, 0.316, was a draw too: starting the trace 0 to 0.9 s later gave 0.282 to 0.353. So any change to routing could move it to the edge.
+The test now compares the means of three real and ten simulated starts, with the same limits.
+
+With 0.4.0 the ten simulated starts had a mean of 0.281, against 0.310 with long messages. No test limits that, and we did not trace it.
+
+## A class that a failure parted
+
+`Proxy.ViewersSurviveAKilledEdge` once waited in vain for its 60 viewers to meet on one edge. On starved cores that recurred in over a third of the runs.
+The director halves a band of over a quarter of a share, which is at most 62.5 viewers there, and less if an edge measures little room. Viewers who are being handed over count twice.
+An owner's bands have different heirs, so the kill parted the class for good.
+
+An edge that owns under half a share now keeps its bands whole. It has nothing to give away, and one heir can take it all.
+
+## Ports
+
+This was found by reading, and never seen. A cluster claims its ports only until it first stops, and browser tests choose a port long before they use it. Another test could take either.
+Each real cluster's test, file of browser tests and part of the bucket's tests now has a network namespace of its own.
+
+## WebKit's hang
+
+It hung once, with no log. Its helpers inherit the test's pipes, and it was asked to end and then awaited without limit. The test now closes the pipes and kills it. That cause is a guess.
