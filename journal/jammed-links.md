@@ -18,7 +18,7 @@ A trace of each link's queue showed why. The guard closed at 0.2 s of backlog an
 - Judging sooner a link that carries more than it did before: 23 and 0, for a rule of the kind that [stated links](stated-links.md) removed. From 100 ms behind it was worse, at 44 and 101.
 - Letting the shed go with `no_slot` whatever room there was elsewhere: 134 and 85.
 - Having the edge repeat a failed save in silence. Players give an edge up after 2.5 s with no answer, so the earliest dialled anew. It now answers with a ticket that gives nothing, which every player takes for "save again".
-- Doubting the store's silence after any delay. Two of 300 random seeds failed, and passed once only trouble or a present backlog counted.
+- Doubting the store's silence after any delay. Two of 300 random seeds failed, and one of 4,400 while a single look with late frames counted. It now takes a closed guard or a present backlog.
 - Ending that doubt once some connection is undisturbed. In a collapse a few viewers were still sent back. A flat 10 s failed too, with 981 sent back once messages were longer: a backlog that stands still shows no rise. Each timeout now renews the 10 s.
 - The third and fourth rows ran with refused players saving twice as often, which proved needless.
 

@@ -79,10 +79,11 @@ bool Room::look(Time now, const Carried& carried) {
   if (troubled) short_of_ = usage_.saturated ? Shortage::kProcessor : Shortage::kLink;
   // Peers must hear of it before they give this node up, and a false alarm costs next to nothing.
   if (troubled || links_.delayed()) congested_until_ = now + promise::kRecovery;
-  if (troubled) unheard_until_ = now + kUnseenBacklog;
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
+  // Frames are late after an outage too, when no backlog is left.
+  if (jammed() || guard() == Shortage::kProcessor) unheard_until_ = now + kUnseenBacklog;
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
   if (calm || now < patient_until_) start_afresh();

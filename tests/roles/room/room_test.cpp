@@ -182,6 +182,18 @@ TEST_F(RoomWithALongerRoute, RefusesNobodyWhileItFillsSlowly) {
   EXPECT_EQ(run(20s, 15), 0s);
 }
 
+// As when a cut heals.
+TEST_F(RoomWithALongerRoute, BlamesNoTimeoutOnAMomentOfLateFrames) {
+  run(8s, 15);
+  lengthen();
+  run(1s, 0);
+  carried.late = true;
+  run(Paths::kStep, 0);
+  carried.late = false;
+  run(1s, 0);
+  EXPECT_FALSE(room.explains_timeout(paths.now));
+}
+
 TEST_F(RoomWithALongerRoute, TakesNoStallOfItsOwnForADelay) {
   for (auto& [link, way] : paths.ways) way.delay = Paths::kStep;
   run(8s, 15);
