@@ -1,8 +1,6 @@
 # One pacer for an edge's link
 
-**Built, and not in the product yet.** Two tests fail with it.
-
-**The problem.** A class stops merging once its copies of a key frame take 20 ms of the link. 2,000 viewers of real slides, with key frames of up to 53 kB, on two edges of 1 Gbit/s, took 1.45 times the simulated streams.
+**The problem.** A class stopped merging once its copies of a key frame took 20 ms of the link. 2,000 viewers of real slides, with key frames of up to 53 kB, on two edges of 1 Gbit/s, took 1.45 times the simulated streams.
 
 **The design.** One ledger holds the link's debt of lead-ins and key frames. Starts are refused above 265 ms. A class stops merging only where its key frames meet 265 ms of the link's unbooked rate.
 One queue sends small audiences' frames, then lead-ins, then the rest of a class.
@@ -12,13 +10,13 @@ Each figure is one run of 90 s on three cores of a shared machine. The versions 
 | Design | Streams, over the simulator's | Shaped |
 |---|---|---|
 | No link rate; and with a ceiling that splits the audience as the link does | 1.06; 1.01 | |
-| Classes of 20 ms, as in the product | 1.45 | 1.46, with TLS |
+| Classes of 20 ms, as before | 1.45 | 1.46, with TLS |
 | Classes of 66 ms | 1.14 | |
 | No limit on a class | 1.22 | |
 | The pacer, gathering up to 200 ms | 1.07 | 1.17, with TLS |
 | The pacer, gathering less as key frames fill the link | 1.23 | 1.23 |
 
-No run broke the rate. Both with TLS had late starts and refusals in the herd: 142 and 153 without the pacer, 426 and 159 with it. We did not trace that. The final rule for gathering had no real run.
+No run broke the rate. Both with TLS had late starts and refusals in the herd: 142 and 153 without the pacer, 426 and 159 with it. We did not trace that.
 In the run that we traced, seven streams were classes, and the director moved dozens of small ones between the edges in the measured span. So the target of 1.08 is **missed**, perhaps by placement.
 
 **What failed.**
@@ -27,4 +25,22 @@ In the run that we traced, seven streams were classes, and the director moved do
 - A class whose batch fills the link must keep short messages, or a fall back from multicast loses the rate.
 - A standing lag for each viewer was dropped on paper. Two classes that drift through each other's moment push their last viewers back at up to 6.7%, and a handover needs a viewer within 160 ms of their stream.
 
-**Left.** A class that leaves its buffers in a full cluster keeps the pace, but the edge lets 24 go. And on a link that is slower than stated, an edge carried 101 viewers under a ceiling of 90, and shed again after 23 s. Neither cause is known.
+**Two tests failed at first.** A class that left its buffers in a full cluster took every slot in groups of three, and the last 24 got none. A group now has at least its part of those who wait, by the free slots.
+The other, on a link that is slower than stated, passed once [jammed links](jammed-links.md) were mended.
+
+## The final rule
+
+The same 2,000 viewers, with a stated rate. No run broke a promise or refused a student.
+
+| Build | Streams, over the simulator's |
+|---|---|
+| Before | 1.32 |
+| The pacer: seed 1 twice, and seed 2 | 1.27, 1.15, 1.24 |
+| The pacer on 10 Gbit/s, where no class is limited | 1.05 |
+| The pacer with that day's other changes to merging: seeds 1 and 2 | 1.08, 1.16 |
+
+**The target of 1.08 is missed.** It allows 7 streams beyond the simulator's 85. In the last two runs the herd stayed in 6 and 8 classes of at most 430 viewers, where two edges without links need 2.
+The rest seems to be placement: the edges are nine tenths full for newcomers, and the streams of those who skipped were handed from one to the other, 25 at a time, and went unsteered for 6.5 s.
+Classes of 500 might save two streams. We did not try that, as their last viewers would have next to no margin for their own network.
+
+**Not built.** A key frame could leave in its own message, as far ahead as a batch's last frame does. On paper that hides 160 ms of a class's wait.
