@@ -10,7 +10,7 @@ namespace convoy::store {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
-constexpr std::size_t kMaxStepsUnderWay = 2048;
+constexpr std::size_t kMaxStepsUnderWay = 4096;
 
 // From the start of the range, as far as it lies in one shard.
 Task<Page> read_page(Session& session, KeyRange range, Day& first_day_kept) {
