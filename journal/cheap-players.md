@@ -66,3 +66,17 @@ Every frame and promise is checked as before.
 Huge pages made a fresh cluster's first starts late. With TLS on two cores, the slowest of the first 268 took 76 to 402 ms with them, and 22 to 91 ms
 without, in seven alternating pairs. Four audit runs of five with TLS broke the start promise in their first second, with up to 930 ms.
 We did not measure the edges' part and the generator's apart.
+
+## A third round
+
+In a whole night the kernel had 48% of the generator's time. A heap of alarms had 3.5%, and woke each player about once a second for a deadline that its next message had put off.
+The buffers of digests had 4%, and grew by 60 KB a viewer. Generators of different builds ran side by side against one cluster, with about 3,000 viewers each, on a busy machine.
+
+| Change | The generator's time, in each run |
+|---|---|
+| **An alarm is put off by one store, and digests that rise by equal steps are kept as one run.** Not timed apart | −8% on overloaded cores, −10% |
+| **Huge pages that are touched before the trace starts**, for threads with over 1,365 viewers. No start then waits for one | 0% on overloaded cores and under a profiler, −3% |
+| Turns of 2 ms, or of 4 | −2% either way, for 1.6 or 5 ms more in the median start |
+
+The screen's check still gets the digest of the very bytes that arrived. I expected a tenth from longer turns, but the cost is in each message: the kernel now has about three fifths.
+So the nested `epoll` set was left alone. Only fewer messages can take much more away.

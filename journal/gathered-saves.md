@@ -71,4 +71,4 @@ Each used 43–45% of a core, where each of three used 46–49%, and the p99 was
 ## A viewing's first save
 
 It was gathered too, at first, and the figures above are from then. But a second device then got its ticket after up to 0.3 s, and if it had paused by then, the older place stayed first.
-An independent tester (a model) saw that in 10 of 20 pauses at 0.2 s. So a first save now leaves at once. What that costs the store was not measured by itself.
+An independent tester (a model) saw that in 10 of 20 pauses at 0.2 s. So a first save now leaves at once. [It shares a sync](store-roofline.md) at the replicas.
