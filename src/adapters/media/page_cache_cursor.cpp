@@ -12,7 +12,7 @@ constexpr std::uint64_t kSecondsAhead = 4;
 
 PageCacheCursor::PageCacheCursor(const std::filesystem::path& folder, const StoredRendition& stored,
                                  Frame frame, std::uint64_t offset, Threads& threads)
-    : file_(std::make_shared<const File>(folder / stored.frames_file(), O_RDONLY)),
+    : file_(std::make_shared<OpenFile>(folder / stored.frames_file(), O_RDONLY)),
       threads_(threads),
       salt_(stored.salt),
       frame_(frame),
@@ -35,9 +35,13 @@ bool PageCacheCursor::promising() const {
 }
 
 bool PageCacheCursor::read(Frame count, std::vector<Slice>& payloads) {
+  if (file_->deleted) return false;
   if (offset_ + kSecondsAhead * second_bytes_ > asked_until_) {
     const std::uint64_t size = kSecondsAhead * second_bytes_;
-    threads_.run_soon([file = file_, from = asked_until_, size] { file->expect_read(from, size); });
+    threads_.run_soon([file = file_, from = asked_until_, size] {
+      file->expect_read(from, size);
+      file->deleted = !file->has_name();
+    });
     asked_until_ += size;
   }
   if (next_record_bytes_ == 0) next_record_bytes_ = record_bytes(read_bytes(kRecordHeaderBytes));

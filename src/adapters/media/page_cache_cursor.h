@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "adapters/media/frame_file.h"
 #include "adapters/media/threads.h"
 
@@ -20,14 +22,19 @@ class PageCacheCursor {
   // The page cache seems to have the next second, and this file system can tell.
   bool promising() const;
   // Appends at least one frame and at most `count`. False if the next is not in the page cache, or
-  // is damaged.
+  // is damaged, and within seconds of the file being deleted or replaced.
   bool read(Frame count, std::vector<Slice>& payloads);
   Frame frame() const { return frame_; }
 
  private:
+  struct OpenFile : File {
+    using File::File;
+    std::atomic<bool> deleted = false;
+  };
+
   Slice read_bytes(std::size_t size) const;
 
-  std::shared_ptr<const File> file_;
+  std::shared_ptr<OpenFile> file_;
   Threads& threads_;
   std::uint32_t salt_;
   Frame frame_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -38,6 +39,11 @@ std::size_t File::read_if_cached(std::uint64_t offset, std::span<char> space) co
 void File::expect_read(std::uint64_t offset, std::size_t size) const {
   ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
                   POSIX_FADV_WILLNEED);
+}
+
+bool File::has_name() const {
+  struct stat status {};
+  return ::fstat(descriptor_, &status) == 0 && status.st_nlink > 0;
 }
 
 void File::append(std::string_view bytes) {

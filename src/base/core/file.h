@@ -23,6 +23,8 @@ class File {
   std::size_t read_if_cached(std::uint64_t offset, std::span<char> space) const;
   // Has the kernel begin to fetch these bytes into the page cache.
   void expect_read(std::uint64_t offset, std::size_t size) const;
+  // False once it has been deleted or replaced. Never throws.
+  bool has_name() const;
   void append(std::string_view bytes);
   void sync() const;
   // `operation` as for flock(2). False if it has LOCK_NB and somebody else holds the lock.
