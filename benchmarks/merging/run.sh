@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Simulates every figure of docs/merging.md: prints its tables and redraws its plot.
-# Usage: benchmarks/merging/run.sh [CONVOY]. It needs jq and gnuplot, and about 45 core-minutes.
+# Usage: benchmarks/merging/run.sh [CONVOY]. It needs jq and gnuplot, and about an hour of one core.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")

@@ -183,7 +183,7 @@ class EdgeService final : public Service {
     out.gauge("newcomer_level", stats.newcomer_level,
               "The share of the room that newcomers may fill");
     out.gauge("steering_share", stats.steering_share,
-              "The share of the streams that the edge has the writes to steer in full");
+              "The share of lone viewers that the edge has the writes to steer in full");
     out.counters("refused_for", "short_of", by_name(kShortages, stats.refused_for),
                  "Requests refused for want of room");
     out.counters("let_go", "short_of", by_name(kShortages, stats.let_go_for),
