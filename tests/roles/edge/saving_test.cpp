@@ -670,5 +670,17 @@ TEST_F(SavingInACrowd, ARoutineAnswerWaitsForTheNextFramesAndAnAwaitedOneDoesNot
   EXPECT_EQ(answers(client), before + 3);
 }
 
+TEST_F(SavingInACrowd, ASlowAnswerDoesNotWaitForTheNextFrames) {
+  Client& client = watch_and_save(0);
+  store.latency = 700ms;
+  for (Frame position = 10; position < 15; ++position) {
+    const std::size_t before = answers(client);
+    client.save(position);
+    world.run_for(store.latency + 20ms);
+    EXPECT_EQ(answers(client), before + 1);
+    world.run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace convoy::testing
