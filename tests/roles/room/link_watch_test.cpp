@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "roles/room/capacity.h"
 #include "roles/room/paths.h"
 
 namespace convoy::testing {
@@ -84,6 +85,15 @@ TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
 }
 
 using KnownBug = Trunks;
+
+// As when it meets a rival, or touches its memory for the first time. That looks like slow cores.
+TEST_F(KnownBug, OneCostlySecondClosesAYoungNode) {
+  Capacity capacity(0.8);
+  capacity.calibrate(1s, {.done = 0.02, .share = 0.05, .list_price = 1});
+  EXPECT_LT(capacity.load(0.1, Demand::kNew), 0.2);
+  capacity.calibrate(1s, {.done = 0.04, .share = 0.7, .list_price = 1});
+  EXPECT_GT(capacity.load(0.1, Demand::kNew), 1);
+}
 
 // It cannot be told from one campus's trouble, which one viewer at home is spared.
 TEST_F(KnownBug, OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest) {
