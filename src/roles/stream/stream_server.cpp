@@ -24,6 +24,8 @@ constexpr Duration kMostAtOnce = 6 * kTick;
 constexpr int kWholeLeadsATick = 4;
 // Far more than two clocks drift apart.
 constexpr int kClockDriftOneIn = 1000;
+// For one edge. It is what a single stream's start may send at once.
+constexpr double kMostBytesInBeat = 256 << 10;
 // A transit is known only to the nearest tick.
 constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = kTick * 3 / 2};
 
@@ -156,12 +158,12 @@ Time StreamServer::poll(Time now) {
   return next_turn();
 }
 
-// A beat's work then takes no longer than a full server's tick, and is one delivery for each edge.
+// A beat's work then takes no longer than a full server's tick, and is no burst for any edge.
 bool StreamServer::can_rest(Time now) const {
   const auto calm = [now](const Edges::value_type& entry) {
     const EdgeLink& edge = entry.second;
-    return edge.work.bytes * to_seconds(kBeat) < kDeliveryBytes && now - edge.heard < 2 * kBeat &&
-           !edge.congested && !edge.way.congested(now);
+    return edge.work.bytes * to_seconds(kBeat) < kMostBytesInBeat && now - edge.heard < 2 * kBeat &&
+           !edge.way.congested(now);
   };
   return under_way_.empty() && load().share() * kTicksInBeat < 1 && !room_.congested(now) &&
          kept_.millislots() == 0 && std::ranges::all_of(edges_, calm);
