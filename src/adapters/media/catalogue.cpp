@@ -3,10 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <future>
 #include <utility>
-
-#include "adapters/media/in_parallel.h"
 
 namespace convoy::media {
 namespace {
@@ -25,29 +22,15 @@ constexpr std::size_t kRereadsPerScan = 16;
 constexpr std::size_t kProbes = 3;
 constexpr const char* kEmptied = "it has become empty";
 
-struct Summarised {
-  std::string stamp;
-  std::shared_ptr<const Lecture> lecture;  // Null if it is damaged.
-};
-
-std::map<LectureId, Summarised> read_summary(const Storage& storage) {
-  const Storage::Summary summary = storage.summary();
-  std::map<LectureId, Summarised> lectures;
-  std::vector<LectureId> ids;
-  for (const auto& [id, copy] : summary) {
-    lectures.emplace_hint(lectures.end(), id, Summarised{copy.stamp});
-    ids.push_back(id);
+std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, LectureId id,
+                                            const std::string& stamp) {
+  const auto copy = summary.find(id);
+  if (copy == summary.end() || copy->second.stamp != stamp) return nullptr;
+  try {
+    return std::make_shared<const Lecture>(decode_lecture(id, copy->second.description));
+  } catch (const std::exception&) {
+    return nullptr;  // Reading the description itself will tell why.
   }
-  in_parallel(ids.size(), [&](std::size_t at) {
-    const LectureId id = ids[at];
-    try {
-      lectures.at(id).lecture =
-          std::make_shared<const Lecture>(decode_lecture(id, summary.at(id).description));
-    } catch (const std::exception&) {
-      return;  // Reading the description itself will tell why.
-    }
-  });
-  return lectures;
 }
 
 // Release 0.4.0 may have edited it so often that `edits` no longer shows a known number.
@@ -189,11 +172,8 @@ void CatalogueScanner::suspect_those_behind() {
 }
 
 void CatalogueScanner::list() {
-  // A listing mostly waits for the store, and a summary mostly for the processor.
-  std::future<std::map<LectureId, Summarised>> reading;
-  if (!listed_) reading = std::async(std::launch::async, read_summary, std::cref(storage_));
+  const Storage::Summary summary = listed_ ? Storage::Summary() : storage_.summary();
   const Storage::Stamps stamps = storage_.stamps();
-  const auto summary = listed_ ? std::map<LectureId, Summarised>() : reading.get();
   // The lectures may be on a disk of their own, which is not mounted.
   if (stamps.empty()) {
     std::set<LectureId> known;
@@ -214,10 +194,7 @@ void CatalogueScanner::list() {
   for (const auto& [id, stamp] : stamps) {
     Entry& entry = entries_[id];
     entry.listed_stamp = stamp;
-    if (const auto copy = summary.find(id);
-        copy != summary.end() && copy->second.stamp == stamp && copy->second.lecture) {
-      take_description(entry, copy->second.lecture, stamp);
-    }
+    if (auto copy = from_summary(summary, id, stamp)) take_description(entry, copy, stamp);
     if (!stamp.empty() && entry.stamp == stamp) continue;
     entry.outdated = true;
     touched_ = true;
