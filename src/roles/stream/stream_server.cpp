@@ -158,15 +158,18 @@ Time StreamServer::poll(Time now) {
   return next_turn();
 }
 
-// A beat's work then takes no longer than a full server's tick, and is no burst for any edge.
+// A beat's work then takes no longer than a full server's tick, and is about a delivery for each
+// edge.
 bool StreamServer::can_rest(Time now) const {
   const auto calm = [now](const Edges::value_type& entry) {
     const EdgeLink& edge = entry.second;
     return edge.work.bytes * to_seconds(kBeat) < kMostBytesInBeat && now - edge.heard < 2 * kBeat &&
            !edge.way.congested(now);
   };
-  return under_way_.empty() && load().share() * kTicksInBeat < 1 && !room_.congested(now) &&
-         kept_.millislots() == 0 && std::ranges::all_of(edges_, calm);
+  const bool light =
+      work_.bytes * to_seconds(kBeat) < static_cast<double>(edges_.size() * kDeliveryBytes);
+  return light && under_way_.empty() && load().share() * kTicksInBeat < 1 &&
+         !room_.congested(now) && kept_.millislots() == 0 && std::ranges::all_of(edges_, calm);
 }
 
 void StreamServer::end_rest(Time now) {
