@@ -48,9 +48,37 @@ mimalloc's huge pages gave +3% once and −7% once.
 
 **`mmap`.** Mapping and encrypting a block took 67, against 30 to read it and 45 to encrypt it later. A hung disk would block the thread that sends.
 
+## One pass at the stream server
+
+A disk thread read each block two seconds early, so it went out to memory, and the deciding thread fetched it back to encrypt it. Now that thread only decides which frames
+go. The link's own thread reads them from the page cache with `RWF_NOWAIT`, checks them, encrypts and writes. A stream's first block, and any
+that the page cache lacks or that is damaged, still comes through a disk thread. So do all blocks of a bucket's cache, and of a file system without that flag.
+
+| Viewers | Seed | Edge | Stream servers, and their deciding threads | nginx with a cache | Ratio |
+|---|---|---|---|---|---|
+| 3,000, before | 2 | 175 | 109, 55 | 520 | 0.55 |
+| 3,000 | 2 | 179 | 89, 4 | 520 | 0.52 |
+| 3,000 | 3 | 170 | 83, 4 | 504 | 0.50 |
+| 3,000 | 1 | 193 | 93, 5 | 465 | 0.62 |
+| 3,000, with a profiler | 1 | 191 | 90, 4 | | |
+| 3,000, with another test on the edge's cores | 1 | 244 | 93, 4 | Its viewers fell behind | |
+| 10,000 on four cores | 1 | 175 | 86, 3 | | |
+
+Builds kept the machine busier than for the table above. The thread and the reading were not timed apart. First frames fell from 36 to 29 ms at the median.
+
+**We expected the servers' cost to fall by 45%, and it fell by 18%.** In their profile, copying out of the page cache is 17%, finding its pages 11%, the cipher 8% and the checksum 3%.
+Most of the rest is TCP and wake-ups. Some kernels may still wait for a file's block map under that flag, so a local disk that hangs altogether could stall the thread. Its edges then give the server up.
+
+## The refusals on a fresh edge
+
+The run with another test on the edge's cores had 231 refusals, all `edge_full`, and 904 violations. A node prices its work by what it has measured, and a young one has measured little.
+In a unit test, one early second at 70% of the processor cuts its room to 7%. The earlier 211 came while edges had huge pages, whose first touch is such a cost.
+That is our best explanation, and no proof. A listing of the folder just as viewers came caused none in two runs, and no other run with 3,000 had any.
+
+Smoothing the reading over 3 s mends that test. But a node on slow cores then learns too late, and four simulated rushes failed, so we took it out.
+
 ## Not built
 
-- **Media sealed at ingest, and `sendfile`.** A stream server's roofline would fall from 82 to 26 a stream, which is a quarter of the whole path's. It needs a
-  second stored format and a second kind of link, and `sendfile` blocks on a hung disk. It is the largest gain left.
+- **Media sealed at ingest, and `sendfile`.** A stream server's roofline would fall to 26 a stream. It needs a second stored format and a second kind of link, and `sendfile` blocks on a hung disk.
+  Over loopback the edge would then be the one to fetch the bytes from memory.
 - **Checking a block once for all its streams** would save under 5 a stream.
-- **A thread that writes for a stream server.** Its deciding thread takes 117 a stream, which is 4% of a core at 300 slots.
