@@ -1,0 +1,63 @@
+# Crowds at a proxy, and after an outage
+
+Three aims had been reasoned and never measured. `benchmarks/failover` now measures them with real players.
+The machine was busy, and its speed changed from minute to minute. A † marks a run in which other jobs may have shared the cores.
+
+## A proxy at ten times its limit
+
+The aim is 80% of its best. The proxy had one core, and players left after 2 s. Each figure is one run.
+
+| HAProxy's settings | Offered a second | Admitted |
+|---|---|---|
+| 3,000 connections a second, and 64 handshakes at once | 300, 450, 4,000 | 174, 211, **0** |
+| One accept a turn in place of that rate, and a queue of 512 | 230, 300, 2,500 | 202, 237, 155 |
+| The same with 16 handshakes, and then with a queue of 64 too | 2,500 | 164, 76 |
+| With `abortonclose`: 64 handshakes and a queue of 512, or 32 and 1,024 | 2,500 | 187, 180 |
+| With `abortonclose`: 16 and the default queue, or 8 and 1,024. The generator was overloaded | 2,500 | 91, 91 |
+| **As kept: 64, and 512 for each thread** | 2,200 to 2,300 | 218, 172†, 162†, 187†, 180† |
+| The same, just over its limit | 210 to 260 | 192, 185†, 112†, 124†, 147† |
+
+We think that one accept a turn works because HAProxy takes one step of a handshake in each turn, so turning away can never take all its time.
+A low limit on handshakes backfires, as a player who is turned away at once dials the next edge at once: 22,000 dials a second against 5,500.
+This machine's OpenSSL prefers P-384, which HAProxy 2.6 cannot be told to avoid towards edges.
+
+| nginx's queue | Offered a second | Admitted |
+|---|---|---|
+| As long as the kernel allows | 450, 4,000, 5,000, 6,000 | 450, 475, 216†, 236† |
+| 64, and 512, for each worker | 5,000 | 504†, 472† |
+| **128** | 600, 5,500 | 600, 562 |
+
+That is 94% of the most that we saw it admit. But 600 took only 83% of its core, so its best may be 720, of which it kept 78%.
+
+## An edge
+
+Offered 2,200 and 20,000 a second in turns, one core admitted 2,140 and 1,787, then 2,019 and 1,995, then 1,636 and 1,789.
+So it kept 84 to 93% of its best. The calm figure varies as much as the other, which may explain [the earlier 71%](greetings.md#overload).
+
+## An outage of everything
+
+The aim is 2 s plus 1.5 times the handshakes. We take [800 µs for both sides of one](greetings.md#libraries), which gives 5 s for 20,000 viewers on eight cores.
+
+| Version | Viewers | Cores busy before | The last plays after, s |
+|---|---|---|---|
+| Before, with four edges of eight threads | 20,000 | 7.7 | 3,900 still waited after 24 |
+| Before, with one thread each | 20,000 | 7.3 | 14.8 |
+| The same in 100 classes, with fewer threads in the generator | 20,000 | 6.7 | 11.4 |
+| Players look every 1 to 2 s | 8,000 | 3.1 | 2.8†, for an aim of 3.2 |
+| **As kept**, with eight edges | 20,000 | 7.3, 7.8 | **11.2, 10.2** |
+| The same with four edges†, and with eight† | 20,000 | | 15.4, and 7,400 still waited after 19 |
+
+**The aim is missed on these cores.** The frames of those who are back leave nothing for the rest. Half play after 3 s. We did not run it on a machine that fits 20,000.
+
+Edges spent four cores refusing players before they had a stream server, as each player tried all four. Now the first such refusal after an outage ends the round.
+We did not time that by itself. Looking every 1 to 2 s broke a test's limit on dials, so it is 1.5 to 2 s.
+
+## A third of the edges
+
+Four of twelve froze, all on one route. On four cores the slowest recovery took 2.34, 2.33 and 2.35 s. The director froze too in the last two, and the last came before most standbys.
+A run† on three cores took 6.9 s, and had 1,057 late starts too.
+
+## A victim's cost
+
+`victims.py` on a slice of release night, on six cores, in turns: 0.4.0 took 728, 962 and 1,002 µs of the edges' time, and `8959d9c3` took 625, 460 and 503.
+That is 59% in all, for an aim of half. The figure includes the frames of those who recovered sooner.
