@@ -30,7 +30,7 @@ The other, on a link that is slower than stated, passed once [jammed links](jamm
 
 ## The final rule
 
-The same 2,000 viewers, with a stated rate. No run broke a promise or refused a student.
+The same 2,000 viewers, with a stated rate. No unshaped run broke a promise or refused a student. Other jobs may have shared the cores of the first four rows.
 
 | Build | Streams, over the simulator's |
 |---|---|
@@ -38,8 +38,12 @@ The same 2,000 viewers, with a stated rate. No run broke a promise or refused a 
 | The pacer: seed 1 twice, and seed 2 | 1.27, 1.15, 1.24 |
 | The pacer on 10 Gbit/s, where no class is limited | 1.05 |
 | The pacer with that day's other changes to merging: seeds 1 and 2 | 1.08, 1.16 |
+| As it landed: seed 1 twice | 1.22, 1.21 |
+| Shaped, with TLS: before, and as it landed | 1.51, 1.31 |
 
-**The target of 1.08 is missed.** It allows 7 streams beyond the simulator's 85. In the last two runs the herd stayed in 6 and 8 classes of at most 430 viewers, where two edges without links need 2.
+Neither shaped run broke the rate. In the herd the first had 79 late answers and 134 refusals, and the second 52 and 46. The shaper dropped no packet before, and 83 of 5.2 million with the pacer.
+
+**The target of 1.08 is missed.** It allows 7 streams beyond the simulator's 85. In the runs of the fourth row the herd stayed in 6 and 8 classes of at most 430 viewers, where two edges without links need 2.
 The rest seems to be placement: the edges are nine tenths full for newcomers, and the streams of those who skipped were handed from one to the other, 25 at a time, and went unsteered for 6.5 s.
 Classes of 500 might save two streams. We did not try that, as their last viewers would have next to no margin for their own network.
 
