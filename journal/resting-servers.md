@@ -21,11 +21,12 @@ The price is that a blackout's silence can be 80 ms longer, which leaves 60 ms o
 | Three servers, 7,190 and 6,600 streams. Both runs were overloaded while viewers arrived | 127 | 64 |
 | One server, 2,820 streams | 47 | 28, 31 |
 | The same, in runs where the server hardly rested | 48, 38 | 41, 41 |
+| The same, with the final rule | 44 | 28, 27 |
 
-Our first rule allowed no edge over 64 KiB, and none that was congested. So one edge could keep the server awake, which we take for the cause of the last row.
+Our first rule allowed no edge over 64 KiB, and none that was congested. So one edge could keep the server awake, which we take for the cause of the third row.
 Allowing every edge 256 KiB broke the rate promise on a simulated link that was slower than stated.
 
-A link went from about 46 packets a second to 27, of which 18 carry data. The changes were not timed apart. What is left is mostly frames:
+These slices crowded 31 edges onto four to six cores, and most had late starts. A link went from about 46 packets a second to 27, of which 18 carry data. The changes were not timed apart. What is left is mostly frames:
 making, framing and encrypting them.
 
 ## What the rest broke

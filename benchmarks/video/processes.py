@@ -10,8 +10,11 @@ def threads_of(pid: int) -> list[Path]:
 
 
 def family_of(pid: int) -> list[int]:
-    children = " ".join((thread / "children").read_text() for thread in threads_of(pid))
-    return [pid, *(each for child in children.split() for each in family_of(int(child)))]
+    children: list[str] = []
+    for thread in threads_of(pid):
+        with suppress(FileNotFoundError, ProcessLookupError):  # It has just ended.
+            children += (thread / "children").read_text().split()
+    return [pid, *(each for child in children for each in family_of(int(child)))]
 
 
 def confine(pid: int, cores: list[int]) -> None:
