@@ -195,7 +195,9 @@ test("a damaged file stalls with a message, and plays on once it is restored", a
   const viewer = await embed(t, `lecture="${lecture}" start="157"`);
   await viewer.play();
   await viewer.page.getByRole("status").getByText("can’t be played").waitFor();
-  assert(await viewer.page.evaluate(() => painted.at(-1)!.frame < 3975));
+  // The flipped bit is in the last frame.
+  assert(await viewer.page.evaluate(() => painted.every(({ frame }) => frame < 3999)));
+  assert.deepEqual(await viewer.runStarts(), [3925]);
   await flipBit(lecture, 1);
   await viewer.until(() => painted.at(-1)?.frame === 3999);
   assert.deepEqual(await viewer.runStarts(), [3925]);
