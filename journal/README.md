@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Send-ahead](send-ahead.md) | Frames go early in batches, as a debt that the planner repays within 10 s |
 | [A simulator without frames](simulator.md) | `convoy sim` shares the planner, time-shift and placement code, and models the rest |
 | [Long messages](long-messages.md) | Light video goes nine frames a message, paid for by running 1% fast. It replaces the batching of send-ahead |
+| [Company](company.md) | The edge advises who should halt, and the streams that this saves pay for fewer messages. It has parking's measurement |
 
 ## The rate promise
 
@@ -42,7 +43,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Scarce slots](scarce-slots.md) | A viewer who plays from their buffer is promised a slot, and a class that waits or starts together shares one |
 | [The slowest starts](slowest-starts.md) | A rush filled one edge's core before its count of viewers, so edges admit by processor time |
 | [Stated links](stated-links.md) | A node needs its link's rate, and keeps one fallback for a backlog. It replaces part of steady capacity |
-| [A pacer for the link](link-pacer.md) | 1.07 to 1.23 times the simulated streams, from 1.45. Not in the product, as two tests fail |
+| [A pacer for the link](link-pacer.md) | One queue and one debt. Slides still take about 1.2 times the simulated streams |
+| [Jammed links](jammed-links.md) | An edge drains its backlog, and takes no timeout of its own making for an outage of the store |
 
 ## Placement and routes
 
@@ -65,6 +67,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Four violations in the audit](last-audit-failures.md) | The reserve in whole slots, a stranded edge that empties sooner, and a new stream's whole lead at once |
 | [Standbys](standbys.md) | A connection to the successor in calm times beats one that is begun at the first doubt |
 | [Dialling](dialling.md) | One rule for whom a player dials and when, so that no stampede feeds itself |
+| [Crowds](crowds.md) | Proxies and an edge at ten times their limit, an outage of everything, and a victim's cost |
 
 ## The position store
 
@@ -84,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The ledger](erasure-ledger.md) | An erasure outlives the store, and a restore keeps what is there |
 | [Migration](migration.md) | Old values are upgraded as they are read, and the store refuses other versions |
 | [Gathered saves](gathered-saves.md) | Routine saves leave four times a second. The times of a start, a backup and a restore |
+| [The store's roofline](store-roofline.md) | Writes are sorted only when read, and first saves share a sync |
 | [Coroutines](store-coroutines.md) | The store's commands and catch-up without state machines |
 
 ## The players
@@ -116,6 +120,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The order of edits](order-of-edits.md) | Each change is one conditional write of a numbered edition, which the cluster spreads |
 | [The studio](studio.md) | Trims as replacements, uploads in parts, and confined conversion |
 | [Searching captions](caption-search.md) | SQLite on each edge, filled for the courses that are searched |
+| [Downloads](downloads.md) | FFmpeg muxes once, its files are stored without the pictures, and edges put those back |
+| [Viewings](viewings.md) | Who reports what was watched, where it is kept, and what that costs |
 
 ## Speed
 
@@ -130,6 +136,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [First frames](first-frames.md) | Where their time goes at full size, and a successor that did not read |
 | [Stored video](stored-video.md) | Frames pass by reference, in long runs, with few wake-ups |
 | [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
+| [Resting servers](resting-servers.md) | A stream server with little to send works every 120 ms |
+| [Large catalogues](large-catalogues.md) | Search forms are kept for each word. A parallel start gained nothing |
 
 ## Security and operations
 
@@ -159,6 +167,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Local clusters](local-clusters.md) | `convoy bench` sizes its cluster from the trace, and claims its ports in blocks |
 | [Judging a run](judging-a-run.md) | A bare probe of numbered datagrams says which violations a machine's stall explains |
 | [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build, and a quick check follows the build's graph |
+| [The end of a run](the-end-of-a-run.md) | Stopping a crowd within 1.5 s overloaded the machine, so stops are spread |
+| [Tests that failed by chance](failures-by-chance.md) | What made each fail, and its margin now |
 
 ## Runs, oldest first
 

@@ -7,14 +7,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
-| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | partly fixed | Such a class takes more streams where the link's rate is known |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
-| [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | open | None |
-| [freeze-raises-room](freeze-raises-room.md) | After a freeze of 0.6 s, an edge reckons its room about 6% larger | open | The edge may admit a few more viewers than it should, out of the fifth of its processor that it keeps free |
-| [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | open | None, as nothing changed |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
-| [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | open | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
@@ -35,17 +30,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
-| [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | partly fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
-| [refused-play-keeps-old-route](refused-play-keeps-old-route.md) | A play that was refused tries again with its old route | open | none |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
-| [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | open | none |
-| [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | open | none |
-| [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
@@ -71,6 +61,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [booked-speed-eats-reserve](booked-speed-eats-reserve.md) | Speeding up from the buffer used up the edges' reserve | fixed | An edge that is full for newcomers refuses more actions that play from the buffer, as it does those that do not. A player with a pass may ask up to four edges of a full cluster |
 | [booking-mints-pass](booking-mints-pass.md) | A booking gave a newcomer to a full cluster a pass | fixed | A booking with no good pass needs a free slot, even if a stream will pass |
 | [brief-silence-says-no-slot](brief-silence-says-no-slot.md) | A stream server's brief silence was answered with `no_slot` | fixed | none |
+| [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | fixed | Such a class takes more streams where the link's rate is known |
 | [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
@@ -80,6 +71,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
 | [checker-excused-by-players-reports](checker-excused-by-players-reports.md) | Two changes to the C++ player's reports let breaches pass the checker | fixed | none |
+| [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | fixed | None |
 | [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class could not reach the reserve | fixed | `refused` has a new field, `also_try`. With no room anywhere, a victim makes up to three more handshakes in each round |
 | [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
 | [click-consents-unseen](click-consents-unseen.md) | One click consented to an offer that it had raised itself | fixed | a student who answers an offer within 0.8 s is asked again. A player that is out of sight cannot play on over another place |
@@ -176,10 +168,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [former-issuer-hides-from-erase](former-issuer-hides-from-erase.md) | Setting `former_issuer` late hid places from `export` and `erase` | fixed | with `former_issuer` set, `erase` needs the shards of both ids |
 | [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | fixed | none |
 | [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
+| [freeze-raises-room](freeze-raises-room.md) | After a freeze of 0.6 s, an edge reckons its room about 6% larger | fixed | The edge may admit a few more viewers than it should, out of the fifth of its processor that it keeps free |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [frozen-studio-holds-up-others](frozen-studio-holds-up-others.md) | A frozen studio could stop every other studio of a folder | fixed | none |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
 | [full-disk-emptied](full-disk-emptied.md) | A replica whose full disk was cleared served with nothing on it | fixed | none |
+| [full-link-locks-out-paused-viewer](full-link-locks-out-paused-viewer.md) | While an edge's reserve is gone, a paused viewer cannot resume on their own booked place | fixed | None, as nothing changed |
 | [full-link-refuses-for-processor](full-link-refuses-for-processor.md) | An edge whose link was full refused seeks and resumes for want of an idle processor | fixed | None |
 | [grid-of-frames-blocks-play](grid-of-frames-blocks-play.md) | Twenty frames that are all in the window block Play | fixed | A paused player hangs up once seven other open tabs or frames of the site have been used, and dials again to play. |
 | [half-closed-gets-no-answer](half-closed-gets-no-answer.md) | A client that had shut its sending half got no answer | fixed | A client that closes while its answer is being made keeps its connection until that is ready, for 30 s at most. |
@@ -192,6 +186,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [haproxy-retries-between-keyless-edges](haproxy-retries-between-keyless-edges.md) | HAProxy spent a launch's retries on two edges that answered 503 | fixed | write the settings again, and reload HAProxy. While an edge is down, the others may share the pages unevenly |
 | [hdr-without-tags-refused](hdr-without-tags-refused.md) | HDR footage that names only its curve was refused | fixed | none |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
+| [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | fixed | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-tab-stays-stalled](hidden-tab-stays-stalled.md) | A hidden tab stayed silent long after an outage | fixed | none |
 | [high-control-in-sub](high-control-in-sub.md) | U+0085 was accepted in a name | fixed | A student or course whose id has a character from U+0080 to U+009F is now refused. |
@@ -325,6 +320,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
 | [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | [victims may overfill](victims-overfill-shared-link.md) a link that another program uses steadily |
+| [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
@@ -346,6 +342,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
 | [refused-play-forgets-place](refused-play-forgets-place.md) | After a refused Play, the next one started at an old seek and saved there | fixed | none |
+| [refused-play-keeps-old-route](refused-play-keeps-old-route.md) | A play that was refused tries again with its old route | fixed | none |
 | [refused-starts-book-lead-ins](refused-starts-book-lead-ins.md) | Refused newcomers booked lead-ins that were never sent | fixed | A request may be refused for its lead-in after a stream has been opened for it |
 | [relay-choice-sticks](relay-choice-sticks.md) | A cut-off edge could ask the same useless relay for ever | fixed | none |
 | [relays-pile-up](relays-pile-up.md) | Two relayed links came to share a stream server, whose crash then broke the rate | fixed | a link that shares a relay asks a free one once a second, until it has moved |
@@ -395,13 +392,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
 | [seed-319400](seed-319400.md) | Newcomers took the reserve while one of two edges had not measured its room | fixed | where one edge is larger than all the others together, the newcomers' level rises to its mark by a hundredth a second |
 | [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
+| [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | fixed | none |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-711061](seed-711061.md) | No frame on the screen for 1.7 s when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
+| [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | fixed | none |
 | [seed-807981](seed-807981.md) | Recovery was late when a waking edge reported a quorum that was gone | fixed | after an outage of the store, an edge may report a shard back up to half a second later. At a round trip of about half a second to the store, [`status` can call a shard unreached while it saves](distant-shard-reported-out-of-reach.md) |
+| [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | fixed | none |
 | [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | fixed | none |
 | [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | fixed | none |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
