@@ -171,6 +171,15 @@ TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
   }
 }
 
+// The other message, that no elected director answers, comes only after a wait for an election.
+TEST_F(StoreProcesses, ABackupWaitsForNoDirectorThatIsNotRunning) {
+  cluster.add_node("director");
+  start_spare();  // That writes the config.
+  EXPECT_THAT(positions({"backup", folder.path() / "backup"}),
+              ::testing::AllOf(HasSubstr("exit 0"), HasSubstr("backed up 5000 positions"),
+                               HasSubstr("alerts will not know of it: no director is running")));
+}
+
 TEST_F(StoreProcesses, ABackupGoesThroughAPipe) {
   const auto piped = [&](const std::string& filter) {
     const std::string line =
