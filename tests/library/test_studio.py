@@ -142,6 +142,22 @@ class InAFolder(unittest.TestCase):
         self.assertEqual(self.original(self.outcome(upload)["lecture"]), data)
         self.assertEqual([each["title"] for each in self.overview()["lectures"]], ["Óptica <1>"])
 
+    def test_a_studio_that_wakes_undoes_no_later_edit(self):
+        lecture = self.lecture(release="never")
+        frozen, self.studio = self.studio, self.start_studio("b")
+        frozen.send_signal(signal.SIGSTOP)
+        os.waitpid(frozen.pid, os.WUNTRACED)
+        given_up = http.client.HTTPConnection("127.0.0.1", frozen.port, timeout=90)
+        self.addCleanup(given_up.close)
+        path = f"/v1/studio/lectures/{lecture}?course={self.course}"
+        given_up.request("PATCH", path, '{"release": "now"}', {"Authorization": f"Bearer {self.teacher}"})
+        given_up.sock.shutdown(socket.SHUT_WR)
+        self.assertEqual(self.edit(lecture, {"release": "now"}).status, 200)
+        hidden = self.edit(lecture, {"release": "never"}).json["release"]
+        frozen.send_signal(signal.SIGCONT)
+        given_up.getresponse().read()
+        self.assertEqual(self.edit(lecture, {"order": 1}).json["release"], hidden)
+
     def test_each_upload_is_converted_once_through_kills(self):
         uploads = [self.upload(self.video, title=str(number)) for number in range(4)]
         life = 0.05

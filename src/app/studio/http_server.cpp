@@ -1,5 +1,7 @@
 #include "app/studio/http_server.h"
 
+#include <poll.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -59,6 +61,11 @@ class Stream {
       tls_ ? asio::async_write(*tls_, bytes, done) : asio::async_write(socket_, bytes, done);
     });
     return !error;
+  }
+
+  bool closed_by_peer() {
+    pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return ::poll(&watched, 1, 0) > 0;
   }
 
  private:
@@ -127,6 +134,7 @@ class Exchange final : public Body {
   }
 
   bool done() const override { return parser_.is_done(); }
+  bool abandoned() const override { return stream_.closed_by_peer(); }
 
   // False if the connection is over.
   bool answer(const net::HttpResponse& response) {

@@ -35,6 +35,17 @@ std::string key_picture(const Storage& storage, const media::Lecture& lecture) {
   return std::string(payload.substr(sound_bytes));
 }
 
+// A teacher who gave up on this studio may since have made a later edit at another. Asking after
+// each reading of the lecture leaves no gap, as an edit after that fails the conditional write.
+media::Lecture change_for(const Call& call, const Storage& storage, LectureId id,
+                          const Storage::Draft& draft, const Storage::Edit& edit) {
+  return storage.change(id, draft, [&](media::Lecture& latest) {
+    if (call.body.abandoned())
+      throw Refusal(400, "invalid", "the connection closed before the change was made");
+    edit(latest);
+  });
+}
+
 }  // namespace
 
 net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& course) {
@@ -65,11 +76,12 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
             .body = storage_.read(*id, whole_file(*track))};
   }
   if (method != "DELETE") throw no_such_route();
-  const Lecture changed = storage_.change(*id, Storage::Draft(storage_), [&](Lecture& latest) {
-    require_owned(latest, course);
-    std::erase_if(latest.captions,
-                  [&](const CaptionTrack& one) { return one.language == language; });
-  });
+  const Lecture changed =
+      change_for(call, storage_, *id, Storage::Draft(storage_), [&](Lecture& latest) {
+        require_owned(latest, course);
+        std::erase_if(latest.captions,
+                      [&](const CaptionTrack& one) { return one.language == language; });
+      });
   return json_response(describe_to_teacher(changed, course));
 }
 
@@ -82,7 +94,7 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
   Lecture expected = old;
   asked.apply(expected, course, std::time(nullptr));
   const std::string poster = asked.trim ? make_poster(expected, draft) : "";
-  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
+  const Lecture changed = change_for(call, storage_, old.id, draft, [&](Lecture& latest) {
     asked.apply(latest, course, std::time(nullptr));
     if (!asked.unlink && !course_title.empty())
       latest.own_listing(course).course_title = course_title;
@@ -124,7 +136,7 @@ net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::strin
   }
   const Storage::Draft draft(storage_);
   const CaptionTrack track{language, media::write_captions(draft.path(), text)};
-  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
+  const Lecture changed = change_for(call, storage_, old.id, draft, [&](Lecture& latest) {
     require_owned(latest, course);
     const auto same = std::ranges::find(latest.captions, language, &CaptionTrack::language);
     (same == latest.captions.end() ? latest.captions.emplace_back() : *same) = track;
