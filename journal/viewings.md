@@ -19,8 +19,11 @@ A report is never repeated, so nothing counts twice. A student who gives up may 
 No edge can tell that a viewing has ended, as a closed connection may be a move. So none tries. Each report takes one leaver off the span where the last
 ended, and puts one where it ends itself. The sum over all edges is where viewings ended, in any order of arrival.
 
-Five students are counted by 16 bits of a hash each, which are dropped at the fifth. The rule is for a lecture in a course, not for each span: that would hide just
-the part of a small class's plot where they leave.
+Five students are counted by 16 bits of a hash each, which are dropped at the fifth. The rule was first for a lecture in a course, to keep the part of a small class's plot where they leave.
+But once four students had looked at the first seconds, the rest of the plot was the fifth's own rewinds and stop. So each span now counts its students, and is blank below five.
+The figures below are from before that.
+
+Two readings can still differ by one student. Adding to the totals only five students at a time would prevent that, but would hold back the last four for good, which is over 2% of any class under 200.
 
 ## Where it is kept
 

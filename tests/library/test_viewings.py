@@ -11,7 +11,7 @@ import tempfile
 import time
 import unittest
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -48,16 +48,18 @@ class InAFolder(unittest.TestCase):
     def on_screens(self) -> Counter[tuple[str, int]]:
         """From the players' raw events, which know nothing of what they report to edges."""
         totals: Counter[tuple[str, int]] = Counter()
+        students: dict[int, set[str]] = defaultdict(set)
         for events in self.folder.glob("*.events"):
             last: dict[str, int] = {}
             for event in csv.DictReader(events.read_text().splitlines()):
                 if event["event"] == "shown":
                     frame = int(event["a"])
+                    students[frame // SPAN].add(event["student"])
                     totals["watched", frame // SPAN] += 1
                     totals["rewound", frame // SPAN] += frame + 25 <= last.get(event["student"], 0) + 1
                     last[event["student"]] = frame
             totals.update(("left", frame // SPAN) for frame in last.values())
-        return totals
+        return Counter({key: count for key, count in totals.items() if len(students[key[1]]) >= 5})
 
     def for_teacher(self) -> Counter[tuple[str, int]]:
         token = self.cluster.run("token", "tom", "--course", "17", "--teacher").stdout.strip()
@@ -66,7 +68,7 @@ class InAFolder(unittest.TestCase):
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
             spans = list(csv.DictReader(response.read().decode().splitlines()))
         scales = {"watched": SPAN, "rewound": 1, "left": 1}
-        return Counter({(name, at): round(float(span[name]) * scales[name]) for at, span in enumerate(spans) for name in scales})
+        return Counter({(name, at): round(float(span[name] or 0) * scales[name]) for at, span in enumerate(spans) for name in scales})
 
     def signal(self, role: str, number: int) -> None:
         listing = subprocess.check_output(["ps", "--ppid", str(self.cluster.up.pid), "-o", "pid=,args="], text=True)

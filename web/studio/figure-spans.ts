@@ -1,23 +1,30 @@
 export const SERIES = ["watched", "rewound", "left"] as const;
 
 /** A part of a lecture, with its figures (docs/studio.md). */
-export type Span = Record<"from_s" | "to_s" | (typeof SERIES)[number], number>;
+export type Span<Total = number> = Record<"from_s" | "to_s", number> &
+  Record<(typeof SERIES)[number], Total>;
+/** Null where too few students have watched. */
+export type ToldSpan = Span<number | null>;
+
+export const secondsWatched = (span: ToldSpan): number =>
+  (span.watched ?? 0) * (span.to_s - span.from_s);
 
 /** Joins neighbours, so that there are at most so many. */
-export function gather(spans: Span[], most: number): Span[] {
+export function gather(spans: ToldSpan[], most: number): Span[] {
   const each = Math.ceil(spans.length / most);
   const joined: Span[] = [];
   for (let at = 0; at < spans.length; at += each) {
     const parts = spans.slice(at, at + each);
-    const sum = (value: (span: Span) => number): number =>
+    const sum = (value: (span: ToldSpan) => number): number =>
       parts.reduce((total, span) => total + value(span), 0);
     const [{ from_s }, { to_s }] = [parts[0]!, parts.at(-1)!];
+    const told = sum((span) => (span.watched === null ? 0 : span.to_s - span.from_s));
     joined.push({
       from_s,
       to_s,
-      watched: sum((span) => span.watched * (span.to_s - span.from_s)) / (to_s - from_s),
-      rewound: sum((span) => span.rewound),
-      left: sum((span) => span.left),
+      watched: sum(secondsWatched) / (told || 1),
+      rewound: sum((span) => span.rewound ?? 0),
+      left: sum((span) => span.left ?? 0),
     });
   }
   return joined;

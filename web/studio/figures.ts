@@ -2,7 +2,7 @@ import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { formatTime } from "../player/ui/time.js";
 import { LANGUAGE } from "../player/words/words.js";
 import type { Lecture } from "./client.js";
-import { gather, SERIES, type Span } from "./figure-spans.js";
+import { gather, secondsWatched, SERIES, type Span, type ToldSpan } from "./figure-spans.js";
 import { offerFile, type Page, part, setText, WORDS } from "./page.js";
 
 // With more, each would be too thin to see.
@@ -45,13 +45,17 @@ export class Figures {
       .ask("GET", `studio/lectures/${lecture.id}/figures`)
       .catch(() => undefined);
     if (text === undefined || lecture !== this.lecture) return;
-    const { hidden, spans } = JSON.parse(text) as { hidden: boolean; spans: Span[] };
-    const seconds = spans.reduce((sum, span) => sum + span.watched * (span.to_s - span.from_s), 0);
+    const { hidden, spans } = JSON.parse(text) as { hidden: boolean; spans: ToldSpan[] };
+    const seconds = spans.reduce((sum, span) => sum + secondsWatched(span), 0);
     // Those who finish would dwarf all who leave before.
     const last = spans.find(({ to_s }) => to_s >= lecture.frames / FRAMES_PER_SECOND);
-    const totals = WORDS.inAll(timeText(seconds), countText(last?.left ?? 0));
+    const finished = typeof last?.left === "number" ? countText(last.left) : WORDS.notShown;
+    const totals = WORDS.inAll(timeText(seconds), finished);
+    const hint = spans.some(({ watched }) => watched === null)
+      ? `${totals} ${WORDS.blanks}`
+      : totals;
     if (last) last.left = 0;
-    this.draw(gather(spans, MOST_BARS), hidden ? WORDS.tooFew : totals);
+    this.draw(gather(spans, MOST_BARS), hidden ? WORDS.tooFew : hint);
   }
 
   private draw(bars: Span[], hint: string): void {

@@ -14,26 +14,35 @@ json figure_table(const viewings::LectureFigures& kept, const media::Lecture& le
     if ((name.empty() ? lecture.owning_course() : name) == course) add(figures, part);
   }
   json spans = json::array();
-  const Frame end = figures.enough_students() ? lecture.recording.frames : 0;
+  bool hidden = true;
+  const Frame end = lecture.recording.frames;
   for (Frame first = 0; first < end; first += kSpanFrames) {
     const viewings::Span& span = (*figures.mutable_spans())[first / kSpanFrames];
     const double frames = std::min(kSpanFrames, end - first);
+    // A span that nobody watched is blank too, or it would show where a lone student stopped.
+    const auto if_enough = [&](auto total) {
+      return span.enough_students() ? json(total) : json();
+    };
     spans.push_back({{"from_s", first / kFramesPerSecond},
                      {"to_s", (first + frames) / kFramesPerSecond},
-                     {"watched", static_cast<double>(span.frames()) / frames},
-                     {"rewound", span.rewinds()},
+                     {"watched", if_enough(static_cast<double>(span.frames()) / frames)},
+                     {"rewound", if_enough(span.rewinds())},
                      // Below 0 if a failed edge lost the arrivals.
-                     {"left", std::max<std::int64_t>(span.leavers(), 0)}});
+                     {"left", if_enough(std::max<std::int64_t>(span.leavers(), 0))}});
+    if (span.enough_students()) hidden = false;
   }
-  return {{"hidden", !figures.enough_students()}, {"spans", spans}};
+  if (hidden) spans.clear();
+  return {{"hidden", hidden}, {"spans", spans}};
 }
 
 std::string as_csv(const json& table) {
   std::string text = "from_s,to_s,watched,rewound,left\n";
   for (const json& span : table.at("spans")) {
     const auto number = [&](const char* name) { return span.at(name).get<double>(); };
-    text += fmt::format("{},{},{:.3f},{},{}\n", number("from_s"), number("to_s"), number("watched"),
-                        number("rewound"), number("left"));
+    text += fmt::format("{},{},", number("from_s"), number("to_s"));
+    text += span.at("watched").is_null() ? ",,\n"
+                                         : fmt::format("{:.3f},{},{}\n", number("watched"),
+                                                       number("rewound"), number("left"));
   }
   return text;
 }

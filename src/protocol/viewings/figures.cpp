@@ -3,27 +3,27 @@
 namespace convoy::viewings {
 namespace {
 
-void stop_counting_students(Figures& figures) {
-  figures.set_enough_students(true);
-  figures.clear_students();
+void stop_counting_students(Span& span) {
+  span.set_enough_students(true);
+  span.clear_students();
 }
 
 }  // namespace
 
-void count_student(Figures& figures, std::uint16_t mark) {
-  if (figures.enough_students() || std::ranges::count(figures.students(), mark) != 0) return;
-  figures.add_students(mark);
-  if (figures.students_size() >= kEnoughStudents) stop_counting_students(figures);
+void count_student(Span& span, std::uint16_t mark) {
+  if (span.enough_students() || std::ranges::count(span.students(), mark) != 0) return;
+  span.add_students(mark);
+  if (span.students_size() >= kEnoughStudents) stop_counting_students(span);
 }
 
 void add(Figures& sum, const Figures& more) {
-  if (more.enough_students()) stop_counting_students(sum);
-  for (const std::uint32_t mark : more.students()) count_student(sum, mark);
   for (const auto& [index, span] : more.spans()) {
     Span& total = (*sum.mutable_spans())[index];
     total.set_frames(total.frames() + span.frames());
     total.set_rewinds(total.rewinds() + span.rewinds());
     total.set_leavers(total.leavers() + span.leavers());
+    if (span.enough_students()) stop_counting_students(total);
+    for (const std::uint32_t mark : span.students()) count_student(total, mark);
   }
 }
 

@@ -9,7 +9,7 @@ inline constexpr Frame kSpanFrames = 5 * kFramesPerSecond;
 // Totals of fewer would tell a teacher too much about each.
 inline constexpr int kEnoughStudents = 5;
 
-void count_student(Figures& figures, std::uint16_t mark);
+void count_student(Span& span, std::uint16_t mark);
 void add(Figures& sum, const Figures& more);
 
 }  // namespace convoy::viewings

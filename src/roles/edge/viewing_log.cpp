@@ -36,7 +36,8 @@ bool add_waits(viewings::Row& row, const wire::Seen& seen) {
 }
 
 // `after` is where the viewing's last run ended, or 0.
-void add_run(viewings::Figures& figures, Frame after, Frame first, Frame end) {
+void add_run(viewings::Figures& figures, std::uint16_t student, Frame after, Frame first,
+             Frame end) {
   const auto span_at = [&](Frame frame) {
     return &(*figures.mutable_spans())[frame / kSpanFrames];
   };
@@ -51,6 +52,7 @@ void add_run(viewings::Figures& figures, Frame after, Frame first, Frame end) {
     if (frame == first && first + kShortestRewind <= after) span->set_rewinds(span->rewinds() + 1);
     const Frame count = std::min(end - frame, kSpanFrames - frame % kSpanFrames);
     span->set_frames(span->frames() + count);
+    count_student(*span, student);
     frame += count;
   } while (frame < end);
   span->set_leavers(span->leavers() + 1);
@@ -98,6 +100,7 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
   Connection* connection = touch(now, viewer);
   if (connection == nullptr) return;
   viewings::Figures* figures = figures_for(viewer);
+  const std::uint16_t student = mix(viewer.grant.proof.student, viewer.group->lecture);
   // A player is believed only as far as it has had time to show the frames.
   const std::uint64_t possible =
       frames_in(now - connection->began + kLongestUnreported, kSpeeds.back() * 21 / 20);
@@ -108,7 +111,7 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
     const Frame end = std::min(seen.runs[at + 1], viewer.lecture.frames);
     if (first >= end || connection->frames + (end - first) > possible) continue;
     connection->frames += end - first;
-    if (figures != nullptr) add_run(*figures, after, first, end);
+    if (figures != nullptr) add_run(*figures, student, after, first, end);
     after = end;
   }
   viewings::Row& row = connection->row;
@@ -144,9 +147,7 @@ viewings::Figures* ViewingLog::figures_for(const Viewer& viewer) {
   if (courses.empty() || grant.teacher || grant.preview) return nullptr;
   const auto course = std::ranges::find_first_of(grant.courses, courses);
   const LectureId lecture = viewer.group->lecture;
-  viewings::Figures& figures = figures_[{lecture, course == grant.courses.end() ? "" : *course}];
-  count_student(figures, mix(grant.proof.student, lecture));
-  return &figures;
+  return &figures_[{lecture, course == grant.courses.end() ? "" : *course}];
 }
 
 viewings::Batch ViewingLog::take(Time now, Duration wall) {

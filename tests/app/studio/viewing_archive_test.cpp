@@ -64,7 +64,7 @@ class ViewingArchiveTest : public media::ScratchTest {
     figures.set_course(course);
     (*figures.mutable_spans())[0].set_frames(125);
     (*figures.mutable_spans())[0].set_leavers(1);
-    count_student(figures, student);
+    count_student((*figures.mutable_spans())[0], student);
     return made;
   }
 
@@ -92,13 +92,28 @@ TEST_F(ViewingArchiveTest, ACourseSeesOnlyItsOwnTotalsAndOnlyOfFiveStudents) {
   archive.receive(batch(5, "18"));
   EXPECT_EQ(table("17").dump(), R"({"hidden":true,"spans":[]})");
   archive.receive(batch(6, ""));
-  EXPECT_EQ(as_csv(table("17")),
-            "from_s,to_s,watched,rewound,left\n0,5,7.000,0,7\n5,5.2,0.000,0,0\n");
+  EXPECT_EQ(as_csv(table("17")), "from_s,to_s,watched,rewound,left\n0,5,7.000,0,7\n5,5.2,,,\n");
   EXPECT_EQ(table("18").at("hidden"), true);
-  EXPECT_THAT(archive.figures_of(kLecture).courses().at("").students(), SizeIs(1));
+  EXPECT_THAT(archive.figures_of(kLecture).courses().at("").spans().at(0).students(), SizeIs(1));
   archive.receive(batch(7));
   archive.file_batches(kNow);
-  EXPECT_THAT(archive.figures_of(kLecture).courses().at("17").students(), IsEmpty());
+  EXPECT_THAT(archive.figures_of(kLecture).courses().at("17").spans().at(0).students(), IsEmpty());
+}
+
+TEST_F(ViewingArchiveTest, ASpanIsBlankUntilFiveStudentsHaveWatchedThatSpan) {
+  const auto watch_the_end = [&](int student) {
+    viewings::Batch whole = batch(student);
+    auto& spans = *whole.mutable_figures(0)->mutable_spans();
+    spans[1] = viewings::Span(spans.at(0));
+    archive.receive(whole);
+    return table("17").at("spans").at(1);
+  };
+  for (const int student : {1, 2, 3, 4, 5}) archive.receive(batch(student));
+  for (const int student : {1, 1, 1, 1, 1, 2, 3, 4}) {
+    EXPECT_EQ(watch_the_end(student).dump(),
+              R"({"from_s":5,"left":null,"rewound":null,"to_s":5.2,"watched":null})");
+  }
+  EXPECT_EQ(watch_the_end(5).at("left"), 9);
 }
 
 TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep) {

@@ -52,6 +52,15 @@ TEST_F(ViewingLogTest, CountsNothingThatCannotHaveBeenShown) {
   EXPECT_THAT(take_spans(), ElementsAre(Pair(719, FieldsAre(10, 0, 1))));
 }
 
+TEST_F(ViewingLogTest, AStudentCountsOnceAndOnlyInTheSpansThatTheyWatch) {
+  log.on_seen(now, viewer, {.runs = {0, 200, 130, 200}});
+  ++viewer.grant.proof.student;
+  log.on_seen(now, viewer, {.runs = {0, 10}});
+  const viewings::Batch batch = take();
+  EXPECT_EQ(batch.figures(0).spans().at(0).students_size(), 2);
+  EXPECT_EQ(batch.figures(0).spans().at(1).students_size(), 1);
+}
+
 TEST_F(ViewingLogTest, ATeacherHasASummaryButIsInNoFigure) {
   viewer.grant.teacher = true;
   log.on_seen(now, viewer, {.runs = {0, 10}});

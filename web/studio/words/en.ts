@@ -64,7 +64,9 @@ export const en = {
   releaseTime: "Time of release",
   saveRelease: "Save release",
   figures: "How it was watched",
-  tooFew: "These figures appear once five students of this course have watched.",
+  tooFew: "These figures appear once five students of this course have watched the same part.",
+  blanks: "Parts that fewer than five students watched are left out.",
+  notShown: "too few to show",
   inAll: (time: string, finished: string) =>
     `Students have watched for ${time} in all. Viewings that reached the end: ${finished}. Click a plot to see that moment.`,
   watched: "Times watched",

@@ -68,7 +68,10 @@ export const es: Words = {
   releaseTime: "Fecha y hora de publicación",
   saveRelease: "Guardar publicación",
   figures: "Cómo se ha visto",
-  tooFew: "Estas cifras aparecen cuando la hayan visto cinco estudiantes de este curso.",
+  tooFew:
+    "Estas cifras aparecen cuando cinco estudiantes de este curso hayan visto la misma parte.",
+  blanks: "Se omiten las partes que vieron menos de cinco estudiantes.",
+  notShown: "muy pocas para mostrarlas",
   inAll: (time: string, finished: string) =>
     `Los estudiantes han visto ${time} en total. Veces que llegaron al final: ${finished}. Haz clic en un gráfico para ver ese momento.`,
   watched: "Veces que se vio",

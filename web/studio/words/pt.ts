@@ -67,7 +67,10 @@ export const pt: Words = {
   releaseTime: "Data e hora da publicação",
   saveRelease: "Salvar publicação",
   figures: "Como foi assistida",
-  tooFew: "Estes números aparecem quando cinco estudantes deste curso tiverem assistido.",
+  tooFew:
+    "Estes números aparecem quando cinco estudantes deste curso tiverem assistido ao mesmo trecho.",
+  blanks: "Os trechos vistos por menos de cinco estudantes ficam de fora.",
+  notShown: "poucas demais para mostrar",
   inAll: (time: string, finished: string) =>
     `Os estudantes assistiram a ${time} no total. Vezes em que chegaram ao fim: ${finished}. Clique em um gráfico para ver aquele momento.`,
   watched: "Vezes assistida",

@@ -179,7 +179,7 @@ test(
     await press(frame, "Download as CSV");
     assert.equal(
       await readFile(await (await download).path(), "utf8"),
-      "from_s,to_s,watched,rewound,left\n0,5,1.000,0,0\n5,10,2.000,0,5\n10,12,0.000,0,0\n",
+      "from_s,to_s,watched,rewound,left\n0,5,1.000,0,0\n5,10,2.000,0,5\n10,12,,,\n",
     );
     assert.match(await cluster.convoy("viewings", "student"), /edge-\d.* s of 21\dp/);
     await cluster.convoy("positions", "erase", "student");
