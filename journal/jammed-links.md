@@ -19,7 +19,8 @@ A trace of each link's queue showed why. The guard closed at 0.2 s of backlog an
 - Letting the shed go with `no_slot` whatever room there was elsewhere: 134 and 85.
 - Having the edge repeat a failed save in silence. Players give an edge up after 2.5 s with no answer, so the earliest dialled anew. It now answers with a ticket that gives nothing, which every player takes for "save again".
 - Doubting the store's silence after any delay. Two of 300 random seeds failed, and one of 4,400 while a single look with late frames counted. It now takes a closed guard or a present backlog.
-- Ending that doubt once some connection is undisturbed. In a collapse a few viewers were still sent back. A flat 10 s failed too, with 981 sent back once messages were longer: a backlog that stands still shows no rise. Each timeout now renews the 10 s.
+- Ending that doubt once some connection is undisturbed. In a collapse a few viewers were still sent back. A flat 10 s failed too, with 981 sent back once messages were longer: a backlog that stands still shows no rise.
+- Renewing the 10 s at every timeout. A real outage of the store then renewed them for as long as it lasted, so nobody was told of it, and victims stood still. A timeout now renews them only while most links are slow.
 - The third and fourth rows ran with refused players saving twice as often, which proved needless.
 
 **Left.** Everyone on such a link loses the rate, and up to four newcomers had their first frame after 500 to 570 ms. A lone edge whose link falls to 15%, or a rush of a whole link each second, still acknowledges saves late:

@@ -93,8 +93,9 @@ bool Room::look(Time now, const Carried& carried) {
 bool Room::explains_timeout(Time now) {
   if (now >= unheard_until_)
     return links_.most_fall_behind() || links_.backlog() > promise::kCoveredDelay;
-  // Timeouts that began with a backlog may be all that still shows it.
-  unheard_until_ = now + kUnseenBacklog;
+  // A backlog that stands still shows no rise. Timeouts alone prove none, as an outage has them
+  // too.
+  if (links_.most_are_slow()) unheard_until_ = now + kUnseenBacklog;
   return true;
 }
 
