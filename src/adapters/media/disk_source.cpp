@@ -95,7 +95,9 @@ BlockSource::Block DiskSource::read_now(const Place& place) {
   };
   auto payloads = read_block(read_range, lecture.recording, place.rendition, place.frame);
   const Frame next = place.frame + payloads.size();
-  if (next == lecture.recording.frames) return {std::move(payloads)};
+  if (next == lecture.recording.frames || !PageCacheCursor::affordable()) {
+    return {std::move(payloads)};
+  }
   auto rest = std::make_shared<PageCacheCursor>(
       MediaFolder(storage_.local_folder()).path_of(lecture.id),
       lecture.recording.renditions.at(place.rendition), next, end, threads_);

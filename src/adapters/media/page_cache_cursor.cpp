@@ -1,6 +1,7 @@
 #include "adapters/media/page_cache_cursor.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 namespace convoy::media {
 namespace {
@@ -10,9 +11,21 @@ constexpr std::uint64_t kSecondsAhead = 4;
 
 }  // namespace
 
+PageCacheCursor::OpenFile::OpenFile(std::filesystem::path path) : File(std::move(path), O_RDONLY) {
+  ++count;
+}
+
+PageCacheCursor::OpenFile::~OpenFile() { --count; }
+
+bool PageCacheCursor::affordable() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return OpenFile::count < limit.rlim_cur / 2;
+}
+
 PageCacheCursor::PageCacheCursor(const std::filesystem::path& folder, const StoredRendition& stored,
                                  Frame frame, std::uint64_t offset, Threads& threads)
-    : file_(std::make_shared<OpenFile>(folder / stored.frames_file(), O_RDONLY)),
+    : file_(std::make_shared<OpenFile>(folder / stored.frames_file())),
       threads_(threads),
       salt_(stored.salt),
       frame_(frame),

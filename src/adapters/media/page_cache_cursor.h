@@ -19,6 +19,9 @@ class PageCacheCursor {
   PageCacheCursor& operator=(const PageCacheCursor&) = delete;
   ~PageCacheCursor();
 
+  // Each keeps a file open, and together they may take half of the process's limit.
+  static bool affordable();
+
   // The page cache seems to have the next second, and this file system can tell.
   bool promising() const;
   // Appends at least one frame and at most `count`. False if the next is not in the page cache, or
@@ -28,7 +31,10 @@ class PageCacheCursor {
 
  private:
   struct OpenFile : File {
-    using File::File;
+    explicit OpenFile(std::filesystem::path path);
+    ~OpenFile();
+
+    static inline std::atomic<std::size_t> count = 0;
     std::atomic<bool> deleted = false;
   };
 

@@ -1,6 +1,7 @@
 #include "adapters/media/disk_library.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "adapters/media/description.h"
@@ -57,6 +58,20 @@ TEST_F(DiskLibraryTest, GivesEveryFrameInRunsOfAnyLengthThoughThePageCacheLosesT
   }
   ::close(file);
   EXPECT_EQ(library.failed_reads(), 0);
+}
+
+TEST_F(DiskLibraryTest, ServesMoreStreamsThanItMayOpenFiles) {
+  const LectureId id = publish_and_wait(100);
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{100, usual.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &few);
+  std::vector<std::unique_ptr<FrameReader>> readers;
+  while (readers.size() < few.rlim_cur && !HasFailure()) {
+    expect_frames(*readers.emplace_back(library.open(id, 0)), 0, 1);
+  }
+  expect_frames(*readers.back(), 1, 100);
+  ::setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(DiskLibraryTest, ARunningReaderGivesNoFrameThatHasBeenDamagedSince) {
