@@ -92,3 +92,16 @@ And when the machine stalls twice in 40 s, every path looks rough and gets four 
 | **Both** | 97.5% |
 
 An audience in three renditions still needs 8.7 √P streams, where 8 are promised. Advice took it from 8.8 to 8.55, and longer messages gave most of that back.
+
+## Players that do not report
+
+Their chasers run only 2.1% fast, so long messages cost them more. Thirty such viewers start within 4 s of video and about 8 s of time. Over 30 draws, they were all on one stream after:
+
+| Build | Mean | Longest |
+|---|---|---|
+| 0.4.0 | 221 s | 261 s |
+| With [long messages](long-messages.md) | 251 s | 315 s |
+| With this entry's batching, and at most 130 ms of lead on their slow streams | 323 s | 403 s |
+| **At most 90 ms** | 296 s | 351 s |
+
+A test allows 400 s. One draw failed it, and we first took that for chance and drew again. It now has ten draws. We have not traced the rest of the loss. Both of Convoy's players report.

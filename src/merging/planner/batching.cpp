@@ -13,7 +13,7 @@ constexpr double kSlowLead = 0.03;
 constexpr double kMostRoom = 10;
 constexpr double kMostRoomInChases = 5;
 // Among players that do not report, chasers gain so little that slowing does much of the work.
-constexpr Duration kLongestUnbrakedLead = 130ms;
+constexpr Duration kLongestUnbrakedLead = 90ms;
 // A chaser from further back, in seconds, is not worth any messages.
 constexpr double kFarChaser = 30;
 // A fast stream pays for its lead only when it turns slow. So many seconds from its target, it has

@@ -17,9 +17,13 @@ TEST_F(Playback, StartsAtOnceOnTheFrameAskedFor) {
   EXPECT_LT(client.worst_drift(), 0.03);
 }
 
-TEST_F(Playback, NearbyViewersEndOnOneStreamWithinThePromises) {
+// The world's own generator would draw other viewers whenever nodes send one message more.
+class NearbyViewers : public Playback, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Draws, NearbyViewers, ::testing::Range(1, 11));
+
+TEST_P(NearbyViewers, EndOnOneStreamWithinThePromises) {
   start();
-  Random random(1);  // The world's would draw other viewers whenever nodes send one message more.
+  Random random(GetParam());
   for (int i = 0; i < 30; ++i) {
     play(1000 + random_below(random, 100));
     world.run_for(random_between(random, 0s, 500ms));
