@@ -154,6 +154,11 @@ void Admission::hold_place(Viewer& viewer, const Viewer::Request& request) {
   ++places_taken_;
 }
 
+void Admission::move_place(Viewer& from, Viewer& to) {
+  std::swap(from.place.held_, to.place.held_);
+  std::swap(from.place.work_, to.place.work_);
+}
+
 void Admission::free_place(Viewer& viewer) {
   if (!std::exchange(viewer.place.held_, false)) return;
   places_ -= std::exchange(viewer.place.work_, {});

@@ -20,6 +20,8 @@ class Admission {
   // Books the request's rendition and speed, whatever room there is.
   void hold_place(Viewer& viewer, const Viewer::Request& request);
   void free_place(Viewer& viewer);
+  // To a connection that holds none.
+  static void move_place(Viewer& from, Viewer& to);
   // Once a second for each admitted viewer.
   void watch(Time now, const Viewer& viewer);
 

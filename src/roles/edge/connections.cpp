@@ -112,9 +112,16 @@ void Connections::on_close(LinkId link) {
   plays_.withdraw_request(*viewer);
   plays_.release(*viewer);
   table_.sources().stop_keeping(link);
+  const auto connections = connections_by_student_.find(viewer->grant.student);
+  // A player returns to a doubted connection that speaks again, and this one had taken its place.
+  for (Viewer* other : connections->second) {
+    if (other->state() == Viewer::State::kIdle && !other->place.held() &&
+        Entitlements::is_rival(*viewer, *other)) {
+      Admission::move_place(*viewer, *other);
+    }
+  }
   admission_.free_place(*viewer);
   stop_waiting(*viewer);
-  const auto connections = connections_by_student_.find(viewer->grant.student);
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
   index_.erase(link);

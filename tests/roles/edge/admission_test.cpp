@@ -490,6 +490,19 @@ TEST_F(ShowingAPassAgain, MovesTheViewingsOneStreamToTheNewConnection) {
   EXPECT_EQ(clients.front().told<wire::Detached>().size(), 1U);
 }
 
+// As when a doubted connection speaks again, just after the player has asked on a new one.
+TEST_F(ShowingAPassAgain, OnAConnectionThatThenClosesLeavesTheFirstItsPlace) {
+  Client& second = connect(recovery_of_first(2), "viewer0");
+  world.run_for(100ms);
+  ASSERT_EQ(clients.front().told<wire::Detached>().size(), 1U);
+  second.close();
+  world.run_for(100ms);
+  EXPECT_EQ(edge->viewers(), 9U);
+  clients.front().close();
+  world.run_for(100ms);
+  EXPECT_EQ(edge->viewers(), 8U);
+}
+
 TEST_F(ShowingAPassAgain, ToLoseItEarnsNoSecondOne) {
   wire::Play far = recovery_of_first(5);
   far.reason = PlayReason::kSeek;
