@@ -27,13 +27,18 @@ export class Contents {
   constructor(
     private readonly part: <Part extends HTMLElement>(id: string) => Part,
     seek: (frame: number) => void,
+    onTabChosen: () => void,
   ) {
     this.lists = {
       transcript: new MomentList(part("transcript"), seek),
       chapters: new MomentList(part("chapters"), seek),
     };
-    for (const tab of ["transcript", "chapters"] as const)
-      part(`${tab}-tab`).onclick = () => (this.tab = tab);
+    for (const tab of ["transcript", "chapters"] as const) {
+      part(`${tab}-tab`).onclick = () => {
+        this.tab = tab;
+        onTabChosen();
+      };
+    }
     this.find = part("find");
     this.find.oninput = () => this.showLines();
   }

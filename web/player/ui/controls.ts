@@ -75,7 +75,11 @@ export class Controls implements Commands {
     this.settings = new Settings(this.part("menu"), this.part("settings"), (changes) =>
       this.prefer(changes),
     );
-    this.contents = new Contents((id) => this.part(id), seek);
+    this.contents = new Contents(
+      (id) => this.part(id),
+      seek,
+      () => this.render(),
+    );
     this.volume = this.part("volume");
     this.speed = this.part("speed");
     const line = root.querySelector<HTMLElement>(".notice")!;
@@ -209,10 +213,12 @@ export class Controls implements Commands {
   }
 
   toggleContents(): void {
-    if (this.part("panel").matches(":focus-within"))
-      this.part("contents").focus({ preventScroll: true });
+    const hadFocus = this.part("panel").matches(":focus-within");
     this.contents.wanted = !this.contents.wanted;
     this.render();
+    // A narrow bar has the panel's button in its menu.
+    const opener = this.part(this.part("contents").offsetWidth > 0 ? "contents" : "settings");
+    if (hadFocus) opener.focus({ preventScroll: true });
   }
 
   private get canFloat(): boolean {

@@ -260,6 +260,24 @@ test("by keyboard alone, the transcript follows, seeks and finds, and chapters s
   await page.locator("#contents[aria-expanded=false]:focus").waitFor();
 });
 
+test("the chapters are there for the very next key", async (t) => {
+  const { page } = await open(t);
+  await page.locator("#contents").click();
+  const shown = await page.locator("#panel").evaluate((panel) => {
+    panel.querySelector<HTMLElement>("#chapters-tab")!.click();
+    return panel.querySelector("#chapters button")!.clientWidth > 0;
+  });
+  assert(shown);
+});
+
+test("the keys go on working after the panel closes, if the bar has no room for its button", async (t) => {
+  const { page } = await open(t, { width: 360 });
+  for (const key of ["m", "t"]) await page.keyboard.press(key);
+  assert(await page.locator("#contents").isHidden());
+  await page.locator("#close").press("Enter");
+  assert.equal(await page.evaluate(() => player.shadowRoot!.activeElement?.id), "settings");
+});
+
 test("on a phone the transcript opens under the picture, and every control fits", async (t) => {
   for (const width of [320, 360, 390]) {
     const viewer = await open(t, { width }, "&lang=pt");
