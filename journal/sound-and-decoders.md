@@ -14,6 +14,11 @@ The sound's place was tied to `getOutputTimestamp`. Safari before 2024 divides i
 
 A browser that states no `outputLatency` plays late by that much, which matters only with wireless speakers.
 
+Firefox on Linux is not asked for it. With PulseAudio, 3 of 18 tours of the pages froze Firefox 153 for good, and none of 29 once the question was left out.
+A debugger showed the sound's callback waiting for the page's process while it held PulseAudio's lock, and a request from that process waiting for the lock.
+A page of nothing but oscillators froze too, at its second reading, though not in 160 readings with less load or other timing. The null sink's latency there is 30 to 50 ms.
+The first guess was that Tab had left the page. That happened too, from two faults of the transcript's panel, but mending them left the freeze.
+
 The test records what WebKitGTK 2.50 sends to a PulseAudio null sink, so it trusts nothing in the page. It heard the tone 0% of the time in 0.4.0, and 100% now.
 
 ## Silence is told

@@ -16,6 +16,8 @@ const PRE_ROLL_FRAMES = 2;
 // For decoding and the stretcher's search. The speaker's delay comes on top.
 const CUSHION_MS = 120;
 const MOST_SPEAKER_DELAY_MS = 400;
+// With PulseAudio, reading `outputLatency` can deadlock Firefox (journal/sound-and-decoders.md).
+const MAY_ASK_FOR_LATENCY = !/X11.*Firefox\//.test(globalThis.navigator?.userAgent);
 // A browser that forbids sound does not say so. One that allows it starts within this time.
 const LONGEST_START_MS = 600;
 // Far longer than a start or a seek keeps the speakers waiting.
@@ -122,7 +124,8 @@ export class Sound {
     if (!this.node) return;
     // In an outage too, or a hidden tab would try again only once a minute.
     if (paused === this.ticks) this.tell({ type: "ticks", wanted: (this.ticks = !paused) });
-    const speakerDelay = 1000 * (this.context.baseLatency + (this.context.outputLatency || 0));
+    const outputLatency = (MAY_ASK_FOR_LATENCY && this.context.outputLatency) || 0;
+    const speakerDelay = 1000 * (this.context.baseLatency + outputLatency);
     playhead.leastCushion = CUSHION_MS + Math.min(speakerDelay, MOST_SPEAKER_DELAY_MS);
     const time = this.clock.read(this.context.currentTime, now);
     if (!playhead.moving || time === undefined) return this.setTimeline(undefined);

@@ -135,6 +135,10 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
   await hands.evaluate(`localStorage.removeItem("convoy.player.v1")`);
   await tabTo("#search");
   for (const letter of "eigenvalues") await hands.press(letter);
+  // The results for a part of the word are about to be replaced.
+  await until(
+    `performance.getEntriesByType("resource").filter(({ name }) => name.includes("=eigenvalues")).length > 1`,
+  );
   await until(`location.search.includes("eigenvalues") && document.querySelector("#moments a")`);
   await assertAccessible(hands);
   await tabTo("#moments a");
@@ -187,7 +191,8 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
 
 for (const name of ["Chromium", "Firefox", "WebKit"]) {
   for (const [where, screen] of Object.entries(SCREENS)) {
-    test(`${name} ${where}`, async (t) => {
+    // Playwright waits for ever on a frozen browser.
+    test(`${name} ${where}`, { timeout: 3 * PATIENCE_MS }, async (t) => {
       const page = `${cluster.origin}/?lang=es#token=${await cluster.convoy("token", t.name)}`;
       const { port } = site.address() as AddressInfo;
       const url = screen.framed ? `http://127.0.0.1:${port}/?${encodeURIComponent(page)}` : page;
@@ -195,7 +200,13 @@ for (const name of ["Chromium", "Firefox", "WebKit"]) {
       const hands = await (browser ? inPlaywright(browser, url, screen) : inWebKit(url, screen));
       t.after(() => hands.close());
       t.diagnostic(`the window is ${String(await hands.evaluate("innerWidth"))} px wide`);
+      // Reading it would freeze Firefox only now and then.
+      if (name === "Firefox") {
+        await hands.evaluate(`void Object.defineProperty(AudioContext.prototype, "outputLatency",
+          { get: () => void (window.askedForLatency = true) })`);
+      }
       await tour(hands, screen);
+      assert(!(await hands.evaluate("window.askedForLatency")));
     });
   }
 }
