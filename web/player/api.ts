@@ -20,7 +20,9 @@ export interface Lecture {
   thumbnail_interval?: number | null;
   chapters?: { frame: number; title: string }[];
   trim?: { first: number } | null;
-  /** Null unless it can be downloaded, and played by HLS. */
+  /** It may be downloaded, and played by HLS. */
+  downloads?: boolean;
+  /** Null until the copies for that are made. */
   download_bytes?: number | null;
 }
 

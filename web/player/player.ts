@@ -337,7 +337,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (decodable && !signal.aborted) return this.present(api, session);
         session.close();
         if (signal.aborted) return;
-        if (!session.lecture.download_bytes)
+        if (!session.lecture.downloads)
           return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
         this.fallToPlain(session);
         return void this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
@@ -444,6 +444,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       signal: this.lifetime!.signal,
       onEvent: (type) =>
         type === "playing" ? notice.onPlaying() : void this.dispatchEvent(new Event(type)),
+      onLinked: () => {
+        if (notice.isShowing(WORDS.stalled)) notice.show(WORDS.plain, { until: "read" });
+        this.controls.render();
+      },
       onTrouble: (message) => notice.show(message, { until: "playing" }),
       onReplaced: () => this.offerNewRecording(),
     });
@@ -458,7 +462,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private async probeNetwork(now: number): Promise<void> {
     const { session, api } = this;
     const due = sockets.failing && now > this.probedAt + STALL_WORTH_A_WORD_MS;
-    if (!due || !session?.lecture.download_bytes) return;
+    if (!due || !session?.lecture.downloads) return;
     this.probedAt = now;
     const refused = await onlyHlsGetsThrough(api!, session.lecture.id);
     if (refused && sockets.failing && session === this.session) this.fallToPlain(session);

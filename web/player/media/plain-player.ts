@@ -7,8 +7,10 @@ import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
 
 const RETRY_MS = 2000;
+// The copies are being made, or another link will do.
+const NO_COPY_NOW = [409, 410];
 // hls.js would try every other size of picture first, under the same link.
-const LINK_REFUSED = [401, 403, 404, 409, 410];
+const LINK_REFUSED = [401, 403, 404, ...NO_COPY_NOW];
 
 export interface PlainOptions {
   frame: number;
@@ -18,6 +20,8 @@ export interface PlainOptions {
   /** Ends it. */
   signal: AbortSignal;
   onEvent: (type: string) => void;
+  /** The copies are there, and `lecture` is up to date. */
+  onLinked: () => void;
   onTrouble: (message: string) => void;
   onReplaced: () => void;
 }
@@ -32,7 +36,7 @@ export class PlainPlayer {
   constructor(
     private readonly video: HTMLVideoElement,
     private readonly api: Api,
-    readonly lecture: Lecture,
+    public lecture: Lecture,
     private readonly options: PlainOptions,
   ) {
     const { signal } = options;
@@ -85,16 +89,20 @@ export class PlainPlayer {
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     while (!options.signal.aborted) {
       try {
-        const { recording } = await api.json<Lecture>(`lectures/${lecture.id}`);
+        const link = await linkToCopy(api, lecture.id, "hls");
+        const latest = await api.json<Lecture>(`lectures/${lecture.id}`);
         options.signal.throwIfAborted();
-        if (recording !== lecture.recording) return options.onReplaced();
-        await this.playUntilFailure(await linkToCopy(api, lecture.id, "hls"));
+        if (latest.recording !== lecture.recording) return options.onReplaced();
+        this.lecture = latest;
+        options.onLinked();
+        await this.playUntilFailure(link);
       } catch (error) {
         if (options.signal.aborted) return;
-        const final = messageForFinalError(error);
+        const status = error instanceof HttpError ? error.status : 0;
+        const final = NO_COPY_NOW.includes(status) ? undefined : messageForFinalError(error);
         options.onTrouble(final ?? WORDS.stalled);
         // The page may yet bring another token.
-        if (final !== undefined && !(error instanceof HttpError && error.status === 401)) return;
+        if (final !== undefined && status !== 401) return;
       }
       await delay(backoff.afterFailure(RETRY_MS) - performance.now());
     }

@@ -15,6 +15,18 @@ const NO_SOCKETS = `window.WebSocket = class extends WebSocket {
     super(url.replace("/v1/watch", "/refused"), protocols);
   }
 }`;
+// What an edge answers until the copies are `made`.
+const NO_COPIES_YET = `const ask = fetch;
+window.fetch = async (url, options) => {
+  const answer = await ask(url, options);
+  if (window.made || !answer.ok) return answer;
+  const { headers } = answer;
+  if (/lectures.\\d+$/.test(url))
+    return Response.json({ ...(await answer.json()), download_bytes: null }, { headers });
+  if (!/copies$/.test(url)) return answer;
+  window.refusals = (window.refusals ?? 0) + 1;
+  return new Response("", { status: 409, headers });
+}`;
 const SHOWN = `(${plainFrame.toString()})(${BARS})`;
 
 let cluster: Cluster;
@@ -106,6 +118,20 @@ test("a browser with no decoder plays HLS in another site's page, from the saved
     `player.shadowRoot.querySelector("#plain").textTracks[0].activeCues[0]?.text.includes("eigenvalues")`,
   );
 });
+
+for (const [lack, script] of Object.entries({ decoder: NO_DECODER, WebSockets: NO_SOCKETS })) {
+  test(`a page with no ${lack} waits for copies that are not made yet`, async (t) => {
+    const { page } = await open(t, { script: `${script}; ${NO_COPIES_YET}` });
+    await until(page, "player?.duration > 0 || player?.loadRefused");
+    await page.keyboard.press("x");
+    await page.evaluate(() => player.play());
+    await until(page, "window.refusals > 0");
+    assert(await page.locator("#download").isHidden());
+    await page.evaluate("window.made = true");
+    await until(page, `${SHOWN} > 10`);
+    assert(await page.locator("#download").isVisible());
+  });
+}
 
 test("on a network that refuses WebSockets it plays HLS, until the student is signed out", async (t) => {
   const { page } = await open(t, { script: NO_SOCKETS, width: 360 }, `${lecture}&t=40`);
