@@ -27,8 +27,8 @@ constexpr Duration kLasting = 1s;
 // and then recovers.
 constexpr Duration kHiccup = 2250ms;
 constexpr double kHiccupCarries = 0.55;
-// When less than this gets through, it shows the collapse and not the capacity, and those who stay
-// need room to dial anew. If not even this fits, the next verdict finds that.
+// When still less gets through, it shows the collapse and not the capacity, and those who stay need
+// room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
 // A deep backlog ends the connections that show it, and may go on for this long with no sign.
 constexpr Duration kUnseenBacklog = 10s;
@@ -93,8 +93,7 @@ bool Room::look(Time now, const Carried& carried) {
 bool Room::explains_timeout(Time now) {
   if (now >= unheard_until_)
     return links_.most_fall_behind() || links_.backlog() > promise::kCoveredDelay;
-  // A backlog that stands still shows no rise. Timeouts alone prove none, as an outage has them
-  // too.
+  // A backlog that stands still shows no rise. Timeouts alone may be those of an outage.
   if (links_.most_are_slow()) unheard_until_ = now + kUnseenBacklog;
   return true;
 }
@@ -152,7 +151,7 @@ bool Room::judge_backlog(const Work& flowing) {
   const double behind = to_seconds(lasted) * (1 - through);
   // The first second says most, as later players dial anew and TCP repeats itself.
   if (lasted <= kLasting || expected.frames * through > fits_.frames)
-    fits_ = expected * std::max(through, kFitsAfterCollapse);
+    fits_ = expected * (through < kHiccupCarries ? kFitsAfterCollapse : through);
   if (!(behind > 0) && lasted >= kLasting) start_afresh();
   // A node that is no further behind than before is working a burst off.
   if (!(behind > most_behind_)) return false;

@@ -31,6 +31,21 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   EXPECT_TRUE(sheds_within(1s));
 }
 
+// Its players dial anew, which keeps itself going on a link that is three quarters full.
+TEST(Room, LeavesAQuarterOfACollapsedLinkFree) {
+  Paths paths(1);
+  Room way(paths, nullptr, {.least_links = 1, .delay = 60ms});
+  Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
+  const Time narrows = paths.now + 30s;
+  do {
+    paths.set_shares(paths.now < narrows ? 1 : 0.48);
+    way.links().offer(paths.now, 1);
+    paths.step();
+    ++carried.frames;
+  } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
+  EXPECT_GT(way.overload({.bytes = 0.75 * 0.48}).link, 1);
+}
+
 TEST(Room, WaitsOutAHiccupBeforeItSheds) {
   Paths paths(1);
   Room way(paths, nullptr, {.least_links = 1, .delay = 60ms});
