@@ -17,6 +17,7 @@ Thirty viewers start 270 ms apart in four classes, 100 ms from their edge.
 | Or, a slow stream whose viewer hurries keeps a slow stream's lead | 12 | 0.778 | 0.751 to 0.799 |
 | **Both** | 12 | 0.735 | 0.723 to 0.752 |
 | Both, while the host took up to 10% of the time | 48 | 0.741 | 0.701 to 0.832 |
+| The finished 0.5.0 rules, with the second fetch below | 24 | 0.734 | 0.714 to 0.757 |
 
 A lead grew with the distance between a stream's two neighbours. The front stream of a class had the next class 600 s ahead and its chaser 0.3 s behind.
 So it sent four frames a message, which left it nothing to slow down with. The first change alone cost the simulated rush of release night 4.43 messages a viewer-second, from 4.36, with the same streams.
@@ -50,3 +51,31 @@ Each real cluster's test, file of browser tests and part of the bucket's tests n
 ## WebKit's hang
 
 It hung once, with no log. Its helpers inherit the test's pipes, and it was asked to end and then awaited without limit. The test now closes the pipes and kills it. That cause is a guess.
+
+## A deleted file that played on
+
+`Libraries.StreamsLeaveAHungFile` failed with 1,223 frames against a limit of 1,047. A stream that reads from the page cache holds its file open, so it never noticed a replacement.
+The thread that reads ahead now checks that the file still has a name. Eight runs of that test and its twin then had 87 to 93 frames.
+
+## Launches in a frame
+
+"A frame with no cookies" hung once in the whole suite. Repeated 100 times on crowded cores, it failed in two ways, and neither was the product's.
+
+| Failures | Cause | Change |
+|---|---|---|
+| 51 | The test's platform answered a repeated question from a page that had moved on, and threw | It ignores a message whose sender is gone |
+| 1 | The frame changed process twice within moments. Chromium listed it as loaded, and Playwright still waited in the old one | These tests keep frames in their page's process |
+
+It then passed 100 times in 100.
+
+## The audit
+
+Only 26 of its 43 scenarios ran, on several builds, mostly at `--scale 0.4` with seed 61873. By a mistake the first 15 shared their cores with other work.
+
+| Scenarios | Result |
+|---|---|
+| `quorum` | **Not kept.** 357 of 506 victims stood over a second before the first missing frame, so their edge did not rewind them. Each went back alone and reconnected, and 15 streams became 23 |
+| `letting-go` | 695 stayed, of the 714 required. A halved link that carried 45% counted as collapsed, and so as 40%. The measured share now counts if it is larger |
+| `store`, `five-replicas` | Saves took up to 1.09 s of the 1 s allowed. A slow answer no longer waits for the next frames as well, and both were then kept, with 0.77 s |
+| `edge`, `compound`, `tls`, `restless`, `capacity` | Broke the rate, and two of them more, on those shared cores. Not repeated |
+| The others | Kept, `tls-cuts`, `no-buffer` and the new `early-stall` and `early-companion` among them. What once failed the last three is not mended, so they may fail again |

@@ -8,7 +8,7 @@ import { Cluster, freePort } from "./cluster.js";
 import { CachingTab } from "./history.js";
 import { type Link, Platform } from "./platform.js";
 import { startProxy } from "./proxy.js";
-import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
+import { chromiumOnly, FRAMES_IN_ONE_PROCESS, launchBrowser, Viewer } from "./viewer.js";
 
 let cluster: Cluster;
 let platform: Platform;
@@ -63,7 +63,7 @@ before(async () => {
   );
   algebra = await addLecture("Algebra", "17");
   history = await addLecture("History", "18");
-  browser = await launchBrowser();
+  browser = await launchBrowser(FRAMES_IN_ONE_PROCESS);
 });
 
 after(async () => {

@@ -14,7 +14,8 @@ const STORAGE = `<script>
   onmessage = ({ data: { subject, message_id, key, value }, origin, source }) => {
     if (subject === "lti.put_data") values.set(origin + key, value);
     const answer = { subject: subject + ".response", message_id, key, value: values.get(origin + key) };
-    source.postMessage(answer, origin);
+    // A tool that asked twice may have moved on.
+    source?.postMessage(answer, origin);
   };
 </script>`;
 

@@ -11,7 +11,7 @@ import { Cluster, freePort } from "./cluster.js";
 import { DEEP_LINKING, type Link, LTI, Platform } from "./platform.js";
 import { startProxy } from "./proxy.js";
 import { assertAccessible } from "./study.js";
-import { chromiumOnly, launchBrowser, Viewer } from "./viewer.js";
+import { chromiumOnly, FRAMES_IN_ONE_PROCESS, launchBrowser, Viewer } from "./viewer.js";
 
 const IN_A_FRAME = chromiumOnly("a click in another site's frame");
 const UPLOAD_BYTES_S = 2 << 20;
@@ -98,7 +98,7 @@ before(async () => {
       .replace("[platform]", `[platform]\n${settings}`),
   );
   proxy = await startProxy(cluster, port);
-  browser = await launchBrowser();
+  browser = await launchBrowser(FRAMES_IN_ONE_PROCESS);
 });
 
 after(async () => {
@@ -118,7 +118,7 @@ test(
     await appendFile(file, padding);
 
     const [teacher, frame] = await manage("17");
-    const tools = await teacher.page.context().newCDPSession(frame);
+    const tools = await teacher.page.context().newCDPSession(frame.page());
     const limit = (uploadThroughput: number) =>
       tools.send("Network.emulateNetworkConditions", {
         offline: false,

@@ -55,12 +55,18 @@ export function chromiumOnly(need: string): { skip: string | false } {
   return { skip: IN_FIREFOX && `it needs ${need}` };
 }
 
-export function launchBrowser(): Promise<Browser> {
-  return IN_FIREFOX ? launchFirefox() : launchChromium();
+/** Playwright now and then loses a frame that changes process as quickly as a launch's does. */
+export const FRAMES_IN_ONE_PROCESS = ["--disable-site-isolation-trials"];
+
+export function launchBrowser(chromiumArgs: string[] = []): Promise<Browser> {
+  return IN_FIREFOX ? launchFirefox() : launchChromium([], chromiumArgs);
 }
 
 /** `ignoreDefaultArgs` are Playwright's, some of which turn off what a student's browser does. */
-export function launchChromium(ignoreDefaultArgs: string[] = []): Promise<Browser> {
+export function launchChromium(
+  ignoreDefaultArgs: string[] = [],
+  more: string[] = [],
+): Promise<Browser> {
   return chromium.launch({
     ignoreDefaultArgs,
     executablePath: process.env.CHROMIUM ?? findProgram("chromium"),
@@ -69,6 +75,7 @@ export function launchChromium(ignoreDefaultArgs: string[] = []): Promise<Browse
       "--disable-gpu",
       "--disable-quic",
       "--autoplay-policy=document-user-activation-required",
+      ...more,
     ],
   });
 }
