@@ -23,8 +23,8 @@ from pathlib import Path
 from store import Cluster, Distance, Meddler, Store, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
-# The studio asks this on a timer, whatever happens to lectures.
-LOOK_FOR_UPLOADS = "GET ?list-type=2&prefix=uploads%2F"
+# The studio asks these on a timer, whatever happens to lectures.
+STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("uploads", "viewings", "figures"))
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 COURSES = FORMAT_1.with_name("format-2-courses")
@@ -710,7 +710,7 @@ class BucketTest(unittest.TestCase):
         for failing in ("GET descriptions/", "GET (changed|descriptions/)"):
             away[:] = [failing]
             way.seen.clear()
-            wait_until("the nodes have listed twice", lambda: sum("list-type" in line and line != LOOK_FOR_UPLOADS for line in way.seen) >= 8)
+            wait_until("the nodes have listed twice", lambda: sum("list-type" in line and not line.startswith(STUDIO_LISTINGS) for line in way.seen) >= 8)
             self.assertEqual(self.titles_at_the_edge(), ["Edited"], failing)
 
     def test_a_bucket_that_lacks_its_log_and_claims_loses_no_lecture(self):
@@ -749,11 +749,12 @@ class BucketTest(unittest.TestCase):
         cluster.start()
         self.assertEqual(self.titles_at_the_edge()[:2], ["Before", "100298"])
         self.assertEqual({line for line in way.seen if "descriptions/" in line}, {"GET descriptions/100299"})
+        wait_until("the end of the studio's hourly sweep", lambda: STUDIO_LISTINGS[-1] in way.seen)
         way.seen.clear()
         cluster.run("lectures", "edit", 100298, "--title", "After")
         cluster.run("lectures", "remove", 100299)
         wait_until("the edge knows", lambda: self.titles_at_the_edge()[0] == "After")
-        seen = set(way.seen) - {LOOK_FOR_UPLOADS}
+        seen = {line for line in way.seen if not line.startswith(STUDIO_LISTINGS)}
         self.assertEqual(seen, {"GET changed", "GET descriptions/100298", "GET descriptions/100299", "GET ids/100299"})
         self.assertGreater(cluster.play([(0, "ana", 100000, 0)], until=3)["frames_checked"], 29)
 
