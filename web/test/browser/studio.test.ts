@@ -7,11 +7,11 @@ import { appendFile, readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
-import { Cluster, freePort } from "./cluster.js";
+import { BARS, Cluster, freePort } from "./cluster.js";
 import { DEEP_LINKING, type Link, LTI, Platform } from "./platform.js";
 import { startProxy } from "./proxy.js";
-import { assertAccessible } from "./study.js";
-import { chromiumOnly, FRAMES_IN_ONE_PROCESS, launchBrowser, Viewer } from "./viewer.js";
+import { assertAccessible, plainFrame } from "./study.js";
+import { chromiumOnly, FRAMES_IN_ONE_PROCESS, launchBrowser, until, Viewer } from "./viewer.js";
 
 const IN_A_FRAME = chromiumOnly("a click in another site's frame");
 const UPLOAD_BYTES_S = 2 << 20;
@@ -251,6 +251,31 @@ test(
       assert.deepEqual(await play(from), { ending: "ended", first: 1400, end: 1425 });
     }
     assert.equal((await play(1450)).end, 0);
+    await teacher.close();
+  },
+);
+
+test(
+  "a teacher allows downloads, and a trimmed lecture's HLS keeps its times",
+  IN_A_FRAME,
+  async () => {
+    await addLecture("To keep", "27", 8);
+    const [teacher, frame] = await manage("27");
+    await press(frame, "Edit");
+    await frame.getByRole("textbox", { name: "Start" }).fill("0:04");
+    await press(frame, "Save trim", "Students now get 0:04");
+    await frame.getByLabel("Students may download it").check();
+    await press(frame, "Save downloads", "Saved.");
+    await until(
+      frame,
+      "player.session?.describeAnew().then(() => player.session.lecture.download_bytes)",
+    );
+    await frame.evaluate(
+      `window.VideoDecoder = undefined; player.setAttribute("lecture", player.session.lecture.id)`,
+    );
+    // The other edge may not have heard yet that downloads are allowed.
+    await until(frame, "player.play().then(() => true, () => false)");
+    await until(frame, `(${plainFrame.toString()})(${BARS}) >= 198 && player.currentTime >= 8`);
     await teacher.close();
   },
 );
