@@ -40,3 +40,34 @@ In both failures the first bad windows end at 421.3 s, just after the trace does
 0.4.0 was overloaded before any fault, which flatters the ratios.
 
 Two later changes give some of the gain back, for the sake of the promises: [huge pages](cheap-players.md) went, and a viewing's [first save](gathered-saves.md#a-viewings-first-save) is no longer gathered.
+
+## The first whole night
+
+At 1342eb65, with seed 9101 and 88,645 viewers, **it failed with 3,191 rate violations**. A profiler ran for 10 s of it.
+All came after the trace had ended, from [the way in which the generator stopped](the-end-of-a-run.md). Nobody was refused.
+First frames took 26 ms at p99.9, and recovery up to 1,274 ms. At most 20.7 cores were busy, and the host took up to 13% of 10 s.
+
+## With fewer messages and one shard
+
+`UNTIL=420 FAULTS=350`, with the seeds 9201 to 9203, in turn. 0.4.0's times are from its mean cores, so they are good to about 20 s.
+It has three shards of three replicas, and b8bb1d96 one of five.
+
+| | 0.4.0 | b8bb1d96 |
+|---|---|---|
+| Rate violations | 57,597, 93,077, 1,809 | 0, 0, **1,998,433** |
+| Late starts | 45, 198, 8 | 0, 0, **27,476** |
+| Resume violations | 0 | 0, 0, **872** |
+| Refused | 0, 2, 0 | 0, 0, **1,123** |
+| First frame at p99.9, ms | 389, 537, 222 | 20, 19, 2,523 |
+| Slowest recovery, ms | 2,805, 2,738, 2,650 | 1,296, 1,269, 5,896 |
+| Edges | 4,280, 4,240, 3,950 | 2,489, 2,531, 3,693 |
+| Stream servers | 380, 340, 340 | 326, 332, 381 |
+| Store | 710 | 450, 461, 405 |
+| Generator | 3,820, 3,780, 3,700 | 2,048, 2,071, 2,671 |
+| Waiting for the host, s | 271, 18, 2 | 9, 4, **2,826** |
+
+In the first two pairs the cluster took 61 and 63% of 0.4.0's time, and the generator 54 and 55%.
+In the third, the host took a fifth of the machine throughout, and up to 38% of 10 s. The night has too little room for that.
+We did not keep its examples of resume violations. Recoveries of over 3 s would account for them.
+
+Our estimate for the store, from synthetic saves, had been 280 s.
