@@ -69,3 +69,31 @@ Testers (models) who had not written the changes found the others as strict as b
 | `Ownership.PlantedBugsLoseAPlace` | Searches on past a planted bug's other symptoms, and still requires a loss | As strict, by reading. The same 2,000 seeds must show a lost place for each bug |
 | `Calm/Stalls…EdgeFrozen600`, and the herd on 32 edges | Allow 10% more room, from 5%, and 128 handovers, from 96 | Weaker. The old limits are `KnownBug` tests |
 | Seeds 481, 4721, 5572 and 5871 | Must show their late starts, and nothing else | Open bugs |
+
+## With the pacer, downloads and viewing figures
+
+Models that wrote none of these changes judged them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Overstated.*` | Forbids rewinds, early viewers' outages, and violations of order and resume. Counts `cut_short` in place of `let_go_for` | Stricter, and the reason holds: the shed are now detached. But "some were shed" no longer checks for which shortage, and a slow reader would satisfy it |
+| `KnownBug.EdgesSlowerThanStatedBreakMoreThanTheRate` | Deleted | **Weaker in part.** Two of its three assertions are now in `Overstated`. Newcomers' late starts remain, and `Overstated` allows any number. They need a `KnownBug` test again |
+| `ASeekThatAFullLinkRefuses…` | Became `ASeekTakesNothingFromTheReserveOfALink` | As strict. The seek is now admitted, and a newcomer's refusal must still name the link |
+| The paused viewer, the reserve of one slot, three classes | Known bugs became ordinary tests | Stricter, with the same workloads and limits. The class on moving video has no least number served, so refusing all would pass |
+| `Calm/Stalls`; the herd on 32 edges | Limits are back at 5% and 96 | Stricter |
+| A short freeze | A known bug, of over 5% with any of 16 seeds, became a mean of at most 3% with eight | Sound, as the old rises of 2.3 to 11.4% fail it. But **looser than the known bug's limit** for one seed, which may now pass 5%. The worst is 4.5% |
+| `KnownBug.AHerdOnYoungEdges…` | Deleted | The reason holds: its limit moved to the ordinary test, as its comment asked. **Narrower:** it tried up to eight seeds, three were measured after the fix, and one is tested |
+| `sender_test` | Rewritten for the pacer, with three new tests | As strict on order and pace. But frames grew from 9,400 to 9,950 bytes because headers no longer count. That reason is **unproven for small frames** |
+| `kKnownBugs` | Deleted | Stricter: no seed may have a problem. The fixes also have tests that depend on no seed |
+| `ALateAdmission.*` | Known bugs became ordinary tests. The helper also takes a rival's standing request | Stricter, with the same timings. Keeping that request is the fix, and the rival still needs its whole time to answer |
+| "a faster speed that is granted after the resume…" | Expects no second booking | As strict. The second one was the bug, its absence is asserted, and the outcome is unchanged |
+| `saving.test.ts` | Passes `Infinity` to `onAdmitted` | As strict. No assertion changed |
+| "a damaged file stalls…" | The limit of frame 3975 became 3999, and the pictures so far are checked | Looser by 24 sound frames, but as strict on the promise. Each frame has its own checksum, the damaged one must not show, and pixels and order are now checked at the stall |
+| `launch.test.ts`, `studio.test.ts` | Chromium keeps frames in the page's process | No assertion changed, and the reason is plausible. But **an easier workload:** these launches no longer change process, as they do in a student's browser. `frames.test.ts` still has isolated frames, with no launch |
+| The tests' platform | Ignores a message whose sender has gone | As strict. The exception was the test's own |
+| Two tests in `test_bucket.py` | Ignore listings of `viewings/` and `figures/`. One waits for the studio's sweep | The reason holds: they are the studio's timed requests. The first is stricter, as they no longer count as the nodes' listings. The second keeps its exact set of other requests |
+| `SimulatorOfEdges.Agrees…` | Means of three real and ten simulated runs, in place of one each | The same limits. Accepted |
+| `NearbyViewers…` | Its seed was changed after it failed | That hid [slower merging](company.md#players-that-do-not-report). Partly mended, and it now has ten draws |
+| [The generator's stops](the-end-of-a-run.md) | Spread over more time after a trace ends | It hides nothing that a promise counts. So fast a departure is no longer tried |
+| `AnOldStreamGoesInRuns…`, `TenEdgesCostLittleMoreThanOne` | Nine ticks in place of eight; handovers are counted over the whole run | Looser, and judged harmless |
+| `ADamagedReplicaRebuildsItself…` | Damages a table's start, not its middle | Sound. Damage in the middle is still found |

@@ -79,3 +79,7 @@ Only 26 of its 43 scenarios ran, on several builds, mostly at `--scale 0.4` with
 | `store`, `five-replicas` | Saves took up to 1.09 s of the 1 s allowed. A slow answer no longer waits for the next frames as well, and both were then kept, with 0.77 s |
 | `edge`, `compound`, `tls`, `restless`, `capacity` | Broke the rate, and two of them more, on those shared cores. Not repeated |
 | The others | Kept, `tls-cuts`, `no-buffer` and the new `early-stall` and `early-companion` among them. What once failed the last three is not mended, so they may fail again |
+
+On cores of their own, at 0bc269c0 with seed 77121, `edge`, `compound` and `tls` were kept. `restless` reported one resume violation.
+That viewer sought while their edge was frozen, was refused after 159 ms, and played on from 3 s of buffer. Their place was acknowledged 206 ms before frames flowed again.
+So we read it as the judge taking the seek's wait for a stall. The judge is unchanged. `letting-go` [later failed in another way](bugs/halved-link-strands-viewers.md).

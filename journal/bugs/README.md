@@ -8,6 +8,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
+| [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | open | Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached` |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
