@@ -52,6 +52,8 @@ The aim is 2 s plus 1.5 times the handshakes. We take [800 µs for both sides of
 Edges spent four cores refusing players before they had a stream server, as each player tried all four. Now the first such refusal after an outage ends the round.
 We did not time that by itself. Looking every 1 to 2 s broke a test's limit on dials, so it is 1.5 to 2 s.
 
+On 32 idle cores, at 98f01527, it was worse: the last played after 18.4 s, where the limit is 2.75 s, and players opened 1.13 million connections. So a lack of cores is not the cause. We have not traced it.
+
 ## A third of the edges
 
 Four of twelve froze, all on one route. On four cores the slowest recovery took 2.34, 2.33 and 2.35 s. The director froze too in the last two, and the last came before most standbys.

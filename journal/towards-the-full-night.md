@@ -71,3 +71,14 @@ In the third, the host took a fifth of the machine throughout, and up to 38% of 
 We did not keep its examples of resume violations. Recoveries of over 3 s would account for them.
 
 Our estimate for the store, from synthetic saves, had been 280 s.
+
+## The second whole night
+
+At 98f01527, with seed 9102 and 88,598 viewers, **it passed**. The host took up to 13% of 10 s, as in the first.
+
+| Processor seconds | Edges | Stream servers | Store | Generator |
+|---|---|---|---|---|
+| The first | 7,129 | 617 | 1,897 | 5,088 |
+| The second | 5,944 | 306 | 800 | 4,113 |
+
+Handovers rose from 892 to 2,178, for a reason that we have not traced.
