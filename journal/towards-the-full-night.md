@@ -82,3 +82,23 @@ At 98f01527, with seed 9102 and 88,598 viewers, **it passed**. The host took up 
 | The second | 5,944 | 306 | 800 | 4,113 |
 
 Handovers rose from 892 to 2,178, for a reason that we have not traced.
+
+## With resting servers and the pacer
+
+`UNTIL=420 FAULTS=350`, with the seeds 9211 to 9213, in turn. The host was busy, and unevenly so. 0.4.0's first run collapsed, and delivered about half of the frames.
+
+| | 0.4.0 | 4f453289 |
+|---|---|---|
+| Rate violations | 2,327,380, 41,106, 634,097 | 0 |
+| Other violations | 590,812, 38, 5,295 | 0 |
+| Refused | 65,164, 0, 243 | 0 |
+| First frame at p99.9, ms | 42,992, 367, 2,195 | 26, **73**, 25 |
+| Slowest recovery, ms | 68,267, 2,977, 5,609 | 1,280, 1,351, 1,353 |
+| Edges | 4,220, 4,175, 4,133 | 2,570, 2,662, 2,430 |
+| Stream servers | 397, 350, 368 | 192, 196, 183 |
+| Store | 538, 712, 676 | 474, 470, 452 |
+| The whole cluster | 5,175, 5,253, 5,194 | 3,251, 3,344, 3,079 |
+| Generator | 3,699, 3,747, 3,595 | 2,106, 2,210, 2,021 |
+| Waiting for the host, s | 4,109, 13, 947 | 450, 525, 167 |
+
+The second passed although the host took up to 23% of 10 s. Edges are now four fifths of the cluster's time.
