@@ -23,6 +23,7 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   if (!flags.advertise.empty()) node.advertise = flags.advertise;
   if (!flags.admin_listen.empty()) node.admin_listen = flags.admin_listen;
   if (!flags.data.empty()) node.data = flags.data;
+  if (!flags.zone.empty()) node.zone = flags.zone;
   // systemd makes this folder for each unit. A replica's positions go only where they are told to.
   const char* state = std::getenv("STATE_DIRECTORY");
   if (node.data.empty() && node.role != "store" && state != nullptr) node.data = state;
@@ -78,6 +79,8 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
   app.add_option("--admin-listen", flags->admin_listen,
                  "Health, metrics and statistics. Default: --listen, with 1000 added to the port")
       ->check(address);
+  app.add_option("--zone", flags->zone, "The rack or data centre with which it can fail")
+      ->check(CLI::Validator(check_node_name, ""));
   if (flags->role != "director") {
     app.add_option("--data", flags->data,
                    flags->role == "store" ? "The folder for positions"

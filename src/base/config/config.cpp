@@ -124,6 +124,12 @@ void for_each_node_setting(auto& node, auto&& setting) {
   setting("data", node.data);
   setting("capacity", node.capacity, Range{1, 1'000'000});
   setting("link_mbit_s", node.link_mbit_s, kLinkRates);
+  setting("zone", node.zone, check_node_name);
+}
+
+void for_each_zone_setting(auto& zone, auto&& setting) {
+  setting("networks", zone.networks, any_text);
+  setting("proxy_url", zone.proxy_url, check_proxy_url);
 }
 
 // Turns TOML values into settings.
@@ -230,21 +236,34 @@ void apply_variable(std::string_view section, const char* key, Value& value, Rul
   Reader(fs::current_path()).take(table, key, value, rule...);
 }
 
-void read_nodes(Reader& reader, toml::table& root, Config& config) {
-  toml::node* nodes = root.get("nodes");
-  if (nodes == nullptr) return;
-  for (auto&& [name, entry] : reader.as_table(*nodes, "nodes")) {
-    toml::table& table = reader.as_table(entry, name.str());
-    const std::string problem = check_node_name(std::string(name.str()));
+// Reads each [SECTION.NAME] table with `read_one`.
+void read_named_tables(Reader& reader, toml::table& root, const char* section, auto&& read_one) {
+  toml::node* tables = root.get(section);
+  if (tables == nullptr) return;
+  for (auto&& [key, entry] : reader.as_table(*tables, section)) {
+    const std::string name(key.str());
+    toml::table& table = reader.as_table(entry, name);
+    const std::string problem = check_node_name(name);
     if (!problem.empty()) reader.fail(entry, problem);
-    if (!table.contains("role")) reader.fail(entry, "needs a role");
-    for_each_node_setting(config.nodes[std::string(name.str())],
-                          [&](const char* key, auto& value, auto... rule) {
-                            reader.take(table, key, value, rule...);
-                          });
+    read_one(name, table);
     reader.refuse_remaining(table);
   }
-  root.erase("nodes");
+  root.erase(section);
+}
+
+void read_nodes_and_zones(Reader& reader, toml::table& root, Config& config) {
+  const auto from = [&reader](toml::table& table) {
+    return [&reader, &table](const char* key, auto& value, auto... rule) {
+      reader.take(table, key, value, rule...);
+    };
+  };
+  read_named_tables(reader, root, "nodes", [&](const std::string& name, toml::table& table) {
+    if (!table.contains("role")) reader.fail(table, "needs a role");
+    for_each_node_setting(config.nodes[name], from(table));
+  });
+  read_named_tables(reader, root, "zones", [&](const std::string& name, toml::table& table) {
+    for_each_zone_setting(config.zones[name], from(table));
+  });
 }
 
 Config read_config(const fs::path& file) {
@@ -254,7 +273,7 @@ Config read_config(const fs::path& file) {
   reader.take(root, "version", version, Range{kFormatVersion, kFormatVersion});
 
   Config config;
-  read_nodes(reader, root, config);
+  read_nodes_and_zones(reader, root, config);
   std::set<std::string> sections;
   for_each_setting(config, [&](const char* section, const char* key, auto& value, auto... rule) {
     if (toml::node* table = root.get(section)) {
@@ -415,6 +434,11 @@ std::string format_config(const Config& config, const fs::path& folder) {
     toml::table& table = subtable(subtable(root, "nodes"), name);
     for_each_node_setting(
         node, [&](const char* key, const auto& value, auto...) { writer.put(table, key, value); });
+  }
+  for (const auto& [name, zone] : config.zones) {
+    toml::table& table = subtable(subtable(root, "zones"), name);
+    for_each_zone_setting(
+        zone, [&](const char* key, const auto& value, auto...) { writer.put(table, key, value); });
   }
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::none) << '\n';

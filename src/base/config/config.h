@@ -22,7 +22,15 @@ struct NodeConfig {
   std::filesystem::path data;
   std::optional<std::uint32_t> capacity;  // Takes the place of stream.slots or edge.capacity.
   std::optional<double> link_mbit_s;      // Takes the place of its role's.
+  std::string zone;                       // Empty in a cluster that names no zones.
   bool operator==(const NodeConfig&) const = default;
+};
+
+// What a zone has beyond its nodes. A zone needs no such table.
+struct ZoneConfig {
+  std::vector<std::string> networks;  // Students at these addresses use its edges.
+  std::string proxy_url;              // Takes the place of proxy.url for its edges.
+  bool operator==(const ZoneConfig&) const = default;
 };
 
 // Fills in `advertise` and `admin_listen` from `listen`, which must be set.
@@ -114,6 +122,7 @@ struct Config {
     std::uint32_t summary_days = 14;  // 0 keeps no summaries of viewings.
   } studio;
   std::map<std::string, NodeConfig> nodes;
+  std::map<std::string, ZoneConfig> zones;
 };
 
 // HOST:PORT and any path prefix, from proxy.url, which must be set.

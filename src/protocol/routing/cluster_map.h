@@ -14,6 +14,8 @@
 namespace convoy {
 
 using NodeName = std::string;
+// Nodes that are near each other and can fail together. Empty in a cluster that names no zones.
+using ZoneName = std::string;
 
 enum class NodeRole : std::uint8_t { kEdge, kStream, kStore, kDirector };
 
@@ -35,6 +37,7 @@ struct NodeInfo {
   bool spent = false;         // or not even that.
   bool heavy = false;         // An edge that holds more than its share of the viewers,
   bool crowded = false;       // or far more. roles/director/share.h has the marks.
+  ZoneName zone;
 
   // Leaves what would still hold after a restart.
   void forget_passing_marks() {

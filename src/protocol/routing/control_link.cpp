@@ -108,6 +108,7 @@ Node encode(const NodeInfo& node) {
   message.set_spent(node.spent);
   message.set_heavy(node.heavy);
   message.set_crowded(node.crowded);
+  message.set_zone(node.zone);
   return message;
 }
 
@@ -125,7 +126,8 @@ std::optional<NodeInfo> decode(const Node& message) {
                   .full = message.full(),
                   .spent = message.spent(),
                   .heavy = message.heavy(),
-                  .crowded = message.crowded()};
+                  .crowded = message.crowded(),
+                  .zone = message.zone()};
 }
 
 Delta encode(const MapDelta& delta, const ClusterMap& before) {

@@ -14,6 +14,7 @@ struct StreamServerEntry {
   std::string name;
   Address address;
   bool draining = false;
+  bool in_other_zone = false;
 };
 
 // What an edge reports to the director about one of its streams.

@@ -26,12 +26,14 @@ std::vector<StreamServerEntry> server_subset(const ClusterMap& map, const NodeNa
     if (node.role == NodeRole::kStream) servers_by_score[mix(own_hash, hash_name(name))] = &node;
   }
 
+  const auto self = map.nodes.find(edge);
   std::vector<StreamServerEntry> subset;
   std::size_t usable = 0;
   for (const auto& [score, server] : servers_by_score) {
     if (usable >= kServersPerEdge && !is_favourite(score, hash_name(server->name), rivals))
       continue;
-    subset.push_back({server->name, server->address, server->draining});
+    subset.push_back({server->name, server->address, server->draining,
+                      self != map.nodes.end() && self->second.zone != server->zone});
     if (!server->draining) ++usable;
   }
   std::ranges::sort(subset, {}, &StreamServerEntry::name);

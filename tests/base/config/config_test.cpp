@@ -73,6 +73,15 @@ TEST_F(ConfigTest, SettingsThatContradictEachOtherAreRefused) {
   expect_refused("[store]\nshards = [['a:1', 'a:1', 'b:1']]", "three different addresses");
 }
 
+TEST_F(ConfigTest, ZonesAreWrittenAsTheyWereRead) {
+  const Config config = load(format_config(
+      load("[nodes.a]\nrole = 'edge'\nzone = 'north'\n[zones.north]\nnetworks = ['10.1.0.0/16']"),
+      folder_));
+  EXPECT_EQ(config.nodes.at("a").zone, "north");
+  EXPECT_THAT(config.zones.at("north").networks, ElementsAre("10.1.0.0/16"));
+  expect_refused("[zones.north]\nnetwork = []", ":2: `network` is not a known setting");
+}
+
 TEST_F(ConfigTest, VariablesOverrideTheFile) {
   setenv("CONVOY_STREAM_SLOTS", "250", 1);
   setenv("CONVOY_EDGE_POLICY", "odd-even", 1);
