@@ -87,6 +87,16 @@ double study_until(Script& viewer, Dice& dice, double time, double pause) {
   return pause - left;
 }
 
+void stop_and_continue(Script& viewer, Dice& dice) {
+  const SpeedPercent speed = viewer.speed();
+  while (viewer.watch(dice.exponential(15))) {
+    viewer.stop();
+    viewer.wait(dice.exponential(3));
+    viewer.continue_saved();
+    viewer.set_speed(speed);
+  }
+}
+
 void follow_rough_habit(Script& viewer, Dice& dice) {
   if (!viewer.watch(dice.log_normal(3, 1))) return;
   if (dice.chance(0.15) && !leave(viewer, dice)) return;

@@ -19,6 +19,9 @@ double study_until(Script& viewer, Dice& dice, double time, double pause = 0);
 // coming back.
 void follow_rough_habit(Script& viewer, Dice& dice);
 
+// Stops about every 15 s, and continues from the saved position a few seconds later.
+void stop_and_continue(Script& viewer, Dice& dice);
+
 // An assumed mix: 58% keep the normal speed, and most others choose 1.25 or 1.5.
 SpeedPercent choose_speed(Dice& dice);
 

@@ -30,6 +30,7 @@ class Script {
 
   double now() const { return now_; }
   double position() const { return position_; }
+  SpeedPercent speed() const { return speed_; }
   bool over() const { return now_ > end_; }
   bool watching() const { return !over() && position_ < kLectureSeconds; }
 

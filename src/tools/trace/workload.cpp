@@ -4,6 +4,7 @@
 
 #include <boost/random/discrete_distribution.hpp>
 #include <cmath>
+#include <functional>
 #include <map>
 
 #include "tools/trace/habits.h"
@@ -53,10 +54,26 @@ class Audience {
     }
   }
 
+  void fill_catalogue(long seats, double arrival_span) {
+    const auto catalogue = zipf_catalogue(1);
+    for (; seats > 0; --seats)
+      fill_seat(arrival_span, catalogue(dice.random()), follow_study_habit);
+  }
+
   void rush(long viewers, double from, double to, Habit habit) {
     for (; viewers > 0; --viewers) {
       Script viewer = arrive(dice.between(from, to), kNewLecture, 0);
       habit(viewer, dice);
+    }
+  }
+
+  // Makes the viewers a sample of so many students.
+  void enrol(long students) {
+    const double stride =
+        static_cast<double>(students) / static_cast<double>(trace_.students.size());
+    double place = 0;
+    for (StudentId& student : trace_.students) {
+      student = fmt::format("s{}", std::lround(place += std::max(stride, 1.0)));
     }
   }
 
@@ -83,11 +100,34 @@ Audience steady(const WorkloadOptions& options, Habit habit) {
 
 Audience release_night(const WorkloadOptions& options) {
   Audience audience(options, 3300);
-  const auto catalogue = zipf_catalogue(1);
-  for (long seat = audience.scaled(70'000); seat > 0; --seat) {
-    audience.fill_seat(300, catalogue(audience.dice.random()), follow_study_habit);
-  }
+  audience.fill_catalogue(audience.scaled(70'000), 300);
   audience.rush(audience.scaled(20'000), 300, 900, follow_study_habit);
+  return audience;
+}
+
+Audience national(WorkloadOptions options) {
+  options.mixed_speeds = true;
+  Audience audience(options, 900);
+  audience.fill_catalogue(audience.scaled(200'000), 240);
+  audience.rush(audience.scaled(100'000), 300, 720, follow_study_habit);
+  audience.enrol(audience.scaled(1'500'000));
+  return audience;
+}
+
+// A school hour begins. Each class starts a lecture of its own, within one second.
+Audience classes(WorkloadOptions options) {
+  constexpr double kArrivalSpan = 40;
+  options.mixed_speeds = true;
+  Audience audience(options, 120);
+  Dice& dice = audience.dice;
+  const long pupils = audience.scaled(160'000);
+  for (long seated = 0, lecture = 0; seated < pupils; ++lecture) {
+    const double bell = kArrivalSpan * static_cast<double>(seated) / static_cast<double>(pupils);
+    for (long left = std::lround(dice.between(20, 40)); left > 0; --left) {
+      Script viewer = audience.arrive(bell + dice.between(0, 1), lecture % kSyntheticLectures, 0);
+      (++seated % 3 == 0 ? stop_and_continue : follow_study_habit)(viewer, dice);
+    }
+  }
   return audience;
 }
 
@@ -110,10 +150,7 @@ void attend_premiere(Audience& audience) {
 
 Audience premiere(const WorkloadOptions& options) {
   Audience audience(options, 780);
-  const auto catalogue = zipf_catalogue(1);
-  for (long seat = audience.scaled(40'000); seat > 0; --seat) {
-    audience.fill_seat(180, catalogue(audience.dice.random()), follow_study_habit);
-  }
+  audience.fill_catalogue(audience.scaled(40'000), 180);
   for (long waiting = audience.scaled(20'000); waiting > 0; --waiting) attend_premiere(audience);
   return audience;
 }
@@ -160,11 +197,15 @@ Audience rough(const WorkloadOptions& options) {
   return audience;
 }
 
-const std::map<std::string, Audience (*)(const WorkloadOptions&)>& workloads() {
-  static const std::map<std::string, Audience (*)(const WorkloadOptions&)> all{
+using Builder = std::function<Audience(const WorkloadOptions&)>;
+
+const std::map<std::string, Builder>& workloads() {
+  static const std::map<std::string, Builder> all{
       {"steady-brief", [](const WorkloadOptions& o) { return steady(o, follow_brief_habit); }},
       {"steady-study", [](const WorkloadOptions& o) { return steady(o, follow_study_habit); }},
       {"release-night", release_night},
+      {"national", national},
+      {"classes", classes},
       {"premiere", premiere},
       {"exam-eve", exam_eve},
       {"rough", rough}};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 namespace convoy {
 namespace {
@@ -52,6 +53,43 @@ TEST(Workload, ReleaseNightRushesOneNewLectureOverAZipfCatalogue) {
   EXPECT_NEAR(early_plays[0], 700, 80);
   EXPECT_NEAR(early_plays[1], 350, 60);
   EXPECT_LE(trace.end(), 3300s);
+}
+
+TEST(Workload, ANationRushesOneLectureAtMixedSpeeds) {
+  const Trace trace = make_workload({.name = "national", .scale = 0.02});
+  const auto plays = [&](bool is_new, Duration from, Duration to) {
+    return count(trace, [&](const TraceRow& r) {
+      return r.action == Action::kPlay && (r.lecture == kNewLecture) == is_new &&
+             (r.value == 0) == is_new && r.time >= from && r.time <= to;
+    });
+  };
+  EXPECT_EQ(plays(false, 0s, 240s), 4000);
+  EXPECT_EQ(plays(true, 300s, 720s), 2000);
+  EXPECT_NEAR(count(trace, Action::kSpeed) / count(trace, Action::kPlay), 0.42, 0.02);
+  EXPECT_LE(trace.end(), 900s);
+  EXPECT_EQ(std::set(trace.students.begin(), trace.students.end()).size(), trace.students.size());
+  EXPECT_EQ(trace.students.back(), "s30000");
+}
+
+TEST(Workload, ClassesStartDifferentLecturesAndAThirdKeepStopping) {
+  const Trace trace = make_workload({.name = "classes", .scale = 0.1});
+  std::map<LectureId, int> pupils;
+  std::map<std::int64_t, int> arrivals;
+  std::set<std::uint32_t> restless;
+  for (const TraceRow& row : trace.rows) {
+    if (row.action != Action::kPlay) continue;
+    if (row.value == TraceRow::kNoValue) {
+      restless.insert(row.student);
+    } else {
+      ++pupils[row.lecture];
+      ++arrivals[row.time / 10s];
+    }
+  }
+  for (const auto& [lecture, size] : pupils) EXPECT_TRUE(size >= 20 && size <= 40) << size;
+  for (int span = 0; span < 4; ++span) EXPECT_NEAR(arrivals[span], 4000, 250);
+  EXPECT_NEAR(restless.size(), 16'000 / 3.0, 60);
+  EXPECT_GT(count(trace, Action::kStop), 4 * restless.size());
+  EXPECT_NEAR(count(trace, Action::kSpeed) / count(trace, Action::kPlay), 0.42, 0.02);
 }
 
 TEST(Workload, APremieresHerdPlaysSeeksPausesAndResumesTogether) {
