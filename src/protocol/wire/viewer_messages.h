@@ -195,6 +195,9 @@ struct Refused {
   Cause cause = Cause::kNone;
 };
 
+// The wait that a refusal named is over early.
+struct AskAgain {};
+
 struct Ended {};
 
 // Where one of the student's viewings left off.
@@ -291,7 +294,7 @@ struct Error {
 
 using EdgeMessage =
     std::variant<Admitted, Refused, Ended, Saved, Unsaved, Ticket, Source, Interrupted, Rewound,
-                 Detached, Handover, Route, Beat, Error, Pass, Tune, Company>;
+                 Detached, Handover, Route, Beat, Error, Pass, Tune, Company, AskAgain>;
 
 // The one binary message.
 template <typename Payloads>

@@ -140,6 +140,8 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     const bool no_quorum = unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kNoQuorum;
     if (!no_quorum || (is_present(link) && link != stalled_link_))
       listener_.on_notice(now, message);
+  } else if (is_any_of<wire::AskAgain>(message)) {
+    listener_.on_notice(now, message);
   } else if (is_present(link)) {
     on_present_edge(now, message);
   } else if (const auto* source = std::get_if<wire::Source>(&message)) {

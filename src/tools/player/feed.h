@@ -24,7 +24,7 @@ class Feed {
     virtual void on_lost(Time now, std::string_view cause, Duration retry) = 0;
     // The edge was only slow, and its frames can go on where they stopped. True if they should.
     virtual bool on_revived(Time now) = 0;
-    // `saved`, `unsaved`, `ticket`, `interrupted` and `rewound`.
+    // `saved`, `unsaved`, `ticket`, `ask_again`, `interrupted` and `rewound`.
     virtual void on_notice(Time now, const wire::EdgeMessage& message) = 0;
     // Answers that the edge owed on the old link will not come.
     virtual void on_link_changed(Time now) = 0;

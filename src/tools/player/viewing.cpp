@@ -482,6 +482,9 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
       go_back_alone(now);
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
+  } else if (std::holds_alternative<wire::AskAgain>(message)) {
+    ask_at_ = std::min(ask_at_, now);
+    if (jump_ && jump_->refused()) jump_->due = now;
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
     // The edge may not know of an acknowledgement that came from another.
     const bool far_enough = rewound->frame <= saver_.acknowledged().value_or(0);

@@ -16,7 +16,9 @@ import type { Routes } from "./routes.js";
 import { Splice, type StreamNews } from "./splice.js";
 import { GIVE_UP_MS, HEDGE_MS } from "./timing.js";
 
-export type Notice = Message<"saved" | "unsaved" | "ticket" | "interrupted" | "rewound">;
+export type Notice = Message<
+  "saved" | "unsaved" | "ticket" | "ask_again" | "interrupted" | "rewound"
+>;
 
 /** These may call the feed. */
 export interface FeedListener {
@@ -230,6 +232,8 @@ export class Feed implements LinkEvents {
         if (link !== this.link || link === this.stalledLink) {
           if ("reason" in message && message.reason === "no_quorum") return;
         }
+        return this.listener.onNotice(message);
+      case "ask_again":
         return this.listener.onNotice(message);
       case "pass":
         if (link === this.link) this.requester.pass = message.pass;

@@ -167,6 +167,7 @@ export type EdgeMessage =
   | { type: "error"; code: string; message: string }
   | ({ type: "route" } & Route)
   | { type: "source"; server: string }
+  | { type: "ask_again" }
   | { type: "ended" }
   | { type: "beat" };
 

@@ -532,6 +532,7 @@ export class Viewing implements FeedListener {
       return this.saveAsVictim();
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
+    if (notice.type === "ask_again") return this.endWait();
     this.saver.onAnswer(notice);
     if (!this.supply.lost || this.jump || !this.saver.lacksQuorum) return;
     // A recovery that is still to be admitted would wait as long again for the same answer.
@@ -810,6 +811,12 @@ export class Viewing implements FeedListener {
   private waitUntil(retryAt: number): void {
     this.askAt = Math.max(this.askAt, retryAt);
     this.connectAt = Math.min(retryAt, this.environment.now() + SAVE_INTERVAL_MS);
+  }
+
+  private endWait(): void {
+    const now = this.environment.now();
+    this.askAt = Math.min(this.askAt, now);
+    if (this.jump && isRefused(this.jump)) this.jump.due = now;
   }
 
   private keepFed(): void {
