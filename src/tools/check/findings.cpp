@@ -42,6 +42,7 @@ void Findings::add(const Findings& other) {
   continues += other.continues;
   rewinds += other.rewinds;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
+  refusals_by_time.add(other.refusals_by_time);
   first_frame.add(other.first_frame);
   for (const auto table : {&Findings::first_frame_by_way, &Findings::first_frame_by_action,
                            &Findings::start_stages, &Findings::slow_start_stages}) {
@@ -53,6 +54,10 @@ void Findings::add(const Findings& other) {
   acknowledgement.add(other.acknowledgement);
   socket_rate_error.add(other.socket_rate_error);
   screen_rate_error.add(other.screen_rate_error);
+  freezes.add(other.freezes);
+  slow_saves.add(other.slow_saves);
+  listed_frames.add(other.listed_frames);
+  listed_starts.add(other.listed_starts);
   for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
     violations.counts[i] += other.violations.counts[i];
   }

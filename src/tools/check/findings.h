@@ -93,6 +93,21 @@ struct Outage {
   std::vector<Service> services;
 };
 
+// How often students on a zone's network were served by its edges.
+struct OwnZoneShare {
+  Series all;
+  Series own;
+
+  void count(Duration time, bool is_own) {
+    all.add(time, 1);
+    if (is_own) own.add(time, 1);
+  }
+  void add(const OwnZoneShare& other) {
+    all.add(other.all);
+    own.add(other.own);
+  }
+};
+
 struct Findings {
   // Of the violations that no failure could excuse.
   static constexpr std::size_t kExamplesPerPromise = 10'000;
@@ -109,6 +124,7 @@ struct Findings {
   std::uint64_t continues = 0;
   std::uint64_t rewinds = 0;
   std::map<std::string, std::uint64_t> refusals;  // By reason.
+  Series refusals_by_time;
   Histogram first_frame;
   std::map<std::string, Histogram> first_frame_by_way;  // The same, by how the request went.
   std::map<std::string, Histogram> first_frame_by_action;
@@ -121,6 +137,10 @@ struct Findings {
   // How far from nominal the windows that end in each second were, in millionths.
   Peaks socket_rate_error;
   Peaks screen_rate_error;
+  Peaks freezes;     // Their lengths in microseconds, by their start.
+  Peaks slow_saves;  // When waits of over kInFlight for any acknowledgement ended, by their start.
+  OwnZoneShare listed_frames;
+  OwnZoneShare listed_starts;
 
   PromiseCounts violations;                  // Those that no failure could excuse.
   std::uint64_t screen_rate_violations = 0;  // Among them.

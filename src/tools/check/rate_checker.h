@@ -28,6 +28,7 @@ class RateChecker {
   // Whether a silence would count.
   bool flowing() const { return last_.has_value(); }
   bool silent_for(Duration time, Duration length) const { return !last_ || time - *last_ > length; }
+  Duration silence(Duration time) const { return time - last_.value_or(time); }
   // Frames flow again after an outage. If a failure caused it, a new run starts here. If none did,
   // the old one goes on. So windows across this moment can be excused, and later ones cannot.
   void on_recovery(Duration time);

@@ -85,6 +85,7 @@ bool ResumeChecker::is_on_screen(Frame position, std::optional<Frame> stall) con
 void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame position,
                                  std::optional<Frame> stall) {
   check_deadlines(time);
+  if (!waits_since_) waits_since_ = time;
   // The student's next player counts from 1 again, and gets no answers to the last one's saves.
   if (sequence < std::exchange(last_sequence_, sequence)) {
     for (Save& earlier : saves_) earlier.sequence = 0;
@@ -106,6 +107,7 @@ void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame po
 
 void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame position) {
   check_deadlines(time);
+  end_wait(time);
   const auto found = find_save(sequence);
   // An answer may come after that to a newer save.
   if (found == saves_.end() || found->acknowledged) return;
@@ -132,6 +134,7 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
 }
 
 void ResumeChecker::on_superseded(Duration time, std::uint64_t sequence) {
+  end_wait(time);
   const auto refused = find_save(sequence);
   if (refused == saves_.end()) return;
   const bool erased = !refused->acknowledged;
@@ -142,6 +145,16 @@ void ResumeChecker::on_superseded(Duration time, std::uint64_t sequence) {
   if (std::exchange(superseded_, true)) return;
   if (witness_.rules.other_devices) return;
   witness_.violation(Promise::kResume, time, "the student's newest viewing lost to an older one");
+}
+
+void ResumeChecker::finish(Duration time) {
+  check_deadlines(time);
+  end_wait(time);
+}
+
+void ResumeChecker::end_wait(Duration time) {
+  const Duration since = std::exchange(waits_since_, std::nullopt).value_or(time);
+  if (time - since > kInFlight) witness_.findings.slow_saves.raise(since, time.count());
 }
 
 std::optional<Frame> ResumeChecker::acknowledged(LectureId lecture) const {

@@ -31,7 +31,7 @@ class ResumeChecker {
   void on_saved(Duration time, std::uint64_t sequence, Frame position);
   // It follows on_saved if the place is kept. Otherwise the student was erased.
   void on_superseded(Duration time, std::uint64_t sequence);
-  void finish(Duration time) { check_deadlines(time); }
+  void finish(Duration time);
 
   std::optional<Frame> acknowledged(LectureId lecture) const;
   // Another device's place is first, so a recovery does not wait for this viewing's.
@@ -55,6 +55,7 @@ class ResumeChecker {
   bool is_on_screen(Frame position, std::optional<Frame> stall) const;
   std::vector<Save>::iterator find_save(std::uint64_t sequence);
   void check_deadlines(Duration time);
+  void end_wait(Duration time);
 
   Witness& witness_;
   // In the store's order. For each lecture, the last acknowledged save and all that follow it.
@@ -62,6 +63,7 @@ class ResumeChecker {
   std::vector<Save> last_places_;  // Where recent viewings stopped, until that is acknowledged.
   std::optional<std::vector<Frame>> may_continue_from_;
   std::optional<Owed> owed_;
+  std::optional<Duration> waits_since_;  // For the acknowledgement of any save.
   std::optional<Frame> screen_;
   Duration frame_length_{};
   Duration played_unsaved_{};

@@ -60,6 +60,9 @@ void StartChecker::file_wait(const Owed& owed, Duration shown) {
   if (!owed.answer) return;
   const Answer& answer = *owed.answer;
   if (slow) ++findings.slow_starts_by_edge[answer.edge];
+  if (const auto& own = witness_.rules.own_edges; !own.empty()) {
+    findings.listed_starts.count(owed.since, own.contains(answer.edge));
+  }
   const auto file = [&](const char* stage, Duration taken) {
     findings.start_stages[stage].add(taken);
     if (slow) findings.slow_start_stages[stage].add(taken);
@@ -79,6 +82,7 @@ void StartChecker::on_refused(Duration time, std::string_view reason, Duration r
   // That is the player's own word for getting no answer, which is no refusal.
   if (reason == "unreachable") return settle(time, "had reached no edge", false);
   ++witness_.findings.refusals[std::string(reason)];
+  witness_.findings.refusals_by_time.add(time, 1);
   if (retry <= 0s && reason != "not_found" && reason != "forbidden") {
     witness_.violation(Promise::kStart, time, "a refusal came without a time to retry");
   }

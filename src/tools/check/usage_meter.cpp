@@ -17,6 +17,7 @@ void UsageMeter::on_received(Duration time, StreamId stream, std::size_t bytes) 
   }
   sighting_.to = time;
   witness_.findings.usage.payload_bytes.add(time, static_cast<std::int64_t>(bytes));
+  if (!witness_.rules.own_edges.empty()) witness_.findings.listed_frames.count(time, in_own_zone_);
 }
 
 void UsageMeter::on_screen_started(SpeedPercent speed) {

@@ -10,6 +10,9 @@ class UsageMeter {
   explicit UsageMeter(Witness& witness) : witness_(witness) {}
 
   void on_feed_started(Duration time, SpeedPercent speed, bool recovery);
+  void on_served_by(std::string_view edge) {
+    in_own_zone_ = witness_.rules.own_edges.contains(edge);
+  }
   void on_received(Duration time, StreamId stream, std::size_t bytes);
   void on_screen_started(SpeedPercent speed);
   void on_shown(Duration time);
@@ -21,6 +24,7 @@ class UsageMeter {
 
   Witness& witness_;
   StreamId stream_ = 0;
+  bool in_own_zone_ = false;
   Sighting sighting_;
   Usage::Group* screen_group_ = nullptr;
   std::optional<Duration> last_shown_;

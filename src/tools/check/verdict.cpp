@@ -97,6 +97,25 @@ void convict(Verdict& verdict, Violation violation) {
   verdict.examples.push_back(std::move(violation));
 }
 
+bool lost_edge(const Outage& outage, std::span<const Fault> faults, Duration time) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return fault.at == time && fault.role == "edge" &&
+           std::ranges::any_of(outage.services, [&](const Service& s) { return hits(fault, s); });
+  });
+}
+
+// A freeze or a wait may begin a moment before the failure that prolongs it.
+void add_waits(const Findings& findings, std::map<Duration, Aftermath>& aftermaths) {
+  Duration to = Duration::max() / 2;
+  for (auto each = aftermaths.rbegin(); each != aftermaths.rend(); ++each) {
+    auto& [time, aftermath] = *each;
+    const Duration from = std::chrono::floor<std::chrono::seconds>(time - kInFlight);
+    aftermath.longest_freeze = Duration(findings.freezes.max(from, to));
+    aftermath.saved_again = std::max(Duration(findings.slow_saves.max(from, to)), time) - time;
+    to = from - 1us;
+  }
+}
+
 void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& verdict) {
   const Duration from = outage.where.time - kInFlight;
   const auto first = latest_failure(faults, outage.services, from, outage.noticed);
@@ -105,7 +124,13 @@ void judge_outage(const Outage& outage, std::span<const Fault> faults, Verdict& 
     return;
   }
   ++verdict.victims;
-  if (outage.continued) verdict.recovery.add(outage.ended - *first);
+  Aftermath& aftermath = verdict.aftermaths[*first];
+  ++aftermath.victims;
+  if (!lost_edge(outage, faults, *first)) ++aftermath.victims_on_sound_edges;
+  if (outage.continued) {
+    verdict.recovery.add(outage.ended - *first);
+    aftermath.slowest_recovery = std::max(aftermath.slowest_recovery, outage.ended - *first);
+  }
   // A successor that fails in turn starts the clock again.
   const Duration last =
       latest_failure(faults, outage.services, from, outage.ended).value_or(*first);
@@ -143,6 +168,8 @@ Verdict judge(const Findings& findings, std::span<const Fault> faults) {
     }
   }
   for (const Outage& outage : findings.outages) judge_outage(outage, faults, verdict);
+  for (const Fault& fault : faults) verdict.aftermaths.try_emplace(fault.at);
+  add_waits(findings, verdict.aftermaths);
   sort_by_time(verdict.examples);
   return verdict;
 }

@@ -7,6 +7,15 @@
 
 namespace convoy::check {
 
+// What followed the failures of one moment, until the next.
+struct Aftermath {
+  std::uint64_t victims = 0;
+  std::uint64_t victims_on_sound_edges = 0;  // They lost only their stream server.
+  Duration slowest_recovery{};
+  Duration longest_freeze{};
+  Duration saved_again{};  // From the failure to the end of the last slow save.
+};
+
 // Promises 1 to 4, once the failures are known. fraction.h judges promise 5.
 struct Verdict {
   PromiseCounts violations;
@@ -18,7 +27,8 @@ struct Verdict {
   double worst_screen_rate = 0;
   std::uint64_t victims = 0;
   Histogram recovery;  // From the failure to the next frame, for the victims who still wanted one.
-  std::uint64_t unexplained_outages = 0;  // Judged as if nothing had failed.
+  std::uint64_t unexplained_outages = 0;     // Judged as if nothing had failed.
+  std::map<Duration, Aftermath> aftermaths;  // By the time of the failures.
 };
 
 Verdict judge(const Findings& findings, std::span<const Fault> faults);

@@ -131,6 +131,7 @@ void ViewerChecker::on_feed_started(Time now, std::optional<Frame> asked, SpeedP
 
 void ViewerChecker::on_served_by(Time now, std::string_view edge, std::string_view stream_server) {
   recovery_.on_new_source();
+  meter_.on_served_by(edge);
   witness_.served_by(now - start_, edge, stream_server);
 }
 
@@ -197,6 +198,7 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
   }
   screen_order_.on_frame(time, frame, payload);
   has_shown_ = true;
+  note_freeze(time);
   if (recovery_.left_to_buffer()) recovery_.watch_screen(time, stalled(time));
   if (!showing_) {
     starts_.on_first_frame(time);
@@ -249,7 +251,13 @@ bool ViewerChecker::stalled(Duration time) const {
   return showing_ && screen_rate_.silent_for(time, kFreeze);
 }
 
+void ViewerChecker::note_freeze(Duration time) {
+  const Duration length = screen_rate_.silence(time);
+  if (showing_ && length > kFreeze) witness_.findings.freezes.raise(time - length, length.count());
+}
+
 void ViewerChecker::break_screen(Duration time) {
+  note_freeze(time);
   recovery_.watch_screen(time, stalled(time));
   starts_.withdraw(time);
   screen_rate_.end_run(time);

@@ -69,6 +69,7 @@ class ViewerChecker final : public ViewerEvents {
   };
 
   bool stalled(Duration time) const;
+  void note_freeze(Duration time);
   void break_screen(Duration time);
   void start_screen(Duration time);
   void end_feed(Duration time);

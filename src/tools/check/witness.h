@@ -13,6 +13,8 @@ struct Rules {
   // Students may also watch elsewhere, so their positions can change unseen.
   bool other_devices = false;
   std::set<LectureId> tracked_lectures;  // Those that get an entry in Usage::groups.
+  // Those of the zone that lists these students' network. Empty if none does.
+  std::set<Address, std::less<>> own_edges;
 };
 
 // Where a run is judged.

@@ -89,6 +89,7 @@ Command::Action define(CLI::App& app) {
       ->capture_default_str();
   arguments->report.add_to(app);
   app.add_option("--part", arguments->part, "I/N replays the Ith of N shares of the students");
+  app.add_option("--zone", arguments->options.zone, "The zone that lists this machine's network");
   app.add_option("--start", arguments->start, "The Unix time at which the trace starts")
       ->check(CLI::Range(1e9, 9e9));
   app.add_option("--save", arguments->save, "Write the measurements here, for `convoy report`");

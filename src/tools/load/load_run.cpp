@@ -42,6 +42,23 @@ std::uint32_t parts_for(const AudienceForecast& audience) {
   return 1 + audience.peak_viewers / viewers_per_process();
 }
 
+bool is_edge_of(const NodeConfig& node, const std::string& zone) {
+  return node.role == "edge" && node.zone == zone;
+}
+
+// A zone's students begin with what one of its own edges knows.
+std::vector<Address> map_sources(const Config& config, const std::string& zone) {
+  if (!config.proxy.url.empty()) return {proxy_address(config)};
+  std::vector<Address> edges = config.cluster.edges;
+  const auto is_own = [&](const Address& address) {
+    return !zone.empty() && std::ranges::any_of(config.nodes, [&](const auto& entry) {
+      return is_edge_of(entry.second, zone) && with_defaults(entry.second).advertise == address;
+    });
+  };
+  std::ranges::rotate(edges, std::ranges::find_if(edges, is_own));
+  return edges;
+}
+
 // Runs on the caller's thread: follows the map, counts streams and reports progress, while the
 // workers play.
 class LoadRun final : Actor {
@@ -58,10 +75,8 @@ class LoadRun final : Actor {
         mint_{auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys()),
               options.student_prefix,
               std::max(options.start.value_or(WallClock::now()), WallClock::now()) + end_ + 1h},
-        follower_(
-            loop_,
-            config.proxy.url.empty() ? config.cluster.edges : std::vector{proxy_address(config)},
-            tls_, mint_.issue("map"), [this](const HeardMap& map) { learn(map); }) {
+        follower_(loop_, map_sources(config, options.zone), tls_, mint_.issue("map"),
+                  [this](const HeardMap& map) { learn(map); }) {
     refuse_impossible_run();
     // Now, because reading the system's certificates would make the workers start late.
     while (workers_tls_.size() < thread_count()) {
@@ -77,7 +92,8 @@ class LoadRun final : Actor {
     }
     for (const auto& [name, node] : config.nodes) {
       const Address address = with_defaults(node).advertise;
-      result_.nodes[name] = {node.role, address, check::shard_of(address, config.store.shards)};
+      result_.nodes[name] = {node.role, address, check::shard_of(address, config.store.shards),
+                             node.zone};
     }
   }
 
@@ -106,6 +122,10 @@ class LoadRun final : Actor {
   void refuse_impossible_run() const {
     if (config_.cluster.edges.empty() && config_.proxy.url.empty())
       throw std::runtime_error("cluster.edges names no edge");
+    const auto is_own = [&](const auto& entry) { return is_edge_of(entry.second, options_.zone); };
+    if (!options_.zone.empty() && std::ranges::none_of(config_.nodes, is_own)) {
+      throw std::runtime_error("the config lists no edge in the zone " + options_.zone);
+    }
     if (trace_.rows.empty()) throw std::runtime_error("the trace has no play to replay");
     if (parts_for(audience_) > options_.part.count) {
       throw std::runtime_error(fmt::format(
@@ -132,7 +152,10 @@ class LoadRun final : Actor {
   void learn(const HeardMap& map) {
     map_ = map;
     for (const auto& [name, edge] : map.published.map.nodes) {
-      result_.nodes[name] = {"edge", edge.address};
+      KnownNode& known = result_.nodes[name];
+      known.role = "edge";
+      known.address = edge.address;
+      if (known.zone.empty()) known.zone = edge.zone;
     }
     for (const auto& worker : workers_) worker->learn(map);
   }
@@ -163,6 +186,18 @@ class LoadRun final : Actor {
     return std::min(needed, options_.cores);
   }
 
+  check::Rules rules() const {
+    check::Rules rules{.frame_bytes = config_.library.frame_bytes,
+                       .fresh_store = options_.fresh_store,
+                       .tracked_lectures = audience_.busy_lectures};
+    for (const auto& [name, node] : result_.nodes) {
+      if (node.role == "edge" && !node.zone.empty() && node.zone == options_.zone) {
+        rules.own_edges.insert(node.address);
+      }
+    }
+    return rules;
+  }
+
   void start_workers(const HeardMap& map) {
     const Share part = options_.part;
     const std::uint32_t threads = thread_count();
@@ -177,9 +212,7 @@ class LoadRun final : Actor {
                              .share = {part.index + part.count * thread, part.count * threads},
                              .timeshift = options_.timeshift,
                              .round_trip = map.round_trip,
-                             .rules = {.frame_bytes = config_.library.frame_bytes,
-                                       .fresh_store = options_.fresh_store,
-                                       .tracked_lectures = audience_.busy_lectures},
+                             .rules = rules(),
                              .record = record_.is_open() ? &record_ : nullptr};
       workers_.push_back(std::make_unique<Worker>(trace_, std::move(settings), mint_,
                                                   workers_tls_[thread], handshake_threads, map,

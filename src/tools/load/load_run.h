@@ -33,6 +33,7 @@ struct LoadOptions {
   // The run lasts until the trace's last row, or until this if it is later.
   Duration at_least{};
   Share part;
+  std::string zone;                 // The one that lists this machine's network, if any.
   unsigned cores = usable_cores();  // This part's share of its machine.
   unsigned threads = 0;             // 0 chooses from the trace's size and `cores`.
   // When the trace's time is 0. Parts must be given the same. Default: as soon as ready.

@@ -28,6 +28,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Promise, {{Promise::kOrder, "order"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts, total, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Peaks, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnZoneShare, all, own)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseCounts, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Violation, promise, time, student, lecture, edge,
                                                 stream_server, what, on_screen, until, path, beside,
@@ -66,21 +67,23 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, students, connections, handovers_of
                                    continues, rewinds, refusals, first_frame,
                                    first_frame_from_buffer, acknowledgement, socket_rate_error,
                                    screen_rate_error, violations, screen_rate_violations, examples,
-                                   suspicions, outages, usage)
+                                   suspicions, outages, usage, refusals_by_time, freezes,
+                                   slow_saves, listed_frames, listed_starts)
 
 }  // namespace convoy::check
 
 namespace convoy::load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address, shard)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address, shard, zone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, reads, actions, worst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerCounts, servers, servers_heard, streams,
-                                   top_lecture_streams, peak_streams, payload_bytes, message_bytes)
+                                   top_lecture_streams, peak_streams, payload_bytes, message_bytes,
+                                   crossing_streams, crossing_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_rows, timeshift,
                                    top_lecture, part_count, parts, nodes, findings, servers, edges,
                                    last_hop_bytes, lag, threads, cpu, busiest_thread)
 
-constexpr const char* kFormat = "convoy-measurement-5";
+constexpr const char* kFormat = "convoy-measurement-6";
 
 void Measurement::add(const Measurement& other) {
   const auto run_of = [](const Measurement& m) {

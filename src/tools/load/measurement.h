@@ -18,6 +18,9 @@ struct ServerCounts {
   double peak_streams = 0;
   check::Series payload_bytes;
   check::Series message_bytes;
+  // What edges took from the stream servers of other zones.
+  check::Series crossing_streams;
+  check::Series crossing_bytes;
 
   bool complete() const { return servers > 0 && servers_heard == servers; }
 };
@@ -26,6 +29,7 @@ struct KnownNode {
   std::string role;
   Address address;
   std::vector<Address> shard;  // As in check::Fault.
+  std::string zone;
 };
 
 // Everything that one run, or some parts of it, recorded. Nothing in it is judged yet.
@@ -41,7 +45,7 @@ struct Measurement {
 
   check::Findings findings;
   ServerCounts servers;  // Counted by the first part alone.
-  ServerCounts edges;    // Likewise. They count bytes only.
+  ServerCounts edges;    // Likewise.
   check::Series last_hop_bytes;
   Lag lag;
   std::uint32_t threads = 0;

@@ -44,6 +44,14 @@ Report waits(const std::map<std::string, check::Histogram>& by_name) {
   return report;
 }
 
+Report by_second(const Series& counts) {
+  Report report = Report::object();
+  for (std::size_t second = 0; second < counts.seconds.size(); ++second) {
+    if (counts.seconds[second] > 0) report[std::to_string(second)] = counts.seconds[second];
+  }
+  return report;
+}
+
 Report by_promise(const check::PromiseCounts& counts) {
   Report report;
   for (std::size_t i = 0; i < counts.counts.size(); ++i) {
@@ -81,7 +89,9 @@ class ReportBuilder {
     for (const auto& [reason, count] : findings_.refusals) refused += count;
     report["refused"] = refused;
     report["refused_by_reason"] = findings_.refusals;
+    report["refused_by_second"] = by_second(findings_.refusals_by_time);
     report.update(promises());
+    report["failures"] = failures();
     report["students"] = findings_.students;
     report["connections_opened"] = findings_.connections;
     report["handovers"] = {{"offered", findings_.handovers_offered},
@@ -142,7 +152,34 @@ class ReportBuilder {
     report.update(usage(streams(), findings_.usage.playing, from, to));
     report["top_lecture"] = usage(top_streams(), top_playing_, from, to);
     report["top_lecture"]["lecture"] = run_.top_lecture;
+    report["between_zones"] = between_zones(from, to);
+    const auto share = [&](const check::OwnZoneShare& counts) {
+      return ratio(counts.own.sum(from, to), counts.all.sum(from, to));
+    };
+    report["in_own_zone"] = {{"frames", share(findings_.listed_frames)},
+                             {"starts", share(findings_.listed_starts)}};
     return report;
+  }
+
+  Report between_zones(Duration from, Duration to) const {
+    if (!whole_ || !run_.edges.complete()) return {};
+    const auto length = static_cast<double>((to - from).count());
+    return {{"streams", ratio(run_.edges.crossing_streams.sum(from, to), length)},
+            {"bytes", std::llround(run_.edges.crossing_bytes.sum(from, to))}};
+  }
+
+  Report failures() const {
+    Report list = Report::array();
+    for (const auto& [time, aftermath] : verdict_.aftermaths) {
+      list.push_back({{"time", to_seconds(time)},
+                      {"kind", std::ranges::find(options_.faults, time, &check::Fault::at)->kind},
+                      {"viewers", aftermath.victims},
+                      {"viewers_on_sound_edges", aftermath.victims_on_sound_edges},
+                      {"recovery_ms", millis(aftermath.slowest_recovery)},
+                      {"longest_freeze_ms", millis(aftermath.longest_freeze)},
+                      {"saved_again_ms", millis(aftermath.saved_again)}});
+    }
+    return list;
   }
 
   std::int64_t peak_streams() const {
@@ -182,18 +219,13 @@ class ReportBuilder {
   }
 
   Report slow_starts() const {
-    Report report{{"over_ms", millis(check::kSlowStart)},
-                  {"by_way", waits(findings_.first_frame_by_way)},
-                  {"by_action", waits(findings_.first_frame_by_action)},
-                  {"by_stage", waits(findings_.start_stages)},
-                  {"slow_by_stage", waits(findings_.slow_start_stages)},
-                  {"by_edge", findings_.slow_starts_by_edge},
-                  {"by_second", Report::object()}};
-    const std::vector<std::int64_t>& seconds = findings_.slow_starts.seconds;
-    for (std::size_t second = 0; second < seconds.size(); ++second) {
-      if (seconds[second] > 0) report["by_second"][std::to_string(second)] = seconds[second];
-    }
-    return report;
+    return {{"over_ms", millis(check::kSlowStart)},
+            {"by_way", waits(findings_.first_frame_by_way)},
+            {"by_action", waits(findings_.first_frame_by_action)},
+            {"by_stage", waits(findings_.start_stages)},
+            {"slow_by_stage", waits(findings_.slow_start_stages)},
+            {"by_edge", findings_.slow_starts_by_edge},
+            {"by_second", by_second(findings_.slow_starts)}};
   }
 
   Report bytes() const {
@@ -325,6 +357,17 @@ check::Fault parse_fault(const std::string& text, const Measurement& run) {
     fault.shard = known->second.shard;
   }
   return fault;
+}
+
+std::vector<check::Fault> parse_faults(const std::string& text, const Measurement& run) {
+  const check::Fault named = parse_fault(text, run);
+  const std::string time_and_kind = text.substr(0, text.size() - named.node.size());
+  std::vector<check::Fault> faults;
+  for (const auto& [name, node] : run.nodes) {
+    if (node.zone == named.node) faults.push_back(parse_fault(time_and_kind + name, run));
+  }
+  if (faults.empty() || run.nodes.contains(named.node)) return {named};
+  return faults;
 }
 
 Report make_report(const Measurement& measurement, const ReportOptions& options) {

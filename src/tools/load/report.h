@@ -21,6 +21,8 @@ struct ReportOptions {
 // know is taken for a stream server's, as the map does not list those. Throws
 // std::invalid_argument.
 check::Fault parse_fault(const std::string& text, const Measurement& run);
+// The same, but a zone's name stands for each of its nodes.
+std::vector<check::Fault> parse_faults(const std::string& text, const Measurement& run);
 
 // docs/measuring.md gives the fields.
 using Report = nlohmann::ordered_json;

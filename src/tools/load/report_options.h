@@ -19,9 +19,10 @@ struct ReportArguments {
     const CLI::Range seconds(0.0, 1e7);
     app.add_option("--from", from, "Average streams from this second on")->check(seconds);
     app.add_option("--to", to, "Average streams up to this second")->check(seconds);
-    app.add_option("--fault", faults,
-                   "T:KIND:NODE says that the named node failed at T, in seconds of the run or as "
-                   "Unix time. Only this excuses a break")
+    app.add_option(
+           "--fault", faults,
+           "T:KIND:NODE says that the node or zone failed at T, in seconds of the run or as "
+           "Unix time. Only this excuses a break")
         ->allow_extra_args(false);
     app.add_option("--habit", habit, "Also hold the streams to this habit's bound")
         ->check(CLI::IsMember({"brief", "study"}));
@@ -36,7 +37,9 @@ struct ReportArguments {
     if (to && *to <= from) throw std::invalid_argument("--to must come after --from");
     ReportOptions options{.from = from_seconds(from), .habit = habit, .examples = examples};
     if (to) options.to = from_seconds(*to);
-    for (const std::string& fault : faults) options.faults.push_back(parse_fault(fault, run));
+    for (const std::string& fault : faults) {
+      std::ranges::move(parse_faults(fault, run), std::back_inserter(options.faults));
+    }
     return options;
   }
 };

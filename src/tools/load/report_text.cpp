@@ -90,6 +90,20 @@ void print_streams(const Report& report, std::ostream& output) {
              megabytes(report["bytes"]["sent_by_edges"]), megabytes(report["bytes"]["last_hop"]));
 }
 
+void print_zones(const Report& report, std::ostream& output) {
+  if (const Report& crossing = report["between_zones"];
+      !crossing.is_null() && crossing["bytes"] != 0) {
+    fmt::print(output, "Between zones: {} streams, with {}.\n", count(crossing["streams"]),
+               megabytes(crossing["bytes"]));
+  }
+  if (const Report& own = report["in_own_zone"]; !own["frames"].is_null()) {
+    fmt::print(
+        output,
+        "Listed students had {} of their frames and {} of their starts from their own zone.\n",
+        percent(own["frames"]), percent(own["starts"]));
+  }
+}
+
 void print_warnings(const Report& report, std::ostream& output) {
   const Report& run = report["run"];
   if (run["parts_merged"] != run["parts"]) {
@@ -143,6 +157,7 @@ int print_report(const Report& report, bool as_json, std::ostream& output) {
     print_promises(report, output);
     output << '\n';
     print_streams(report, output);
+    print_zones(report, output);
     print_warnings(report, output);
     print_examples(report["examples"], output);
   }

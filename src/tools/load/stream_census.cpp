@@ -12,9 +12,12 @@ std::optional<ServerSample> parse_sample(NodeRole role, Duration time,
   if (!result.response || result.response->status != 200) return std::nullopt;
   const auto stats = nlohmann::json::parse(result.response->body);
   if (role == NodeRole::kEdge) {
-    return ServerSample{.time = time,
-                        .payload_bytes = stats.at("frame_bytes_sent"),
-                        .message_bytes = stats.at("viewer_bytes_sent")};
+    return ServerSample{
+        .time = time,
+        .payload_bytes = stats.at("frame_bytes_sent"),
+        .message_bytes = stats.at("viewer_bytes_sent"),
+        .crossing_stream_seconds = stats.value("stream_seconds_from_other_zones", 0.0),
+        .crossing_bytes = stats.value("bytes_from_other_zones", 0.0)};
   }
   return ServerSample{time,
                       stats.at("streams"),
@@ -37,6 +40,8 @@ void add_between(const ServerSample& before, const ServerSample& after, ServerCo
   spread(counts.top_lecture_streams, &ServerSample::lecture_stream_seconds, 1e6);
   spread(counts.payload_bytes, &ServerSample::payload_bytes, 1);
   spread(counts.message_bytes, &ServerSample::message_bytes, 1);
+  spread(counts.crossing_streams, &ServerSample::crossing_stream_seconds, 1e6);
+  spread(counts.crossing_bytes, &ServerSample::crossing_bytes, 1);
 }
 
 StreamCensus::StreamCensus(net::EventLoop& loop, NodeRole role,

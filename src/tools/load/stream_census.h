@@ -14,6 +14,8 @@ struct ServerSample {
   double lecture_stream_seconds = 0;
   double payload_bytes = 0;
   double message_bytes = 0;
+  double crossing_stream_seconds = 0;
+  double crossing_bytes = 0;
 };
 
 // Shares out what was sent between two readings of one server, which may have restarted.

@@ -26,6 +26,25 @@ class Failure : public ScriptedViewer {
   const Fault second_replica{.kind = "kill", .role = "store", .node = "store-2", .shard = shard};
 };
 
+TEST_F(ScriptedViewer, AListedStudentsFramesAndStartsAreCountedByZone) {
+  rules.own_edges = {"edge:1"};
+  play(0);
+  flow(1s);
+  events.on_served_by(now, "edge:2", "stream-1");
+  flow(2s);
+  EXPECT_EQ(findings.listed_frames.all.sum(0s, 1min), 76);
+  EXPECT_EQ(findings.listed_frames.own.sum(0s, 1min), 26);
+  for (const char* edge : {"edge:1", "edge:2", "edge:2"}) {
+    events.on_seek(now, 500);
+    events.on_asked(now, edge);
+    events.on_answered(now, edge, now, 0s);
+    admit(500, false, edge);
+    show_first_frame();
+  }
+  EXPECT_EQ(findings.listed_starts.all.sum(0s, 1min), 3);
+  EXPECT_EQ(findings.listed_starts.own.sum(0s, 1min), 1);
+}
+
 TEST_F(Failure, OfTheServingNodeBreaksTheRun) {
   interrupt(1500ms);
   flow(15s);
@@ -34,6 +53,47 @@ TEST_F(Failure, OfTheServingNodeBreaksTheRun) {
   EXPECT_EQ(result.excused[Promise::kRate], 2);
   EXPECT_EQ(result.victims, 1);
   EXPECT_EQ(result.recovery.max, 1500ms);
+}
+
+TEST_F(Failure, OfAZoneTellsItsOwnViewersFromThoseOfOtherEdges) {
+  interrupt(1500ms);
+  flow(15s);
+  const Fault other_edge{.role = "edge", .node = "edge-9", .address = "edge:9", .at = server.at};
+  const Aftermath bystander = verdict({server, other_edge}).aftermaths.at(server.at);
+  EXPECT_EQ(bystander.victims_on_sound_edges, 1);
+  EXPECT_EQ(bystander.longest_freeze, 1500ms);
+  EXPECT_EQ(bystander.saved_again, 0s);
+  EXPECT_EQ(verdict({server, edge}).aftermaths.at(server.at).victims_on_sound_edges, 0);
+}
+
+TEST_F(Failure, OfManyNodesAtOnceGivesNoMoreTime) {
+  interrupt(3100ms);
+  flow(15s);
+  EXPECT_THAT(violations({server, edge, replica}),
+              ElementsAre(broke("resume", "no frame for 3.100 s")));
+}
+
+TEST_F(Failure, IsFollowedUntilSavesAreAcknowledgedAgain) {
+  acknowledges = false;
+  flow(12s);
+  acknowledges = true;
+  save();
+  flow(15s);
+  const Fault later{.role = "director", .node = "director-1", .at = elapsed() - 5s};
+  const Verdict result = verdict({edge, later});
+  EXPECT_EQ(result.aftermaths.at(edge.at).saved_again, 12s);
+  EXPECT_EQ(result.aftermaths.at(later.at).saved_again, 0s);
+}
+
+TEST_F(Failure, ARefusalIsCountedInItsSecond) {
+  events.on_seek(now, 9000);
+  events.on_refused(now, "full", 1s);
+  EXPECT_EQ(findings.refusals_by_time.sum(22s, 23s), 1);
+}
+
+TEST_F(Failure, AFreezeCountsAlthoughNoFrameEndsIt) {
+  now += 4s;
+  EXPECT_EQ(verdict({edge}).aftermaths.at(edge.at).longest_freeze, 4s);
 }
 
 TEST_F(Failure, AServersWordExcusesNothing) {

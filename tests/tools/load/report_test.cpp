@@ -63,6 +63,29 @@ TEST(Report, FaultsTakeRunTimeOrUnixTime) {
   EXPECT_THROW(parse_fault("kill:edge-3", run), std::invalid_argument);
 }
 
+TEST(Report, AZonesFaultIsOneOfEachOfItsNodes) {
+  Measurement run;
+  run.nodes["edge-1"] = {.role = "edge", .address = "a:1", .zone = "north"};
+  run.nodes["edge-2"] = {.role = "edge", .address = "b:1", .zone = "south"};
+  run.nodes["stream-1"] = {.role = "stream", .zone = "north"};
+  const std::vector<check::Fault> faults = parse_faults("5:cut:north", run);
+  ASSERT_EQ(faults.size(), 2);
+  EXPECT_EQ(faults[0].address, "a:1");
+  EXPECT_EQ(faults[1].node, "stream-1");
+  EXPECT_EQ(parse_faults("5:cut:edge-2", run).size(), 1);
+}
+
+TEST(Report, GivesWhatCrossedBetweenZonesOnlyIfEveryEdgeAnswered) {
+  Measurement run = steady_run(400);
+  run.edges = {.servers = 1, .servers_heard = 1};
+  add_between({}, {.time = 600s, .crossing_stream_seconds = 6000, .crossing_bytes = 60'000},
+              run.edges);
+  EXPECT_EQ(make_report(run, {.to = 60s})["between_zones"],
+            (Report{{"streams", 10}, {"bytes", 6000}}));
+  run.edges.servers = 2;
+  EXPECT_TRUE(make_report(run, {})["between_zones"].is_null());
+}
+
 TEST(Census, ARestartedServerCountsFromZero) {
   ServerCounts counts;
   add_between({.time = 1s, .stream_seconds = 900, .message_bytes = 9000},
