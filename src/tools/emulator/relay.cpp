@@ -69,13 +69,19 @@ std::optional<Time> Relay::route(Time now, const Packet& packet) {
   const unsigned char* tcp = &packet.bytes[ip_header_bytes];
   const std::uint16_t from = boost::endian::load_big_u16(tcp);
   const std::uint16_t to = boost::endian::load_big_u16(tcp + 2);
-  const std::uint32_t key = std::uint32_t{std::min(from, to)} << 16 | std::max(from, to);
+  const unsigned char* source = &packet.bytes[kSourceAddressOffset];
+  const unsigned char* destination = source + 4;
+  const std::pair<int, int> zones = std::minmax(source[1], destination[1]);
+  const std::uint32_t ports = std::uint32_t{std::min(from, to)} << 16 | std::max(from, to);
+  const std::uint64_t key =
+      static_cast<std::uint64_t>(zones.first << 8 | zones.second) << 32 | ports;
   auto found = connections_.find(key);
   if (found == connections_.end()) {
-    const unsigned char* source = &packet.bytes[kSourceAddressOffset];  // The destination follows.
     const bool dials = (tcp[kTcpFlagsOffset] & (kSyn | kAck)) == kSyn;
-    const bool shares = settings_.one_link && std::equal(source, source + 4, source + 4);
-    const Link link(settings_.profile, now, settings_.seed << 32 | key);
+    const bool shares = settings_.one_link && std::equal(source, destination, destination);
+    const auto own = settings_.between_zones.find(zones);
+    const Link link(own == settings_.between_zones.end() ? settings_.profile : own->second, now,
+                    settings_.seed << 32 | ports);
     found = connections_.emplace(key, Connection{dials ? to : from, shares, link}).first;
   }
   Link& link = found->second.shares_link ? shared_link_ : found->second.link;

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <deque>
+#include <map>
 #include <queue>
 #include <stop_token>
 #include <unordered_map>
@@ -15,6 +16,8 @@ struct RelaySettings {
   Profile profile;
   std::uint64_t seed = 0;
   bool one_link = false;  // Otherwise each TCP connection has its own.
+  // Take the place of `profile` between 127.A.x.x and 127.B.x.x, where A is the lower.
+  std::map<std::pair<int, int>, Profile> between_zones;
 };
 
 struct RelayCounts {
@@ -64,7 +67,7 @@ class Relay {
   const RelaySettings& settings_;
   const std::atomic<Time>& held_until_;
   Link shared_link_;
-  std::unordered_map<std::uint32_t, Connection> connections_;  // By their two ports.
+  std::unordered_map<std::uint64_t, Connection> connections_;  // By their zones and ports.
   std::deque<Packet> packets_;
   std::vector<Packet*> free_;
   std::priority_queue<Flight, std::vector<Flight>, std::greater<>> flights_;

@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -20,16 +21,11 @@ namespace {
 constexpr int kDeviceQueuePackets = 30'000;
 
 const char* device_of(Side side) {
-  return side == Side::kViewers ? "convoy-viewers" : "convoy-nodes";
+  return std::array{"convoy-viewers", "convoy-nodes", "convoy-zones"}.at(static_cast<int>(side));
 }
-int table_of(Side side) { return side == Side::kViewers ? 101 : 102; }
 
 [[noreturn]] void fail(const char* action) {
   throw std::system_error(errno, std::generic_category(), action);
-}
-
-void set(const std::string& path, const std::string& value) {
-  if (!(std::ofstream(path) << value << std::flush)) throw std::runtime_error("cannot set " + path);
 }
 
 // Runs iproute2's `ip`, and returns whether it succeeded.
@@ -48,12 +44,18 @@ bool run_ip(const std::string& line, bool quietly) {
   return waitpid(child, &status, 0) == child && status == 0;
 }
 
+}  // namespace
+
+void set(const std::string& path, const std::string& value) {
+  if (!(std::ofstream(path) << value << std::flush)) throw std::runtime_error("cannot set " + path);
+}
+
 void ip(const std::string& line) {
   if (run_ip(line, /*quietly=*/false)) return;
   throw std::runtime_error(fmt::format("`ip {}` failed. Is iproute2 installed?", line));
 }
 
-}  // namespace
+int table_of(Side side) { return 101 + static_cast<int>(side); }
 
 void enter_test_network() {
   const uid_t user = geteuid();

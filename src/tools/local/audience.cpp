@@ -27,9 +27,10 @@ std::shared_ptr<Value> share_with_children() {
 }  // namespace
 
 Audience::Audience(const Config& config, const Trace& trace, std::size_t viewers,
-                   load::LoadOptions options, std::filesystem::path folder)
+                   load::LoadOptions options, std::filesystem::path folder, const Seating& seating)
     : folder_(std::move(folder)) {
-  const auto count = static_cast<std::uint32_t>(parts_for(viewers));
+  const std::size_t seats = seating.zones.size();
+  const auto count = static_cast<std::uint32_t>((parts_for(viewers) + seats - 1) / seats * seats);
   // A lone part starts when it is ready. Several need one instant, with time to prepare before it.
   if (count > 1) options.start = std::chrono::system_clock::now() + 5s + trace.rows.size() * 1us;
   options.cores = std::max(options.cores / count, 1U);
@@ -38,7 +39,12 @@ Audience::Audience(const Config& config, const Trace& trace, std::size_t viewers
     options.part = {part, count};
     if (count > 1 && !record.empty()) options.record = fmt::format("{}.{}", record.string(), part);
     mailboxes_.push_back(share_with_children<Mailbox>());
-    parts_.push_back(std::make_unique<Process>([&] { return run_part(config, trace, options); }));
+    const int zone = seating.zones[part % seats];
+    if (seating.listed) options.zone = zone_name(zone);
+    const auto run = [&] {
+      parts_.push_back(std::make_unique<Process>([&] { return run_part(config, trace, options); }));
+    };
+    seating.network != nullptr ? seating.network->visit(zone, run) : run();
   }
 }
 

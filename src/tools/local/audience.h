@@ -5,8 +5,16 @@
 
 #include "tools/load/load_run.h"
 #include "tools/local/process.h"
+#include "tools/local/zones.h"
 
 namespace convoy::local {
+
+// Where the students are.
+struct Seating {
+  const emulator::ZoneNetwork* network = nullptr;  // Null for where this process is.
+  std::vector<int> zones{0};                       // Of equal parts of them.
+  bool listed = false;
+};
 
 // Replays a trace from child processes. One process can hold only so many sockets, so a large
 // audience is split into parts. Make it while this process has no other thread.
@@ -14,7 +22,7 @@ class Audience {
  public:
   // `viewers` is the trace's peak. The parts leave their results in `folder`.
   Audience(const Config& config, const Trace& trace, std::size_t viewers, load::LoadOptions options,
-           std::filesystem::path folder);
+           std::filesystem::path folder, const Seating& seating = {});
 
   // When the trace's time is 0, or kNever until that is settled.
   Time start() const { return mailboxes_.front()->start; }

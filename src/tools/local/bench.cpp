@@ -8,11 +8,15 @@
 #include <numeric>
 #include <thread>
 
+#include "adapters/auth/key_folder.h"
+#include "adapters/machine/link.h"
 #include "adapters/net/event_loop.h"
 #include "app/node/planner_settings.h"
+#include "tools/emulator/test_network.h"
 #include "tools/load/audience.h"
 #include "tools/load/lectures.h"
 #include "tools/local/audience.h"
+#include "tools/local/faults.h"
 #include "tools/local/interruption.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/machine_use.h"
@@ -56,47 +60,69 @@ void lay_out(LocalCluster& cluster, const BenchOptions& options, const Sizing& s
   for (std::size_t i = 0; i < servers.size(); ++i) {
     config.nodes.at(servers[i]).capacity = sizing.slots[i];
   }
+  const ZonePlan& zones = options.demand.zones;
+  for (int zone = 1; zones.lists_networks() && zone <= zones.count; ++zone) {
+    config.zones[zone_name(zone)].networks = {emulator::network_of_students(zone)};
+  }
 }
 
-check::Fault inject(LocalCluster& cluster, const PlannedFault& plan, Time start) {
-  const auto [name, when] =
-      cluster.inject_busiest(plan.role, plan.kind == "kill" ? SIGKILL : SIGSTOP);
-  spdlog::info("{} {} at {:.2f} s", plan.kind, name, to_seconds(when - start));
-  return {
-      .kind = plan.kind,
-      .role = plan.role,
-      .node = name,
-      .address = cluster.probe().address_of(name),
-      .at = when - start,
-      .open_ended = true,
-      .shard = check::shard_of(cluster.probe().address_of(name), cluster.config().store.shards)};
+// Plain zones need none, and so no privileges.
+std::unique_ptr<emulator::ZoneNetwork> make_network(const BenchOptions& options) {
+  const ZonePlan& zones = options.demand.zones;
+  if (zones.round_trips().empty() && zones.student_shares.empty() &&
+      std::ranges::none_of(options.demand.faults, cuts_links, &PlannedFault::kind)) {
+    return nullptr;
+  }
+  if (emulator::emulates(emulator::Side::kViewers) ||
+      !options.settings.multicast.networks.empty()) {
+    throw std::invalid_argument(
+        "zones with round trips, students or cuts have a network of their own, which goes with "
+        "neither `convoy net` nor --multicast");
+  }
+  return std::make_unique<emulator::ZoneNetwork>(zones.with_central(), zones.round_trips());
 }
 
-// Returns when the replay is over, with the faults as they happened.
-std::vector<check::Fault> supervise(LocalCluster& cluster, Audience& audience,
-                                    std::vector<PlannedFault> plans, MachineUse& machine) {
-  std::ranges::stable_sort(plans, {}, &PlannedFault::at);
-  std::vector<check::Fault> faults;
+void make_keys(const std::filesystem::path& folder, const ZonePlan& zones) {
+  std::vector<std::string> hosts = auth::kLoopbackHosts;
+  for (int zone = 1; zone <= zones.count; ++zone) hosts.push_back(emulator::host_for_viewers(zone));
+  auth::KeyFolder{folder / "keys"}.create_missing(hosts);
+}
+
+// What the machine and the links between zones carried during a run.
+struct Gauges {
+  MachineUse machine;
+  std::vector<std::string> devices;
+  check::Series crossing_bytes;
+  std::optional<double> crossed;
+
+  void read(Time now, Time start) {
+    if (const auto times = machine::times_of_usable_cores()) machine.add(now, *times);
+    double bytes = 0;
+    for (const std::string& device : devices) bytes += machine::bytes_sent_on(device).value_or(0);
+    crossing_bytes.add(now - start, std::llround(bytes - crossed.value_or(bytes)));
+    crossed = bytes;
+  }
+};
+
+// Returns when the replay is over.
+void supervise(LocalCluster& cluster, Audience& audience, Faults& faults, Gauges& gauges) {
   Duration next_line = kProgressPeriod;
   while (!audience.finished()) {
     if (interrupted) throw std::runtime_error("interrupted");
     cluster.check_running();
-    if (const load::Progress progress = audience.progress(); progress.time >= next_line) {
+    const load::Progress progress = audience.progress();
+    if (progress.time >= next_line) {
       spdlog::info("{}", load::format_progress(progress));
       next_line += kProgressPeriod;
     }
+    Time due = audience.start();
     if (const Time now = net::EventLoop::now(); now >= audience.start()) {
-      if (const auto times = machine::times_of_usable_cores()) machine.add(now, *times);
+      gauges.read(now, audience.start());
+      due = faults.advance(audience.start());
     }
-    const bool pending = faults.size() < plans.size() && audience.start() != kNever;
-    const Time due = pending ? audience.start() + plans[faults.size()].at : kNever;
     std::this_thread::sleep_until(std::min(due, net::EventLoop::now() + kWatchPeriod));
-    if (net::EventLoop::now() >= due) {
-      faults.push_back(inject(cluster, plans[faults.size()], audience.start()));
-    }
   }
   cluster.check_running();
-  return faults;
 }
 
 load::Report describe(const Sizing& sizing, const std::map<std::string, RoleUsage>& usage,
@@ -146,24 +172,56 @@ int run_bench(BenchOptions options) {
   options.demand.viewers = load::forecast_audience(trace, trace.end()).peak_viewers;
   const Sizing sizing = size_cluster(options.demand, usable_cores());
 
+  const ZonePlan& zones = options.demand.zones;
+  const std::unique_ptr<emulator::ZoneNetwork> network = make_network(options);
+  std::optional<Process> delays;
+  if (network && network->has_delays()) {
+    delays.emplace([&] {
+      network->delay();
+      return 0;
+    });
+  }
+
   catch_interruptions();
   ScratchFolder folder;
+  make_keys(folder.path(), zones);
   LocalCluster cluster(folder.path());
+  if (network) cluster.use_network(*network);
   lay_out(cluster, options, sizing);
   spdlog::info("starting {} edges and {} stream servers for up to {} viewers, in {}",
                sizing.shape.edges, sizing.shape.stream_servers, options.demand.viewers,
                folder.path().string());
   cluster.start_all();
 
-  Audience audience(cluster.config(), trace, options.demand.viewers, options.load, folder.path());
-  MachineUse machine;
-  options.report.faults = supervise(cluster, audience, options.demand.faults, machine);
+  Audience audience(
+      cluster.config(), trace, options.demand.viewers, options.load, folder.path(),
+      network ? Seating{network.get(), zones.zones_of_parts(), zones.lists_networks()} : Seating{});
+  Faults faults(cluster, network.get(), options.demand.faults,
+                std::max(trace.end(), options.load.at_least));
+  Gauges gauges;
+  if (network) gauges.devices = network->devices();
+  supervise(cluster, audience, faults, gauges);
+  options.report.faults = faults.failures();
   std::map<std::string, RoleUsage> usage = cluster.usage_by_role();
   usage["load"] = audience.usage();
+  if (delays) {
+    usage["emulator"].add(delays->usage());
+    delays->signal(SIGTERM);
+    delays->wait();
+  }
   load::Report report = load::make_report(audience.measurement(), options.report);
-  report["cluster"] = describe(sizing, usage, machine.summary());
+  report["cluster"] = describe(sizing, usage, gauges.machine.summary());
+  report["cluster"]["restarts"] = {{"done", faults.restarted()},
+                                   {"left", faults.still_to_restart()}};
+  if (network) {
+    report["between_zones"]["wire_bytes"] = std::llround(
+        gauges.crossing_bytes.sum(options.report.from, from_seconds(report["to"].get<double>())));
+  }
+  if (faults.still_to_restart() > 0) {
+    spdlog::warn("the run ended before {} of the nodes had restarted", faults.still_to_restart());
+  }
   const int code = load::print_report(report, options.json, std::cout);
-  if (!options.json) print_usage(usage, machine.summary());
+  if (!options.json) print_usage(usage, gauges.machine.summary());
   if (code != 0 || options.keep_logs) {
     folder.keep_logs();
     spdlog::info("the nodes' logs are in {}", (folder.path() / "logs").string());

@@ -45,6 +45,33 @@ void add_cluster_options(CLI::App& app, BenchOptions& options) {
       ->capture_default_str();
 }
 
+void add_zone_options(CLI::App& app, ZonePlan& zones) {
+  CLI::Option* count =
+      app.add_option("--zones", zones.count,
+                     "Deals every role over this many, with room for the loss of one")
+          ->check(CLI::Range(1, 8));
+  app.add_option(
+         "--round-trip", zones.round_trips_ms,
+         "Between zones: one for all pairs, or for 1 and 2, 1 and 3, 2 and 3, as in 10,25,40")
+      ->type_name("MS")
+      ->delimiter(',')
+      ->check(CLI::Range(0, 1000))
+      ->needs(count);
+  app.add_option("--central-streams", zones.central_round_trip_ms,
+                 "Puts all stream servers in one more zone, at this round trip from the others")
+      ->type_name("MS")
+      ->check(CLI::Range(0, 1000))
+      ->needs(count);
+  CLI::Option* students =
+      app.add_option("--students", zones.student_shares,
+                     "Each zone's share, on a network that is listed for it, as in 45,30,25")
+          ->delimiter(',')
+          ->check(CLI::Range(1, 100))
+          ->needs(count);
+  app.add_flag("--unlisted", zones.unlisted, "Leaves those networks out of the config")
+      ->needs(students);
+}
+
 Command::Action define(CLI::App& app) {
   auto options = std::make_shared<BenchOptions>();
   auto faults = std::make_shared<std::vector<std::string>>();
@@ -55,9 +82,11 @@ Command::Action define(CLI::App& app) {
   add_seconds(app, "--buffer", options->load.timeshift, "The players' time-shift. 0 for none");
   app.add_option("--fault", *faults,
                  "Hits the busiest node of a role, as in 60:kill:edge. KIND is kill or freeze; "
-                 "ROLE is stream, edge, store, director or etcd")
+                 "ROLE is stream, edge, store, director, etcd or zone. Also cut:zone (from "
+                 "everybody), isolate:zone (from other zones' nodes), return:zone and restart:all")
       ->type_name("T:KIND:ROLE");
   add_cluster_options(app, *options);
+  add_zone_options(app, options->demand.zones);
   app.add_option("--habit", options->report.habit, "Also holds streams to this habit's bound")
       ->check(CLI::IsMember({"brief", "study"}));
   app.add_option("--record", options->load.record, "Writes every viewer's events to this file");

@@ -68,20 +68,31 @@ void LocalCluster::use_tls(bool on) {
 }
 
 void LocalCluster::grow_to(const ClusterShape& shape) {
+  const auto dealt = [&](std::size_t index) {
+    return shape.zones == 0 ? 0 : static_cast<int>(index) % shape.zones + 1;
+  };
   if (config_.cluster.etcd.empty()) {
     for (std::size_t i = 0; i < shape.etcd_members; ++i) {
-      config_.cluster.etcd.push_back(take_address());
+      config_.cluster.etcd.push_back(take_address(emulator::host_of_nodes(dealt(i))));
+      zones_[probe_.names("etcd").back()] = dealt(i);
     }
   }
   if (config_.store.shards.empty()) {
     config_.store.shards.resize(shape.shards, std::vector<Address>(shape.replicas));
     for (std::vector<Address>& shard : config_.store.shards) {
-      for (Address& replica : shard) replica = probe_.address_of(add_node("store"));
+      for (std::size_t i = 0; i < shard.size(); ++i) {
+        shard[i] = probe_.address_of(add_node("store", dealt(i)));
+      }
     }
   }
-  while (probe_.names("director").size() < shape.directors) add_node("director");
-  while (probe_.names("stream").size() < shape.stream_servers) add_node("stream");
-  while (probe_.names("edge").size() < shape.edges) add_node("edge");
+  const auto grow = [&](const std::string& role, std::size_t nodes) {
+    for (std::size_t i = probe_.names(role).size(); i < nodes; ++i) {
+      add_node(role, role == "stream" && shape.central_streams ? shape.zones + 1 : dealt(i));
+    }
+  };
+  grow("director", shape.directors);
+  grow("stream", shape.stream_servers);
+  grow("edge", shape.edges);
   // The other roles and the viewers need cores too.
   if (!config_.edge.threads && shape.edges > 0) {
     config_.edge.threads = std::clamp<std::size_t>(usable_cores() / 2 / probe_.names("edge").size(),
@@ -89,13 +100,18 @@ void LocalCluster::grow_to(const ClusterShape& shape) {
   }
 }
 
-std::string LocalCluster::add_node(const std::string& role) {
+std::string LocalCluster::add_node(const std::string& role, int zone) {
   std::string name;
   for (int number = 1; name.empty() || config_.nodes.contains(name); ++number) {
     name = fmt::format("{}-{}", role, number);
   }
-  NodeConfig node{.role = role, .listen = take_address()};
-  node.admin_listen = next_port(node.listen);
+  const std::string host = emulator::host_of_nodes(zone);
+  NodeConfig node{
+      .role = role,
+      .listen = take_address(zone > 0 && role == "edge" ? emulator::host_for_viewers(zone) : host)};
+  node.admin_listen = fmt::format("{}:{}", host, port_of(node.listen) + 1);
+  if (zone > 0) node.zone = zone_name(zone);
+  zones_[name] = zone;
   if (role != "director") node.data = folder_ / "data" / name;
   if (role == "edge") config_.cluster.edges.push_back(node.listen);
   if (role == "director") config_.cluster.directors.push_back(node.listen);
@@ -111,10 +127,10 @@ void LocalCluster::provide_studio() {
 }
 
 // A port is free while its node is down, so the config has the last word.
-Address LocalCluster::take_address() {
+Address LocalCluster::take_address(const std::string& host) {
   const std::vector<std::string> all = probe_.names();
   while (true) {
-    Address address = fmt::format("127.0.0.1:{}", ports_.take_pair());
+    Address address = fmt::format("{}:{}", host, ports_.take_pair());
     const auto holds = [&](const std::string& name) { return probe_.address_of(name) == address; };
     if (std::ranges::none_of(all, holds)) return address;
   }
@@ -128,8 +144,13 @@ void LocalCluster::launch(const std::vector<std::string>& names) {
   save_config();
   for (const std::string& name : names) {
     emulate_links_to(name);
-    processes_.erase(name);
-    processes_[name] = std::make_unique<Process>(command_of(name), log_of(name));
+    if (const auto earlier = processes_.extract(name)) {
+      earlier_cpu_seconds_[name] += earlier.mapped()->usage().cpu_seconds;
+    }
+    const auto run = [&] {
+      processes_[name] = std::make_unique<Process>(command_of(name), log_of(name));
+    };
+    network_ != nullptr ? network_->visit(zone_of(name), run) : run();
     expected_down_.erase(name);
   }
 }
@@ -196,7 +217,7 @@ std::vector<std::string> LocalCluster::command_of(const std::string& name) const
           "--initial-advertise-peer-urls=http://" + next_port(address),
           fmt::format("--initial-cluster={}", fmt::join(members, ",")),
           // Otherwise any web page could reach it by pointing a name of its own at 127.0.0.1.
-          "--host-whitelist=127.0.0.1", "--cors=http://" + address,
+          "--host-whitelist=127.0.0.1," + host_of(address), "--cors=http://" + address,
           "--auto-compaction-retention=1h", "--logger=zap"};
 }
 
@@ -208,6 +229,11 @@ int LocalCluster::stop(const std::string& name) {
 void LocalCluster::inject(const std::string& name, int signal) {
   expected_down_.insert(name);
   processes_.at(name)->signal(signal);
+}
+
+void LocalCluster::wake(const std::string& name) {
+  processes_.at(name)->signal(SIGCONT);
+  expected_down_.erase(name);
 }
 
 std::pair<std::string, Time> LocalCluster::inject_busiest(const std::string& role, int signal) {
@@ -239,8 +265,9 @@ void LocalCluster::fail(const std::string& name, std::string_view problem) const
 std::map<std::string, RoleUsage> LocalCluster::usage_by_role() {
   std::map<std::string, RoleUsage> roles;
   for (const auto& [name, process] : processes_) {
-    roles[config_.nodes.contains(name) ? config_.nodes.at(name).role : "etcd"].add(
-        process->usage());
+    ResourceUsage usage = process->usage();
+    usage.cpu_seconds += earlier_cpu_seconds_[name];
+    roles[config_.nodes.contains(name) ? config_.nodes.at(name).role : "etcd"].add(usage);
   }
   return roles;
 }

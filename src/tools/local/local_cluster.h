@@ -31,7 +31,12 @@ class LocalCluster {
   // Adds nodes to the config until it has at least this shape. The store and etcd's members are
   // fixed the first time.
   void grow_to(const ClusterShape& shape);
-  std::string add_node(const std::string& role);
+  // Zones are numbered from 1, and 0 is none.
+  std::string add_node(const std::string& role, int zone = 0);
+  // From now on each node starts in its zone's namespace. The network must outlive the cluster.
+  void use_network(const emulator::ZoneNetwork& network) { network_ = &network; }
+  // Of the nodes that this object added.
+  int zone_of(const std::string& name) const { return zones_.at(name); }
   // Adds one if there is none. A config file that already has its nodes is left without it, so it
   // keeps its comments, and release 0.4.0 can still read it.
   void provide_studio();
@@ -45,6 +50,12 @@ class LocalCluster {
   int stop(const std::string& name);
   // SIGKILL or SIGSTOP. Its death is then no failure.
   void inject(const std::string& name, int signal);
+  bool is_down(const std::string& name) const { return expected_down_.contains(name); }
+  bool has_ended(const std::string& name) { return processes_.at(name)->exit_code().has_value(); }
+  // For a node that lives on behind a cut.
+  void count_as_down(const std::string& name) { expected_down_.insert(name); }
+  // Undoes that, or SIGSTOP.
+  void wake(const std::string& name);
   // The same for the busiest node of the role that is still up. Returns the moment of the signal.
   std::pair<std::string, Time> inject_busiest(const std::string& role, int signal);
   // Throws if a node has ended without being told to.
@@ -59,7 +70,7 @@ class LocalCluster {
   std::filesystem::path log_of(const std::string& name) const;
 
  private:
-  Address take_address();
+  Address take_address(const std::string& host);
   void emulate_links_to(const std::string& name) const;
   void save_config() const;
   std::vector<std::string> command_of(const std::string& name) const;
@@ -74,7 +85,10 @@ class LocalCluster {
   NodeProbe probe_{config_};
   std::map<std::string, std::unique_ptr<Process>> processes_;
   std::set<std::string> expected_down_;
-  std::string unsaved_studio_;  // Empty for none.
+  std::map<std::string, int> zones_;
+  const emulator::ZoneNetwork* network_ = nullptr;
+  std::map<std::string, double> earlier_cpu_seconds_;  // Of nodes that were started again.
+  std::string unsaved_studio_;                         // Empty for none.
 };
 
 }  // namespace convoy::local

@@ -6,6 +6,7 @@
 
 #include "base/core/cores.h"
 #include "base/core/time.h"
+#include "tools/local/zones.h"
 
 namespace convoy::local {
 
@@ -16,12 +17,14 @@ struct ClusterShape {
   std::size_t replicas = 5;  // In each shard.
   std::size_t directors = 1;
   std::size_t etcd_members = 1;
+  int zones = 0;                 // Each role is dealt over them, and so is each shard.
+  bool central_streams = false;  // But the stream servers stand in one more.
 };
 
 struct PlannedFault {
   Duration at{};
-  std::string kind;  // kill or freeze.
-  std::string role;  // stream, edge, store, director or etcd.
+  std::string kind;  // kill or freeze. For a zone also cut, isolate or return, and for all restart.
+  std::string role;  // stream, edge, store, director, etcd, zone or all.
 };
 
 // From T:KIND:ROLE. Throws std::invalid_argument.
@@ -33,6 +36,7 @@ struct Demand {
   std::optional<std::size_t> edges;
   std::optional<std::size_t> stream_servers;
   std::optional<std::uint32_t> total_slots;
+  ZonePlan zones;
 };
 
 struct Sizing {
@@ -42,8 +46,9 @@ struct Sizing {
   std::vector<std::uint32_t> slots;  // Of each stream server.
 };
 
-// A cluster that carries the demand even after its faults, wherever the demand leaves the choice
-// open. Throws std::invalid_argument if it leaves a server no slot, or a fault no node to hit.
+// A cluster that carries the demand even after its faults and the loss of a zone, wherever the
+// demand leaves the choice open. Throws std::invalid_argument if it leaves a server no slot, or a
+// fault no node to hit.
 Sizing size_cluster(const Demand& demand, std::size_t cores);
 
 }  // namespace convoy::local

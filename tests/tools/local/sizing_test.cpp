@@ -17,6 +17,41 @@ TEST(SizeCluster, EveryFaultLeavesEnoughNodes) {
   EXPECT_EQ(sizing.shape.etcd_members, 3);
 }
 
+TEST(SizeCluster, AnyTwoOfThreeZonesHoldEverybody) {
+  const Sizing sizing = size_cluster({.viewers = 45'000, .zones = {.count = 3}}, 32);
+  EXPECT_EQ(sizing.shape.edges % 3, 0);
+  EXPECT_GE(sizing.shape.edges / 3 * 2 * sizing.edge_capacity * 4 / 5, 45'000);
+  EXPECT_GE(sizing.shape.stream_servers / 3 * 2 * sizing.slots.front(), 2 * 45'000);
+  EXPECT_EQ(sizing.shape.directors, 3);
+  EXPECT_EQ(sizing.shape.etcd_members, 3);
+}
+
+TEST(SizeCluster, TheLargestZoneHoldsItsListedStudents) {
+  const Sizing sizing =
+      size_cluster({.viewers = 45'000, .zones = {.count = 3, .student_shares = {80, 10, 10}}}, 32);
+  EXPECT_GE(sizing.shape.edges / 3 * sizing.edge_capacity * 4 / 5, 36'000);
+}
+
+TEST(SizeCluster, ZonesThatCannotBeLaidOutAreRefused) {
+  for (const Demand& demand :
+       {Demand{.faults = {parse_fault("1:kill:zone")}}, Demand{.edges = 2, .zones = {.count = 3}},
+        Demand{.zones = {.count = 3, .round_trips_ms = {10, 25}}},
+        Demand{.zones = {.count = 3, .student_shares = {50, 50}}}}) {
+    EXPECT_THROW(size_cluster(demand, 8), std::invalid_argument);
+  }
+}
+
+TEST(ZonePlan, GivesEachPairItsRoundTripAndEachZoneItsParts) {
+  const ZonePlan plan{3, {10, 25, 40}, 80, {45, 30, 25}};
+  const emulator::ZoneNetwork::RoundTrips expected{{{1, 2}, 10ms}, {{1, 3}, 25ms}, {{2, 3}, 40ms},
+                                                   {{1, 4}, 80ms}, {{2, 4}, 80ms}, {{3, 4}, 80ms}};
+  EXPECT_EQ(plan.round_trips(), expected);
+  const std::vector<int> parts = plan.zones_of_parts();
+  EXPECT_EQ(parts.size(), 20);
+  EXPECT_EQ(std::ranges::count(parts, 1), 9);
+  EXPECT_EQ(std::ranges::count(parts, 3), 5);
+}
+
 TEST(SizeCluster, AGivenTotalOfSlotsIsExact) {
   EXPECT_THAT(size_cluster({.viewers = 500, .total_slots = 100}, 8).slots,
               testing::ElementsAre(34, 33, 33));
@@ -46,8 +81,8 @@ TEST(SizeCluster, EdgesGetTheThreadsTheyNeedFromHalfOfTheCores) {
 
 TEST(ParseFault, TakesOnlyTheDocumentedForm) {
   EXPECT_EQ(parse_fault("7.5:freeze:etcd").at, 7500ms);
-  for (const char* bad :
-       {"", "5:kill", "-1:kill:edge", "5:cut:edge", "5:kill:db", "nan:kill:edge"}) {
+  for (const char* bad : {"", "5:kill", "-1:kill:edge", "5:cut:edge", "5:kill:db", "nan:kill:edge",
+                          "5:kill:all", "5:restart:zone"}) {
     EXPECT_THROW(parse_fault(bad), std::invalid_argument) << bad;
   }
 }
