@@ -92,6 +92,7 @@ TEST_F(Bench, MistakesAreRefusedBeforeAnythingStarts) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> mistakes{
       {{"--fault", "5:melt:edge"}, "KIND is kill or freeze"},
       {{"--fault", "500:kill:edge"}, "before the fault"},
+      {{"--fault", "5:kill:zone"}, "needs --zones"},
       {{"--from", "9", "--to", "3"}, "--from must lie before"},
       {{"--buffer", "-1"}, "--buffer"},
       {{"--policy", "magic"}, "magic"}};

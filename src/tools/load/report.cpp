@@ -97,6 +97,8 @@ class ReportBuilder {
     report["handovers"] = {{"offered", findings_.handovers_offered},
                            {"completed", findings_.handovers_completed}};
     report["slow_starts"] = slow_starts();
+    report["in_own_zone"]["starts_by_second"] = {{"all", findings_.listed_starts.all.seconds},
+                                                 {"own", findings_.listed_starts.own.seconds}};
     report["bytes"] = bytes();
     report["cross_check"] = cross_check();
     report["generator"] = generator();

@@ -88,6 +88,17 @@ void make_keys(const std::filesystem::path& folder, const ZonePlan& zones) {
   auth::KeyFolder{folder / "keys"}.create_missing(hosts);
 }
 
+// The first zone is the largest, and its director gets a head start in the election.
+void start_nodes(LocalCluster& cluster) {
+  std::vector<std::string> first;
+  std::vector<std::string> rivals;
+  for (const std::string& name : cluster.probe().names()) {
+    (name.starts_with("director") && cluster.zone_of(name) > 1 ? rivals : first).push_back(name);
+  }
+  cluster.start_together(first);
+  cluster.start_together(rivals);
+}
+
 // What the machine and the links between zones carried during a run.
 struct Gauges {
   MachineUse machine;
@@ -191,7 +202,7 @@ int run_bench(BenchOptions options) {
   spdlog::info("starting {} edges and {} stream servers for up to {} viewers, in {}",
                sizing.shape.edges, sizing.shape.stream_servers, options.demand.viewers,
                folder.path().string());
-  cluster.start_all();
+  start_nodes(cluster);
 
   Audience audience(
       cluster.config(), trace, options.demand.viewers, options.load, folder.path(),

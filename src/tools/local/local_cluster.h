@@ -41,9 +41,10 @@ class LocalCluster {
   // keeps its comments, and release 0.4.0 can still read it.
   void provide_studio();
 
-  // Both return once the nodes are ready.
+  // These return once the nodes are ready.
   void start_all();
   void start(const std::string& name);
+  void start_together(const std::vector<std::string>& names);
   // Does not wait for them.
   void launch(const std::vector<std::string>& names);
   // Tells the node to stop, and returns its exit code.
@@ -74,7 +75,6 @@ class LocalCluster {
   void emulate_links_to(const std::string& name) const;
   void save_config() const;
   std::vector<std::string> command_of(const std::string& name) const;
-  void start_together(const std::vector<std::string>& names);
   [[noreturn]] void fail(const std::string& name, std::string_view problem) const;
 
   std::filesystem::path folder_;
