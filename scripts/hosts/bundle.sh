@@ -20,45 +20,17 @@ settings=("${@:4}")
 program=${CONVOY:-$here/../../build/convoy}
 [[ ! -e $bundle || -e $bundle/host.sh ]] || fail "$bundle exists and is not a bundle"
 
-# Prints "NAME ROLE HOST PORT INTERFACE" for each process, which also gets the port after its own.
-# A role's processes are dealt round its hosts, so a shard's replicas land on different ones.
-# A host that is given as an IP address listens on that alone.
-list_processes() {
-  awk -v port="${FIRST_PORT:-7400}" '
-    function refuse(why) { print FILENAME ":" FNR ": " why > "/dev/stderr"; failed = 1; exit 2 }
-    { sub(/#.*/, ""); sub(/\r$/, "") }
-    NF && $1 !~ /^[A-Za-z0-9][A-Za-z0-9_.-]*$/ { refuse("not a host name: " $1) }
-    NF { hosts[++count] = $1 }
-    {
-      for (i = 2; i <= NF; i++) {
-        if ($i == "distant") continue
-        if ($i !~ /^(etcd|director|store|stream|edge|load)(=[0-9]+)?$/) refuse("not a role: " $i)
-        amount = split($i, parts, "=") == 2 ? parts[2] : 1
-        left[parts[1], count] += amount
-        total[parts[1]] += amount
-      }
-    }
-    END {
-      if (failed) exit 2
-      if (total["store"] % 5 && total["store"] % 3) refuse("store replicas come in fives, or else in threes")
-      roles = split("etcd director store stream edge load", role)
-      for (r = 1; r <= roles; r++) {
-        if (!total[role[r]]) refuse("no host runs " role[r])
-        number = 0
-        for (h = 1; number < total[role[r]]; h = h % count + 1) {
-          if (left[role[r], h]-- <= 0) continue
-          print role[r] "-" (++number), role[r], hosts[h], port, (hosts[h] ~ /^[0-9.]+$/ ? hosts[h] : "0.0.0.0")
-          port += 2
-        }
-      }
-    }' "$hosts_file"
+list_processes() { awk -v port="${FIRST_PORT:-7400}" -f "$here/processes.awk" "$hosts_file"; }
+
+# addresses ROLE [ZONE] prints them quoted, each with a comma after it.
+addresses() {
+  awk -v role="$1" -v zone="${2:-}" '$2 == role && (zone == "" || $6 == zone) { printf "\"%s:%s\", ", $3, $4 }' <<<"$processes"
 }
 
-# addresses ROLE prints them quoted, each with a comma after it.
-addresses() { awk -v role="$1" '$2 == role { printf "\"%s:%s\", ", $3, $4 }' <<<"$processes"; }
+networks() { awk -v zone="$1" '$6 == zone && $7 != "-" && !seen[$7]++ { printf "\"%s\", ", $7 }' <<<"$processes"; }
 
 write_config() {
-  local name role host port interface replicas
+  local name role host port interface zone replicas
   replicas=$(($(grep -c '^store-' <<<"$processes") % 5 ? 3 : 5))
   echo 'version = 1'
   echo 'keys.folder = "keys"'
@@ -71,11 +43,15 @@ write_config() {
     echo 'tls = { certificate = "keys/tls.crt", private_key = "keys/tls.key", authority = "keys/tls.crt" }'
   fi
   printf '%s\n' "${settings[@]}"
-  while read -r name role host port interface; do
+  while read -r name role host port interface zone _; do
     [[ $role != etcd && $role != load ]] || continue
     printf '\n[nodes.%s]\nrole = "%s"\nlisten = "%s"\n' "$name" "$role" "$interface:$port"
     printf 'advertise = "%s"\nadmin_listen = "%s"\n' "$host:$port" "$interface:$((port + 1))"
+    [[ $zone == - ]] || echo "zone = \"$zone\""
   done <<<"$processes"
+  awk '$6 != "-" && !seen[$6]++ { print $6 }' <<<"$processes" | while read -r zone; do
+    printf '\n[zones.%s]\nnetworks = [%s]\n' "$zone" "$(networks "$zone")"
+  done
 }
 
 # Every library but glibc's, which must match the host's loader.

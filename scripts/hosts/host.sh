@@ -4,11 +4,11 @@
 #
 #   host.sh start HOST OUTPUT DATA [NODE...]   starts its nodes, or those named, and the bare probe
 #   host.sh load HOST OUTPUT TIME [FLAG...]    starts its parts of `convoy load`, to begin at TIME
-#   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes the node if it is here, and notes it
+#   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes what it has of a node or zone, and notes it
 #   host.sh wait HOST OUTPUT                   returns when its parts of the load have ended
 #   host.sh stop HOST OUTPUT                   kills all that it started, and compresses OUTPUT
 #   host.sh ready                              returns when the whole cluster is ready
-#   host.sh busiest ROLE                       prints the role's busiest node and its host
+#   host.sh busiest ROLE                       prints the role's busiest node and its host, or the busiest zone
 #   host.sh convoy ARGUMENT...                 runs any command against the cluster
 set -euo pipefail
 bundle=$(dirname "$(realpath "$0")")
@@ -55,7 +55,7 @@ start_etcd() {
 start() {
   local data=${1:?give a data folder} name role port interface
   shift
-  while read -r name role _ port interface; do
+  while read -r name role _ port interface _; do
     (($# == 0)) || [[ " $* " == *" $name "* ]] || continue
     case $role in
       load) ;;
@@ -69,13 +69,13 @@ start() {
 }
 
 load() {
-  local time=${1:?give the time at which the trace starts} name parts
+  local time=${1:?give the time at which the trace starts} name zone parts
   shift
   parts=$(grep -c '^load-' "$bundle/processes")
-  for name in $(own_processes | awk '$2 == "load" { print $1 }'); do
+  own_processes | awk '$2 == "load" { print $1, ($7 == "-" ? "" : $6) }' | while read -r name zone; do
     cp "$bundle/processes" "$bundle/distant" "$output/"
     launch "$name" "$convoy" load --trace "$bundle/trace.csv" --part "${name#load-}/$parts" \
-      --start "$time" --save "$output/$name.part" "$@"
+      --start "$time" --save "$output/$name.part" ${zone:+"--zone=$zone"} "$@"
   done
 }
 
@@ -98,14 +98,18 @@ start_probe() {
 }
 
 fault() {
-  local kind=${1:-} name=${2:?give a node} time=${3:-0} pid
+  local kind=${1:-} target=${2:?give a node or a zone} time=${3:-0} names name pids=()
   local -A signals=([kill]=KILL [freeze]=STOP)
   [[ -v signals[$kind] ]] || fail "a fault is kill or freeze"
-  [[ -e $output/pids/$name ]] || return 0
+  mapfile -t names < <(own_processes | awk -v target="$target" '$1 == target || $6 == target && $2 != "load" { print $1 }')
+  ((${#names[@]} > 0)) || return 0
+  for name in "${names[@]}"; do
+    pids+=("$(pid_of "$name")") || fail "$name is not running"
+  done
   sleep "$(awk -v at="$time" -v now="$EPOCHREALTIME" 'BEGIN { print (at > now ? at - now : 0) }')"
-  pid=$(pid_of "$name") || fail "$name is not running"
-  echo "$EPOCHREALTIME:$kind:$name" | tee -a "$output/faults"
-  kill "-${signals[$kind]}" "$pid"
+  time=$EPOCHREALTIME
+  kill "-${signals[$kind]}" "${pids[@]}"
+  printf '%s\n' "${names[@]/#/$time:$kind:}" | tee -a "$output/faults"
 }
 
 wait_for_load() {
@@ -166,8 +170,21 @@ ready() {
   echo "$(wc -l <<<"$stats") nodes are ready"
 }
 
+busiest_zone() {
+  local edges
+  mapfile -t edges < <(awk '$2 == "edge" && $6 != "-" { print $1 }' "$bundle/processes")
+  ((${#edges[@]} > 0)) || fail "the hosts file names no zones"
+  { "$convoy" stats "${edges[@]}" || true; } | awk '
+    function field(name) { return match($0, "\"" name "\":\"?[^,\"}]+") ? substr($0, RSTART + length(name) + 3, RLENGTH - length(name) - 3) : 0 }
+    NR == FNR { zone["\"" $1] = $6; next }
+    { viewers[zone[field("name")]] += field("load") }
+    END { for (each in viewers) print viewers[each], each }' "$bundle/processes" - |
+    sort --numeric-sort | awk 'END { print $2 }'
+}
+
 busiest() {
   local name
+  if [[ ${1:-} == zone ]]; then busiest_zone && return; fi
   name=$("$convoy" stats --busiest "${1:?give a role}")
   awk -v name="$name" '$1 == name { print $1, $3 }' "$bundle/processes"
 }

@@ -47,7 +47,7 @@ def unpack_parts(results: Results, scratch: Path) -> dict[str, list[Path]]:
     return parts
 
 
-def read_probes(results: Results, start: float, seconds: float) -> Probes:
+def read_probes(results: Results, start: float, seconds: float, zone: frozenset[str]) -> Probes:
     logs = {host: results.text(host, "logs/probe.log") for host in results.folders}
     machines = {host: Machine(host, log, start) for host, log in logs.items()}
     edges = results.hosts_of("edge")
@@ -57,7 +57,7 @@ def read_probes(results: Results, start: float, seconds: float) -> Probes:
         for host in edges | others
     }
     heard = {host: machine for host, machine in machines.items() if machine.uses}
-    return Probes(heard, peers, results.distant, seconds)
+    return Probes(heard, peers, results.distant, seconds, zone)
 
 
 def fault_flags(results: Results, probes: Probes) -> list[str]:
@@ -68,7 +68,7 @@ def fault_flags(results: Results, probes: Probes) -> list[str]:
     return [f"--fault={fault}" for fault in faults]
 
 
-def gaps_in(results: Results, probes: Probes, report: Json, planned: int) -> list[str]:
+def gaps_in(results: Results, probes: Probes, report: Json, planned: int, zone: frozenset[str]) -> list[str]:
     gaps = []
     if report["run"]["parts_merged"] != report["run"]["parts"]:
         gaps.append(f"only {report['run']['parts_merged']} of {report['run']['parts']} parts are here")
@@ -76,8 +76,11 @@ def gaps_in(results: Results, probes: Probes, report: Json, planned: int) -> lis
     if missing := {p.host for p in results.processes} - probes.machines.keys() - failed:
         gaps.append(f"the probe's log is missing from {', '.join(sorted(missing))}")
     # A failure excuses violations, so one that Convoy may have caused must not pass unnoticed.
-    if len(probes.failures) != planned:
-        gaps.append(f"{len(probes.failures)} machines failed, and --failed-hosts is {planned}")
+    if (others := len(probes.failures) - len(failed & zone)) != planned:
+        gaps.append(f"{others} machines failed, and --failed-hosts is {planned}")
+    probed = results.hosts_of("edge") | results.hosts_of("stream") | results.hosts_of("store")
+    if spared := zone & probed - failed:
+        gaps.append(f"{', '.join(sorted(spared))} did not fail with the zone")
     return gaps
 
 
@@ -114,7 +117,8 @@ def judge_players(
     violations.sort(key=lambda each: float(each["time"]))
     report = report_of([part for files in parts.values() for part in files], faults)
     kept = ("students", "refused", "violations", "rate_violations", "first_frame_ms", "slow_starts",
-            "recovery_ms", "excused_by_failures", "unexplained_outages", "handovers", "connections_opened")
+            "recovery_ms", "failures", "in_own_zone", "excused_by_failures", "unexplained_outages",
+            "handovers", "connections_opened")
     return (
         {key: report[key] for key in kept}
         | verdict.tally(report, violations)
@@ -128,13 +132,14 @@ def merge(options: argparse.Namespace, flags: list[str], scratch: Path) -> int:
     every_part = [part for files in parts.values() for part in files]
     run = report_of(every_part[:1], [])["run"]
     start, end = run["start_unix"], run["start_unix"] + run["seconds"]
-    probes = read_probes(results, start, run["seconds"])
+    zone = frozenset(results.servers_of(options.failed_zone) if options.failed_zone else ())
+    probes = read_probes(results, start, run["seconds"], zone)
     faults = fault_flags(results, probes) + [f"--fault={fault}" for fault in options.fault]
     report = report_of(every_part, faults + flags)
     for name, distant in (("near", False), ("distant", True)):
         own = {host: files for host, files in parts.items() if (host in results.distant) == distant}
         report[name] = judge_players(results, probes, own, faults) if own else None
-    gaps = gaps_in(results, probes, report, options.failed_hosts)
+    gaps = gaps_in(results, probes, report, options.failed_hosts, zone)
     report |= {
         "verdict": verdict.decide(report, report["near"], report["distant"], gaps),
         "failed_hosts": [{"time": round(time, 3), "host": host} for time, host in probes.failures],
@@ -156,6 +161,8 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="holds the output folders, at any depth")
     parser.add_argument("--failed-hosts", type=int, default=0, metavar="N",
                         help="how many times you cut off a machine or took its power")
+    parser.add_argument("--failed-zone", metavar="NAME",
+                        help="you did that to all of this zone's machines that run nodes")
     parser.add_argument("--fault", action="append", default=[], metavar="T:KIND:NODE",
                         help="a node's failure that neither host.sh nor the probe has noted")
     parser.add_argument("--sim", type=Path, metavar="FILE",

@@ -22,6 +22,8 @@ class Process:
     role: str
     host: str
     port: str
+    interface: str
+    zone: str
 
 
 class Results:
@@ -35,11 +37,18 @@ class Results:
         if listed is None:
             raise ValueError(f"{folder} holds no output of a host that ran the load")
         rows = (listed / "processes").read_text().splitlines()
-        self.processes = [Process(*row.split()[:4]) for row in rows]
+        self.processes = [Process(*row.split()[:6]) for row in rows]
         self.distant = set((listed / "distant").read_text().split())
 
     def hosts_of(self, role: str) -> set[str]:
         return {process.host for process in self.processes if process.role == role}
+
+    def servers_of(self, zone: str) -> set[str]:
+        """A zone's students do not fail with it."""
+        hosts = {process.host for process in self.processes if process.zone == zone and process.role != "load"}
+        if not hosts:
+            raise ValueError(f"no node stands in a zone named {zone}")
+        return hosts
 
     def text(self, host: str, name: str) -> str:
         return text_of(self.folders[host] / name) if host in self.folders else ""

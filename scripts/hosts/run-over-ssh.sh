@@ -3,7 +3,8 @@
 #
 #   run-over-ssh.sh BUNDLE RESULTS [T:KIND:ROLE...] [-- LOAD_FLAG...]
 #
-# A fault hits the role's busiest node T whole seconds into the run; give them in order of time.
+# A fault hits the role's busiest node, or the busiest zone, T whole seconds into the run. Give them
+# in order of time.
 # The hosts need key-based ssh, and clocks that agree with this one's (NTP). RESULTS, a new folder,
 # gets their output, which merge.sh can judge again. Variable: SSH (the client, ssh).
 set -euo pipefail
@@ -13,7 +14,7 @@ results=${2:?give a folder for the results}
 shift 2
 faults=()
 while (($# > 0)) && [[ $1 != -- ]]; do
-  [[ $1 =~ ^[0-9]+:(kill|freeze):(stream|edge|store|director|etcd)$ ]] ||
+  [[ $1 =~ ^[0-9]+:(kill|freeze):(stream|edge|store|director|etcd|zone)$ ]] ||
     { echo "not T:KIND:ROLE: $1" >&2 && exit 2; }
   faults+=("$1")
   shift
@@ -60,7 +61,11 @@ for fault in "${faults[@]}"; do
   IFS=: read -r after kind role <<<"$fault"
   while ((EPOCHSECONDS < start + after - 2)); do sleep 1; done
   read -r node host < <(on "${hosts[0]}" "$remote/host.sh" busiest "$role")
-  share "$host" fault "$kind" "$node" $((start + after)) >&2
+  if [[ $role == zone ]]; then
+    everywhere share fault "$kind" "$node" $((start + after)) >&2
+  else
+    share "$host" fault "$kind" "$node" $((start + after)) >&2
+  fi
 done
 everywhere share wait
 trap - EXIT

@@ -128,14 +128,18 @@ def loss_of(spell: list[Stall], hosts: tuple[str, ...]) -> Stall:
 
 
 class Probes:
-    """`peers` gives the hosts that each one's probe talks to. `distant` ones lose packets by design."""
+    """`peers` gives the hosts that each one's probe talks to. `distant` ones lose packets by design.
+
+    Those of `zone` were cut off together, so paths to them say nothing of any other host.
+    """
 
     def __init__(
-        self, machines: dict[str, Machine], peers: dict[str, set[str]], distant: set[str], end: float
+        self, machines: dict[str, Machine], peers: dict[str, set[str]], distant: set[str], end: float,
+        zone: frozenset[str] = frozenset(),
     ) -> None:
         self.machines = machines
         events = [e for m in machines.values() for e in m.events if e.end > 0 and e.start < end]
-        self.failures = sorted(self.find_failures(events, peers))
+        self.failures = sorted(self.find_failures(events, {host: peers[host] - zone for host in peers}))
         events = [event for event in events if not self.is_of_failure(event)]
         losses = [e for e in events if e.kind == "lost" and distant.isdisjoint(e.hosts)]
         stalls = [e for e in events if e.kind != "lost"] + list(self.pool(losses))
@@ -148,8 +152,9 @@ class Probes:
     @staticmethod
     def find_failures(events: list[Stall], peers: dict[str, set[str]]) -> Iterator[tuple[float, str]]:
         """A machine has failed when most of its paths fall silent, in either direction."""
+        silent = [event for event in events if event.kind == "silent"]
         for host, others in peers.items():
-            silences = (e for e in events if e.kind == "silent" and host in e.hosts)
+            silences = (e for e in silent if host in e.hosts and not others.isdisjoint(e.hosts))
             for spell in spells((replace(e, end=e.start) for e in silences), 1):
                 if 2 * len({h for each in spell for h in each.hosts} - {host}) > len(others):
                     yield median(each.start for each in spell), host

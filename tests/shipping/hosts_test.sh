@@ -1,16 +1,21 @@
 #!/usr/bin/env bash
-# Runs scripts/hosts with the given program on three "hosts", which are loopback addresses.
+# Runs scripts/hosts with the given program on "hosts" that are loopback addresses, with and without zones.
 set -euo pipefail
 CONVOY=$(realpath "$1")
 scripts=$(realpath "$(dirname "$0")/../../scripts/hosts")
 root=$(mktemp -d)
-trap 'rm -r "$root"' EXIT
+trap 'wait; rm -r "$root"' EXIT
 cd "$root"
 
 cat >hosts <<'HOSTS'
 127.0.0.1 etcd director store load
 127.0.0.2 store=2 stream=2 edge     # A comment.
 127.0.0.3 store=2 stream edge load
+HOSTS
+cat >zones <<'HOSTS'
+127.0.1.1 zone=a etcd director store=4 stream edge load
+127.0.2.1 zone=b etcd director store=4 stream edge
+127.0.3.1 zone=c etcd director store=2 stream edge
 HOSTS
 # Stands in for ssh: a folder is the host's home.
 cat >local-shell <<'SHELL'
@@ -22,7 +27,12 @@ chmod +x local-shell
 export CONVOY SSH=$root/local-shell FIRST_PORT=$((8200 + RANDOM % 60 * 32))
 "$CONVOY" workload steady-brief --scale 0.005 --until 18 >trace.csv
 "$scripts/bundle.sh" hosts trace.csv bundle edge.capacity=500
+FIRST_PORT=$((FIRST_PORT - 2000)) "$scripts/bundle.sh" zones trace.csv zones-bundle edge.capacity=500
+"$scripts/run-over-ssh.sh" zones-bundle zones-results 6:kill:zone &
 "$scripts/run-over-ssh.sh" bundle results 6:kill:edge
+wait $!
+"$scripts/merge.sh" zones-results --json | jq --exit-status '
+  .recovery_ms.viewers > 0 and (.run.faults | length) >= 6 and .verdict.result == "pass"'
 "$scripts/merge.sh" results --json | jq --exit-status '
   .recovery_ms.viewers > 0 and .cluster.roles.stream.processes == 3 and (.cluster.hosts | length) == 3
   and .cluster.roles.probe.processes == 3 and .verdict.result == "pass" and .connections_opened > 0'

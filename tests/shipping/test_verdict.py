@@ -15,7 +15,7 @@ LAYOUT = verdict.Layout({"e1:7400": "e1", "stream-1": "s1"}, [["d1", "d2", "d3",
 START = 1_800_000_000
 
 
-def probes(events: list[tuple], use=lambda host, time: (20, 1000)) -> Probes:
+def probes(events: list[tuple], use=lambda host, time: (20, 1000), zone=frozenset()) -> Probes:
     """An event is (host, kind, time, ms, detail). `use` gives the busy ticks of 40, and packets."""
     machines = {}
     for host in EDGES | OTHERS:
@@ -25,7 +25,7 @@ def probes(events: list[tuple], use=lambda host, time: (20, 1000)) -> Probes:
             lines.append(f"used {START + tenth / 10:.3f} 100 {busy} {40 - busy} 0 {packets}")
         machines[host] = Machine(host, "\n".join(lines) + "\nheld 18000", START)
     peers = {host: OTHERS if host in EDGES else EDGES for host in machines}
-    return Probes(machines, peers, {"far"}, 60)
+    return Probes(machines, peers, {"far"}, 60, zone)
 
 
 def explained(seen: Probes, promise: str = "rate", player: str = "p1", time: float = 20.2) -> bool:
@@ -93,6 +93,14 @@ class Explaining(unittest.TestCase):
         healed = [(host, "lost", 30.04, 9000, "e1") for host in OTHERS]
         seen = probes(cut + healed)
         self.assertEqual(seen.failures, [(30, "e1")])
+        self.assertEqual(seen.stalls, [])
+
+    def test_a_zone_with_most_edges_fails_without_those_who_talked_to_it(self) -> None:
+        zone = frozenset({"e1", "e2", "s1", "d1"})
+        paths = [(edge, other) for edge in EDGES for other in OTHERS if (edge in zone) != (other in zone)]
+        cut = [(a, "silent", 30, 3000, b) for path in paths for a, b in (path, path[::-1])]
+        seen = probes(cut, zone=zone)
+        self.assertEqual(seen.failures, [(30, host) for host in sorted(zone)])
         self.assertEqual(seen.stalls, [])
 
 
