@@ -17,17 +17,16 @@ that is printed held. The machine should be doing nothing else. Other flags go t
 
 import argparse
 import json
+import runpy
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "video"))
-
-import catalogue
 import musts
 from musts import Check, Json, Phase
 
+CATALOGUE = runpy.run_path(str(Path(__file__).parents[1] / "video/catalogue.py"))
 ARRIVALS = 300
 DOWN = {"kill": 20, "freeze": 20, "cut": 20, "isolate": 60}
 BACK = 30
@@ -53,7 +52,7 @@ def make_trace(options: argparse.Namespace, end: int) -> str:
     command = ["workload", "release-night", f"--scale={options.scale}", f"--seed={options.seed}"]
     header, *lines = subprocess.check_output(
         [options.convoy, *command, f"--until={end + saved}"], text=True).splitlines()
-    first_lecture = catalogue.FIRST_LECTURE if options.row == "distant" else 0
+    first_lecture = CATALOGUE["FIRST_LECTURE"] if options.row == "distant" else 0
     sooner: dict[str, float] = {}
     rows = []
     for line in lines:
@@ -96,7 +95,7 @@ def run(options: argparse.Namespace, flags: list[str]) -> Iterator[Check]:
     flags = ["--zones=3", "--students=45,30,25", f"--round-trip={options.round_trip}", *flags]
     if options.row == "distant":
         if not options.library.exists():
-            catalogue.make_library(options.convoy, options.library)
+            CATALOGUE["make_library"](options.convoy, options.library)
         flags += ["--central-streams=80", f"--library={options.library}"]
     report = bench(options, phases, flags, options.report)
     yield from musts.of_any_run(report, phases)
